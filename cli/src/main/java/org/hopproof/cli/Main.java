@@ -1,0 +1,59 @@
+package org.hopproof.cli;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import org.hopproof.core.BadInputException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point. Exit status: 0 done, 1 failed, 2 bad input. */
+@Command(
+        name = "hopproof",
+        description = "Verifies AS paths for route leaks against secret, committed policies.",
+        version = "hopproof 0.1.0",
+        mixinStandardHelpOptions = true,
+        scope = ScopeType.INHERIT,
+        subcommands = {
+            CommandLine.HelpCommand.class,
+        })
+public final class Main {
+    private Main() {}
+
+    public static void main(String[] arguments) {
+        System.exit(createCommandLine().execute(arguments));
+    }
+
+    static CommandLine createCommandLine() {
+        return new CommandLine(new Main())
+                .setExpandAtFiles(false)
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExecutionExceptionHandler(
+                        (exception, commandLine, parsed) -> reportFailure(exception, commandLine));
+    }
+
+    private static int reportFailure(Throwable failure, CommandLine commandLine) {
+        boolean isWrapper = failure instanceof CompletionException
+                || failure instanceof ExecutionException
+                || failure instanceof UncheckedIOException;
+        if (isWrapper && failure.getCause() != null) {
+            return reportFailure(failure.getCause(), commandLine);
+        }
+        if (failure instanceof NoSuchFileException || failure instanceof AccessDeniedException) {
+            String cause = failure instanceof NoSuchFileException ? "no such file: " : "permission denied: ";
+            commandLine.getErr().println("error: " + cause + failure.getMessage());
+            return ExitCode.USAGE;
+        }
+        if (failure instanceof BadInputException || failure instanceof IOException) {
+            commandLine.getErr().println("error: " + failure.getMessage());
+            return failure instanceof BadInputException ? ExitCode.USAGE : ExitCode.SOFTWARE;
+        }
+        failure.printStackTrace(commandLine.getErr());
+        return ExitCode.SOFTWARE;
+    }
+}

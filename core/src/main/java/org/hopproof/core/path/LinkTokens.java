@@ -1,0 +1,33 @@
+package org.hopproof.core.path;
+
+/**
+ * The encoding of a link token in a large community: {@code network:(marker << 24 | token >>> 32):(low 32 bits)}.
+ * The token has 56 bits, and 0 means none. The marker tells which neighbor on the path the token is about.
+ */
+public final class LinkTokens {
+    /** Attached on import: the subject is the neighbor towards the origin. */
+    public static final int IMPORT_MARKER = 0xE8;
+
+    /** Attached on export: the subject is the neighbor towards the verifier. */
+    public static final int EXPORT_MARKER = 0xE9;
+
+    public static final long TOKEN_MASK = (1L << 56) - 1;
+
+    private LinkTokens() {}
+
+    public static int getLocalData1(int marker, long token) {
+        return marker << 24 | (int) (token >>> 32);
+    }
+
+    public static int getLocalData2(long token) {
+        return (int) token;
+    }
+
+    public static int getMarker(int localData1) {
+        return localData1 >>> 24;
+    }
+
+    public static long getToken(int localData1, int localData2) {
+        return ((long) localData1 << 32 | Integer.toUnsignedLong(localData2)) & TOKEN_MASK;
+    }
+}

@@ -1,0 +1,55 @@
+package org.hopproof.net;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Objects;
+
+/** File replacement that survives power loss: a reader sees the old content or the new, never a mix. */
+public final class DurableFiles {
+    private DurableFiles() {}
+
+    /** Replaces {@code file} with mode 0600. */
+    public static void writeSecret(Path file, byte[] content) throws IOException {
+        replaceFile(file, content, "rw-------");
+    }
+
+    /** Replaces {@code file} with mode 0644. */
+    public static void writePublic(Path file, byte[] content) throws IOException {
+        replaceFile(file, content, "rw-r--r--");
+    }
+
+    /** Creates {@code directory} and its missing parents with mode 0700. */
+    public static void createSecretDirectory(Path directory) throws IOException {
+        Files.createDirectories(
+                directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    }
+
+    /** Calls fsync on a file or a directory. */
+    public static void syncPath(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+            channel.force(true);
+        }
+    }
+
+    private static void replaceFile(Path file, byte[] content, String mode) throws IOException {
+        Path directory = Objects.requireNonNull(file.toAbsolutePath().getParent());
+        Path temporary = Files.createTempFile(
+                directory,
+                "." + file.getFileName(),
+                ".tmp",
+                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(mode)));
+        try {
+            Files.write(temporary, content);
+            syncPath(temporary);
+            Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+        } finally {
+            Files.deleteIfExists(temporary);
+        }
+        syncPath(directory);
+    }
+}

@@ -1,0 +1,54 @@
+package org.hopproof.net;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.dataformat.toml.TomlMapper;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.hopproof.core.BadInputException;
+
+/** The shared mappers. Records map to snake_case fields; configuration files are TOML. */
+public final class Json {
+    public static final ObjectMapper MAPPER = JsonMapper.builder()
+            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .build();
+
+    public static final ObjectMapper TOML = TomlMapper.builder()
+            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .defaultPropertyInclusion(
+                    JsonInclude.Value.construct(JsonInclude.Include.NON_NULL, JsonInclude.Include.NON_NULL))
+            .build();
+
+    private Json() {}
+
+    /** Reads {@code file} with {@code mapper}; a syntax or mapping error becomes a {@link BadInputException}. */
+    public static <T> T readFile(ObjectMapper mapper, Path file, Class<T> type) throws IOException {
+        try {
+            return mapper.readValue(Files.readString(file).replaceFirst("^\uFEFF", ""), type);
+        } catch (JacksonException e) {
+            throw new BadInputException(file + ": " + describeError(e), e);
+        }
+    }
+
+    /** Returns the field, the line and the cause of {@code error}, without quoting the input. */
+    public static String describeError(JacksonException error) {
+        StringBuilder text = new StringBuilder();
+        if (error instanceof JsonMappingException mapping && !mapping.getPath().isEmpty()) {
+            mapping.getPath().stream()
+                    .filter(step -> step.getFieldName() != null)
+                    .forEach(step -> text.append(step.getFieldName()).append(": "));
+        } else if (error.getLocation() != null && error.getLocation().getLineNr() > 0) {
+            text.append("line ").append(error.getLocation().getLineNr()).append(": ");
+        }
+        return text.append(
+                        error.getCause() instanceof BadInputException cause
+                                ? cause.getMessage()
+                                : error.getOriginalMessage())
+                .toString();
+    }
+}

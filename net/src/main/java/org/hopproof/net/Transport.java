@@ -1,0 +1,120 @@
+package org.hopproof.net;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelPipeline;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** A group of event loops through which a process opens every TCP socket. Thread-safe. */
+public final class Transport implements AutoCloseable {
+    /** Sees each outbound connection before its other handlers are added. A lab injects network faults here. */
+    @FunctionalInterface
+    public interface Interceptor {
+        Interceptor NONE = (target, pipeline) -> {};
+
+        void interceptConnection(Address target, ChannelPipeline pipeline);
+    }
+
+    private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
+    private static final ExecutorService RESOLVER =
+            Executors.newFixedThreadPool(4, new DefaultThreadFactory("resolver", true));
+
+    private final EventLoopGroup group;
+    private final List<EventLoop> eventLoops = new ArrayList<>();
+    private final Interceptor interceptor;
+
+    public Transport(String threadName, int threadCount, Interceptor interceptor) {
+        this.interceptor = interceptor;
+        group = new MultiThreadIoEventLoopGroup(
+                threadCount,
+                new DefaultThreadFactory(threadName, true),
+                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        group.forEach(executor -> eventLoops.add((EventLoop) executor));
+    }
+
+    public List<EventLoop> getEventLoops() {
+        return List.copyOf(eventLoops);
+    }
+
+    public EventLoop getNextEventLoop() {
+        return group.next();
+    }
+
+    /** Binds {@code address} and returns the server channel. Accepted connections are spread over the event loops. */
+    public Channel listen(Address address, Consumer<Channel> initializer) throws IOException {
+        ChannelFuture future = new ServerBootstrap()
+                .group(group.next(), group)
+                .channel(Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childOption(ChannelOption.SO_KEEPALIVE, true)
+                .childHandler(wrapInitializer(initializer))
+                .bind(address.resolve())
+                .awaitUninterruptibly();
+        if (!future.isSuccess()) {
+            throw new IOException(
+                    "cannot listen on " + address + ": " + future.cause().getMessage(), future.cause());
+        }
+        return future.channel();
+    }
+
+    /** Starts a connection on {@code eventLoop}. The host name is resolved on another thread. */
+    public ChannelFuture connect(EventLoop eventLoop, Address target, Consumer<Channel> initializer) {
+        ChannelFuture registration = new Bootstrap()
+                .group(eventLoop)
+                .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                .handler(wrapInitializer(channel -> {
+                    interceptor.interceptConnection(target, channel.pipeline());
+                    initializer.accept(channel);
+                }))
+                .register();
+        if (registration.cause() != null) {
+            return registration;
+        }
+        Channel channel = registration.channel();
+        var connected = channel.newPromise();
+        connected.addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+        registration.addListener(ignored -> RESOLVER.execute(() -> {
+            InetSocketAddress resolved = target.resolve();
+            channel.connect(resolved, connected);
+        }));
+        return connected;
+    }
+
+    private static ChannelInitializer<Channel> wrapInitializer(Consumer<Channel> initializer) {
+        return new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(Channel channel) {
+                initializer.accept(channel);
+            }
+        };
+    }
+
+    @Override
+    public void close() {
+        group.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+}

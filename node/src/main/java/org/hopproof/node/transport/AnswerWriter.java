@@ -1,0 +1,17 @@
+package org.hopproof.node.transport;
+
+import io.netty.channel.EventLoop;
+
+/** The reply side of one connection. Replies are written on its event loop only, and are flushed in batches. */
+public interface AnswerWriter {
+    EventLoop getEventLoop();
+
+    /**
+     * Copies an answer into the connection's buffer.
+     *
+     * @param peerFields the masked peer key followed by the pad for the subject's answer, 16 bytes each
+     */
+    void writeAnswer(int questionId, long answerToken, byte[] peerFields, byte[] opening, int offset, int length);
+
+    void writeRefusal(int questionId, Refusal refusal);
+}

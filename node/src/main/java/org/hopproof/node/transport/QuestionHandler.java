@@ -1,0 +1,8 @@
+package org.hopproof.node.transport;
+
+/** Answers questions whose querier is already authenticated. Called on every event loop at once; must not block. */
+@FunctionalInterface
+public interface QuestionHandler {
+    /** Sends exactly one reply through {@code writer}, during the call or later on the writer's event loop. */
+    void handleQuestion(Question question, AnswerWriter writer);
+}

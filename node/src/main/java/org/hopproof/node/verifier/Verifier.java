@@ -1,0 +1,36 @@
+package org.hopproof.node.verifier;
+
+import io.netty.channel.EventLoop;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.hopproof.core.path.Update;
+import org.hopproof.core.policy.Policy;
+import org.hopproof.core.verdict.Result;
+import org.hopproof.core.verdict.Verdict;
+
+/** One network's verifier. One event loop owns its state; the methods here may be called from any thread. */
+public interface Verifier {
+    /** A watched route whose verdict a proposed policy would change. */
+    record RouteChange(Update route, Verdict before, Verdict after) {}
+
+    /** The outcome of a dry run: the number of routes that would change, and the first of them. */
+    record Preview(long watchedRouteCount, long changedRouteCount, List<RouteChange> changes) {}
+
+    /** Receives Invalid verdicts of every session, on the event loop. Both arguments are reused after the call. */
+    @FunctionalInterface
+    interface LeakListener {
+        void onLeak(Update route, Result result);
+    }
+
+    /** Returns the event loop on which sessions are used and listeners are called. */
+    EventLoop getEventLoop();
+
+    VerifierSession openSession(VerdictListener listener);
+
+    void addLeakListener(LeakListener listener);
+
+    void removeLeakListener(LeakListener listener);
+
+    /** Evaluates the watched routes as if {@code proposed} were this network's committed policy. */
+    CompletableFuture<Preview> previewPolicy(Policy proposed, int maxChangeCount);
+}

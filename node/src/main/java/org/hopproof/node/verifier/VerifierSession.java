@@ -1,0 +1,24 @@
+package org.hopproof.node.verifier;
+
+import org.hopproof.core.path.Update;
+
+/**
+ * One client's requests and watched routes. Every method must be called on {@link Verifier#getEventLoop}. The
+ * update is not retained. Each request gets exactly one {@link VerdictListener#onVerdict} by the deadline: during
+ * the call when the answers are cached, otherwise later and in any order.
+ */
+public interface VerifierSession {
+    /** Verifies one path. With {@code withEvidence} the cache is bypassed and the result carries its proofs. */
+    void verify(long requestId, Update update, boolean withEvidence);
+
+    /**
+     * Verifies a route and watches it, replacing any route with the same {@code routeId}. The first result has
+     * {@code routeId} as its request id, and is dropped if the route is replaced or withdrawn before it is ready.
+     */
+    void announce(long routeId, Update update);
+
+    void withdraw(long routeId);
+
+    /** Drops the watched routes. The listener is not called afterwards. */
+    void close();
+}
