@@ -1,0 +1,104 @@
+package org.hopproof.core.commitment;
+
+import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
+import org.hopproof.core.crypto.Sha256;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A dense salted Merkle tree with one leaf for each directory index. It stores the levels above the subtrees of 256
+ * leaves and recomputes a subtree when an opening needs it. Immutable and thread-safe.
+ *
+ * <p>{@code asnByIndex} maps a directory index to its ASN. Indices are append-only, so any directory with at least
+ * {@code leafCount} entries gives the same result.
+ */
+public final class CommitmentTree {
+    /** Receives openings: the one for {@code subjectIndices[i]} is written at {@code firstOffset + i * stride}. */
+    public record OpeningBuffer(int[] subjectIndices, byte[] bytes, int firstOffset, int stride) {
+        int getOffset(int position) {
+            return firstOffset + position * stride;
+        }
+    }
+
+    private final Leaves leaves;
+    private final int subtreeCount;
+    private final int upperHeight;
+    private final byte[] upperLevels;
+
+    private CommitmentTree(Leaves leaves) {
+        this.leaves = leaves;
+        subtreeCount = (leaves.leafCount() - 1) / SubtreeBuilder.MAX_LEAF_COUNT + 1;
+        upperHeight = TreeHasher.getDepth(subtreeCount);
+        upperLevels = new byte[TreeLevels.getLength(subtreeCount, upperHeight)];
+    }
+
+    public static CommitmentTree build(Leaves leaves, IntUnaryOperator asnByIndex) {
+        return build(leaves, asnByIndex, new OpeningBuffer(new int[0], new byte[0], 0, 0));
+    }
+
+    /** Builds the tree and fills {@code openings}, whose indices must ascend, at no extra hashing cost. */
+    public static CommitmentTree build(Leaves leaves, IntUnaryOperator asnByIndex, OpeningBuffer openings) {
+        int[] indices = openings.subjectIndices();
+        Leaves.checkIndices("subjectIndices", indices, leaves.leafCount());
+        CommitmentTree tree = new CommitmentTree(leaves);
+        SubtreeBuilder builder = SubtreeBuilder.getInstance();
+        int next = 0;
+        for (int subtree = 0; subtree < tree.subtreeCount; subtree++) {
+            builder.buildSubtree(leaves, asnByIndex, subtree);
+            builder.copyRoot(tree.upperLevels, subtree * Sha256.LENGTH);
+            for (; next < indices.length && indices[next] / SubtreeBuilder.MAX_LEAF_COUNT == subtree; next++) {
+                builder.writeLowerOpening(indices[next], openings.bytes(), openings.getOffset(next));
+            }
+        }
+        builder.hashLevels(
+                leaves.seed(), tree.upperLevels, tree.subtreeCount, SubtreeBuilder.MAX_HEIGHT, tree.upperHeight);
+        for (int i = 0; i < indices.length; i++) {
+            tree.writeUpperOpening(indices[i], openings.bytes(), openings.getOffset(i));
+        }
+        return tree;
+    }
+
+    public Leaves getLeaves() {
+        return leaves;
+    }
+
+    public byte[] getRoot() {
+        return Arrays.copyOfRange(upperLevels, upperLevels.length - Sha256.LENGTH, upperLevels.length);
+    }
+
+    /** Recomputes the subtree of {@code subjectIndex} (511 hashes) and returns the opening. */
+    public byte[] createOpening(int subjectIndex, IntUnaryOperator asnByIndex) {
+        if (subjectIndex < 0 || subjectIndex >= leaves.leafCount()) {
+            throw new IllegalArgumentException(
+                    "subjectIndex " + subjectIndex + " is outside leafCount " + leaves.leafCount());
+        }
+        byte[] opening = new byte[OpeningVerifier.getOpeningLength(leaves.leafCount())];
+        SubtreeBuilder builder = SubtreeBuilder.getInstance();
+        builder.buildSubtree(leaves, asnByIndex, subjectIndex / SubtreeBuilder.MAX_LEAF_COUNT);
+        builder.writeLowerOpening(subjectIndex, opening, 0);
+        writeUpperOpening(subjectIndex, opening, 0);
+        return opening;
+    }
+
+    /** Returns the preimage of the subject's peer lock, or null if the subject is not a peer. */
+    public byte @Nullable [] findPeerKey(int subjectIndex) {
+        return leaves.isPeer(subjectIndex)
+                ? SubtreeBuilder.getInstance().readPeerKey(leaves.seed(), subjectIndex)
+                : null;
+    }
+
+    /** Returns the secret key for {@link PeerClaims#deriveDecoySecret}. */
+    public byte[] getDecoyKey() {
+        return SubtreeBuilder.getInstance().readDecoyKey(leaves.seed());
+    }
+
+    private void writeUpperOpening(int subjectIndex, byte[] output, int offset) {
+        TreeLevels.copySiblings(
+                upperLevels,
+                subtreeCount,
+                upperHeight,
+                subjectIndex / SubtreeBuilder.MAX_LEAF_COUNT,
+                output,
+                offset + TreeHasher.SIBLINGS_OFFSET + SubtreeBuilder.getHeight(leaves) * Sha256.LENGTH);
+    }
+}

@@ -1,0 +1,82 @@
+package org.hopproof.core.commitment;
+
+import java.util.Arrays;
+import org.hopproof.core.crypto.Sha256;
+
+/**
+ * Checks openings and peer claims without allocation. An opening is the provider byte (0 or 1), the salt, the peer
+ * lock, and the sibling hashes from the leaf to the root. Not thread-safe: each thread has its own instance.
+ */
+public final class OpeningVerifier {
+    public static final int LOCK_LENGTH = TreeHasher.LOCK_LENGTH;
+
+    private final TreeHasher hasher = new TreeHasher();
+    private final byte[] children = new byte[2 * Sha256.LENGTH];
+
+    /** Returns the length of every opening of a tree with {@code leafCount} leaves, which must be positive. */
+    public static int getOpeningLength(int leafCount) {
+        return TreeHasher.SIBLINGS_OFFSET + TreeHasher.getDepth(leafCount) * Sha256.LENGTH;
+    }
+
+    /** Returns the provider bit of the opening at {@code offset}. It is proven only by {@link #verifyOpening}. */
+    public static boolean isProvider(byte[] opening, int offset) {
+        return opening[offset] == 1;
+    }
+
+    /** Returns the position of the peer lock ({@link #LOCK_LENGTH} bytes) of the opening at {@code offset}. */
+    public static int getPeerLockOffset(int offset) {
+        return offset + TreeHasher.LOCK_OFFSET;
+    }
+
+    /**
+     * Returns whether the opening is the leaf of {@code subject} in the tree with {@code root}. A wrong {@code
+     * length}, or a {@code subjectIndex} outside {@code leafCount}, gives false.
+     */
+    public boolean verifyOpening(
+            int network,
+            int epoch,
+            int subject,
+            int subjectIndex,
+            int leafCount,
+            byte[] root,
+            byte[] opening,
+            int offset,
+            int length) {
+        if (subjectIndex < 0
+                || subjectIndex >= leafCount
+                || length != getOpeningLength(leafCount)
+                || (opening[offset] & ~1) != 0) {
+            return false;
+        }
+        int position = subjectIndex;
+        hasher.selectTree(network, epoch);
+        hasher.hashLeaf(
+                subject, opening[offset], opening, offset + TreeHasher.SALT_OFFSET, children, getChildOffset(position));
+        for (int sibling = offset + TreeHasher.SIBLINGS_OFFSET; sibling < offset + length; sibling += Sha256.LENGTH) {
+            System.arraycopy(opening, sibling, children, getChildOffset(position ^ 1), Sha256.LENGTH);
+            position >>>= 1;
+            hasher.hashNode(children, 0, children, getChildOffset(position));
+        }
+        return Arrays.equals(children, 0, Sha256.LENGTH, root, 0, root.length);
+    }
+
+    /** Returns whether the peer key at {@code keyOffset} hashes to the lock at {@code lockOffset}. */
+    public boolean verifyPeerKey(byte[] lock, int lockOffset, byte[] key, int keyOffset) {
+        hasher.hashPeerKey(key, keyOffset, children, 0);
+        return Arrays.equals(children, 0, LOCK_LENGTH, lock, lockOffset, lockOffset + LOCK_LENGTH);
+    }
+
+    /**
+     * Returns whether X's claim that Y is its peer opens. The lock and the masked key come from X's answer about Y,
+     * and the pad from Y's answer about X to the same querier for the same two epochs.
+     */
+    public boolean verifyPeerClaim(
+            byte[] lock, int lockOffset, byte[] maskedKey, int maskedKeyOffset, byte[] pad, int padOffset) {
+        PeerClaims.applyPad(maskedKey, maskedKeyOffset, pad, padOffset, children, Sha256.LENGTH);
+        return verifyPeerKey(lock, lockOffset, children, Sha256.LENGTH);
+    }
+
+    private static int getChildOffset(int position) {
+        return (position & 1) * Sha256.LENGTH;
+    }
+}

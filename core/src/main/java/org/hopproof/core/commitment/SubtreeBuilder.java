@@ -1,0 +1,137 @@
+package org.hopproof.core.commitment;
+
+import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
+import org.hopproof.core.crypto.KeyStream;
+import org.hopproof.core.crypto.Sha256;
+
+/** Hashes one subtree at a time in scratch buffers that fit the L1 cache. Each thread has its own instance. */
+final class SubtreeBuilder {
+    static final int MAX_HEIGHT = 8;
+    static final int MAX_LEAF_COUNT = 1 << MAX_HEIGHT;
+
+    private static final long LEAF_DOMAIN = 0;
+    private static final long PADDING_DOMAIN = 1;
+    private static final long DECOY_DOMAIN = 2;
+
+    /** Keystream blocks per leaf (salt, then lock or peer key) and per padding node. */
+    private static final long BLOCKS_PER_ITEM = 2;
+
+    private static final ThreadLocal<SubtreeBuilder> INSTANCE = ThreadLocal.withInitial(SubtreeBuilder::new);
+
+    private final TreeHasher hasher = new TreeHasher();
+    private final byte[] secrets = new byte[MAX_LEAF_COUNT * TreeHasher.LEAF_SECRET_LENGTH];
+    private final KeyStream keyStream = new KeyStream(secrets.length);
+    private final byte[] providerBits = new byte[MAX_LEAF_COUNT];
+    private final byte[] levels = new byte[TreeLevels.getLength(MAX_LEAF_COUNT, MAX_HEIGHT)];
+    private int leafCount;
+    private int height;
+
+    private SubtreeBuilder() {}
+
+    static SubtreeBuilder getInstance() {
+        return INSTANCE.get();
+    }
+
+    static int getHeight(Leaves leaves) {
+        return Math.min(MAX_HEIGHT, TreeHasher.getDepth(leaves.leafCount()));
+    }
+
+    /** Replaces the scratch buffers' content with the subtree at {@code subtreeIndex}. */
+    void buildSubtree(Leaves leaves, IntUnaryOperator asnByIndex, int subtreeIndex) {
+        int firstIndex = subtreeIndex * MAX_LEAF_COUNT;
+        leafCount = Math.min(MAX_LEAF_COUNT, leaves.leafCount() - firstIndex);
+        height = getHeight(leaves);
+        keyStream.readBytes(
+                leaves.seed(),
+                LEAF_DOMAIN,
+                firstIndex * BLOCKS_PER_ITEM,
+                secrets,
+                0,
+                leafCount * TreeHasher.LEAF_SECRET_LENGTH);
+        applyPolicy(leaves, firstIndex);
+        hasher.selectTree(leaves.network(), leaves.epoch());
+        for (int i = 0; i < leafCount; i++) {
+            hasher.hashLeaf(
+                    asnByIndex.applyAsInt(firstIndex + i),
+                    providerBits[i],
+                    secrets,
+                    i * TreeHasher.LEAF_SECRET_LENGTH,
+                    levels,
+                    i * Sha256.LENGTH);
+        }
+        hashLevels(leaves.seed(), levels, leafCount, 0, height);
+    }
+
+    /** Sets the provider bits, and replaces each peer's key in the keystream with its lock. */
+    private void applyPolicy(Leaves leaves, int firstIndex) {
+        int endIndex = firstIndex + leafCount;
+        Arrays.fill(providerBits, (byte) 0);
+        int[] providers = leaves.providerIndices();
+        for (int i = findLowerBound(providers, firstIndex); i < providers.length && providers[i] < endIndex; i++) {
+            providerBits[providers[i] - firstIndex] = 1;
+        }
+        int[] peers = leaves.peerIndices();
+        for (int i = findLowerBound(peers, firstIndex); i < peers.length && peers[i] < endIndex; i++) {
+            int lockOffset = (peers[i] - firstIndex) * TreeHasher.LEAF_SECRET_LENGTH + TreeHasher.SALT_LENGTH;
+            hasher.hashPeerKey(secrets, lockOffset, secrets, lockOffset);
+        }
+    }
+
+    private static int findLowerBound(int[] sorted, int value) {
+        int position = Arrays.binarySearch(sorted, value);
+        return position >= 0 ? position : ~position;
+    }
+
+    /** Fills the {@code levelCount} levels above the first {@code nodeCount} nodes, which are at {@code firstLevel}. */
+    void hashLevels(byte[] seed, byte[] nodes, int nodeCount, int firstLevel, int levelCount) {
+        int childOffset = 0;
+        for (int level = firstLevel; level < firstLevel + levelCount; level++) {
+            int parentOffset = childOffset + TreeLevels.roundUpToEven(nodeCount) * Sha256.LENGTH;
+            if (nodeCount % 2 == 1) {
+                keyStream.readBytes(
+                        seed,
+                        PADDING_DOMAIN,
+                        level * BLOCKS_PER_ITEM,
+                        nodes,
+                        parentOffset - Sha256.LENGTH,
+                        Sha256.LENGTH);
+            }
+            nodeCount = TreeLevels.roundUpToEven(nodeCount) / 2;
+            for (int i = 0; i < nodeCount; i++) {
+                hasher.hashNode(nodes, childOffset + 2 * i * Sha256.LENGTH, nodes, parentOffset + i * Sha256.LENGTH);
+            }
+            childOffset = parentOffset;
+        }
+    }
+
+    void copyRoot(byte[] output, int outputOffset) {
+        int rootOffset = TreeLevels.getLength(leafCount, height) - Sha256.LENGTH;
+        System.arraycopy(levels, rootOffset, output, outputOffset, Sha256.LENGTH);
+    }
+
+    /** Writes the part of an opening that lies in the current subtree. */
+    void writeLowerOpening(int subjectIndex, byte[] output, int offset) {
+        int position = subjectIndex % MAX_LEAF_COUNT;
+        output[offset] = providerBits[position];
+        System.arraycopy(
+                secrets,
+                position * TreeHasher.LEAF_SECRET_LENGTH,
+                output,
+                offset + TreeHasher.SALT_OFFSET,
+                TreeHasher.LEAF_SECRET_LENGTH);
+        TreeLevels.copySiblings(levels, leafCount, height, position, output, offset + TreeHasher.SIBLINGS_OFFSET);
+    }
+
+    byte[] readPeerKey(byte[] seed, int subjectIndex) {
+        byte[] key = new byte[PeerClaims.KEY_LENGTH];
+        keyStream.readBytes(seed, LEAF_DOMAIN, subjectIndex * BLOCKS_PER_ITEM + 1, key, 0, key.length);
+        return key;
+    }
+
+    byte[] readDecoyKey(byte[] seed) {
+        byte[] key = new byte[PeerClaims.SECRET_LENGTH];
+        keyStream.readBytes(seed, DECOY_DOMAIN, 0, key, 0, key.length);
+        return key;
+    }
+}
