@@ -1,0 +1,225 @@
+package org.hopproof.lab.topology;
+
+import java.util.Arrays;
+import java.util.function.IntFunction;
+import org.hopproof.core.Labels;
+import org.hopproof.core.path.Asn;
+import org.hopproof.core.path.Role;
+import org.hopproof.core.path.Update;
+import org.hopproof.core.policy.Policy;
+import org.hopproof.core.verdict.Answer;
+import org.hopproof.core.verdict.Result;
+import org.hopproof.core.verdict.Verdict;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ground truth for verdicts. It computes no ramps and shares only value types with the verifier: it reads the
+ * plaintext policies and matches a path against the regular expression {@code up* peer? down*} ({@code up*} for a
+ * route that does not come from a provider).
+ *
+ * <p>A path is Valid if the answers establish a match, and Invalid if nothing matches even when every missing answer
+ * is read as "provider" and any one hop as a peering. Anything else, and any path with an unproven hop, is Unknown.
+ *
+ * <p>Thread-safe if the policy source is.
+ */
+public final class Oracle {
+    /** States of the nondeterministic automaton, as bits. */
+    private static final int ASCENDING = 1;
+
+    private static final int DESCENDING = 2;
+
+    /** What each end of a hop answers about the other. Hop {@code i} leaves the AS at {@code i} from the origin. */
+    @FunctionalInterface
+    private interface HopAnswers {
+        Answer getAnswer(int hop, boolean isSender);
+    }
+
+    private final IntFunction<@Nullable Policy> policies;
+
+    /** {@code policies} maps an ASN to its current committed policy, or to null if it has none. */
+    public Oracle(IntFunction<@Nullable Policy> policies) {
+        this.policies = policies;
+    }
+
+    public Oracle(Topology topology) {
+        this(asn -> {
+            int index = topology.findIndex(asn);
+            return index >= 0 && topology.isMember(index) ? topology.getPolicy(index) : null;
+        });
+    }
+
+    /** Returns an oracle in which {@code policy} replaces that of its network. */
+    public Oracle withPolicy(Policy policy) {
+        return new Oracle(asn -> asn == policy.asn() ? policy : policies.apply(asn));
+    }
+
+    /** Returns the verdict that {@code verifier} must reach when every committed network answers. */
+    public Verdict getExpectedVerdict(int verifier, Update update) {
+        int[] path = reversePath(update);
+        if (isMalformed(update, path)) {
+            return Verdict.REFUSED;
+        }
+        return judgePath(update.role, policies.apply(verifier), path, (hop, isSender) -> {
+            Policy policy = policies.apply(path[isSender ? hop : hop + 1]);
+            return policy == null ? Answer.NONE : getTrueAnswer(policy, path[isSender ? hop + 1 : hop]);
+        });
+    }
+
+    /**
+     * Judges a result against the policies of the epochs that it cites, whether or not they are current. Each citation
+     * must be true in its epoch, a network must be cited in one epoch only, and a decided verdict must follow from
+     * the citations. Unknown and refused results are checked for their citations alone.
+     *
+     * @return a description of the first error, or null
+     */
+    public @Nullable String findError(int verifier, Update update, Result result, PolicyHistory history) {
+        String citationError = findCitationError(result, history);
+        if (citationError != null || !result.verdict.isDecided()) {
+            return citationError;
+        }
+        int[] path = reversePath(update);
+        if (isMalformed(update, path)) {
+            return "a malformed path got a decided verdict";
+        }
+        boolean hasVerifierHop = result.hopCount == path.length && result.asns[path.length] == verifier;
+        boolean hasPathHops = (hasVerifierHop || result.hopCount == path.length - 1)
+                && (result.hopCount == 0 || Arrays.equals(path, 0, path.length, result.asns, 0, path.length));
+        if (!hasPathHops) {
+            return "the hops of the result are not those of the path";
+        }
+        Policy verifierPolicy = policies.apply(verifier);
+        if (hasVerifierHop) {
+            if (result.getReceiverAnswer(path.length - 1) == Answer.NONE) {
+                return "the result does not cite the verifier's own commitment";
+            }
+            verifierPolicy = history.findPolicy(verifier, result.getReceiverEpoch(path.length - 1));
+        } else if (update.role != Role.OBSERVER && update.role != Role.UNSPECIFIED) {
+            return "the result has no hop to the verifier";
+        }
+        Verdict supported = judgePath(
+                hasVerifierHop ? update.role : Role.OBSERVER,
+                verifierPolicy,
+                path,
+                (hop, isSender) -> isSender ? result.getSenderAnswer(hop) : result.getReceiverAnswer(hop));
+        return supported == result.verdict
+                ? null
+                : "the verdict is " + Labels.format(result.verdict) + ", but its citations support "
+                        + Labels.format(supported);
+    }
+
+    private static @Nullable String findCitationError(Result result, PolicyHistory history) {
+        // Citation c is made by the AS at (c + 1) / 2: even citations by a hop's sender, odd ones by its receiver.
+        for (int citation = 0; citation < 2 * result.hopCount; citation++) {
+            Answer cited = getCitedAnswer(result, citation);
+            if (cited == Answer.NONE) {
+                continue;
+            }
+            int asn = result.asns[(citation + 1) / 2];
+            int subject = result.asns[citation / 2 + 1 - citation % 2];
+            int epoch = result.epochs[citation];
+            Policy policy = history.findPolicy(asn, epoch);
+            if (policy == null) {
+                return Asn.format(asn) + " is cited in epoch " + epoch + ", which it never committed";
+            }
+            Answer truth = getTrueAnswer(policy, subject);
+            if (cited != truth && !(cited == Answer.NOT_PROVIDER && truth == Answer.PEER)) {
+                return Asn.format(asn) + " is cited with " + Labels.format(cited) + " about " + Asn.format(subject)
+                        + ", but epoch " + epoch + " holds " + Labels.format(truth);
+            }
+            for (int earlier = 0; earlier < citation; earlier++) {
+                if (result.asns[(earlier + 1) / 2] == asn
+                        && result.epochs[earlier] != epoch
+                        && getCitedAnswer(result, earlier) != Answer.NONE) {
+                    return Asn.format(asn) + " is cited in epochs " + result.epochs[earlier] + " and " + epoch;
+                }
+            }
+        }
+        return null;
+    }
+
+    private static Answer getCitedAnswer(Result result, int citation) {
+        return citation % 2 == 0 ? result.getSenderAnswer(citation / 2) : result.getReceiverAnswer(citation / 2);
+    }
+
+    private static Answer getTrueAnswer(Policy policy, int subject) {
+        if (Arrays.binarySearch(policy.providers(), subject) >= 0) {
+            return Answer.PROVIDER;
+        }
+        return Arrays.binarySearch(policy.peers(), subject) >= 0 ? Answer.PEER : Answer.NOT_PROVIDER;
+    }
+
+    /** Returns the path origin first and without prepends. */
+    private static int[] reversePath(Update update) {
+        int[] path = new int[update.pathLength];
+        int length = 0;
+        for (int position = update.pathLength - 1; position >= 0; position--) {
+            if (length == 0 || path[length - 1] != update.path[position]) {
+                path[length++] = update.path[position];
+            }
+        }
+        return length == path.length ? path : Arrays.copyOf(path, length);
+    }
+
+    private static boolean isMalformed(Update update, int[] path) {
+        if (path.length == 0 || update.hasAsSet || update.pathLength > Update.MAX_PATH_LENGTH) {
+            return true;
+        }
+        for (int asn : path) {
+            if (asn == 0) {
+                return true;
+            }
+        }
+        return update.neighborAsn != 0 && update.neighborAsn != update.path[0] && update.role != Role.ROUTE_SERVER;
+    }
+
+    private static Verdict judgePath(Role role, @Nullable Policy verifierPolicy, int[] path, HopAnswers answers) {
+        int hopCount = path.length - 1;
+        if (role == Role.OBSERVER) {
+            return matchHops(hopCount, answers, true);
+        }
+        if (verifierPolicy == null) {
+            return Verdict.UNKNOWN;
+        }
+        int neighbor = path[hopCount];
+        Answer ownAnswer = getTrueAnswer(verifierPolicy, neighbor);
+        boolean isFromProvider = ownAnswer == Answer.PROVIDER;
+        if (role == Role.UNSPECIFIED) {
+            boolean isNeighbor =
+                    ownAnswer != Answer.NOT_PROVIDER || Arrays.binarySearch(verifierPolicy.customers(), neighbor) >= 0;
+            return matchHops(hopCount, answers, isFromProvider || !isNeighbor);
+        }
+        Verdict verdict = matchHops(hopCount, answers, isFromProvider);
+        boolean hasRoleConflict =
+                isFromProvider != (role == Role.PROVIDER) && verdict != matchHops(hopCount, answers, !isFromProvider);
+        return hasRoleConflict ? Verdict.UNKNOWN : verdict;
+    }
+
+    private static Verdict matchHops(int hopCount, HopAnswers answers, boolean mayDescend) {
+        int certainStates = ASCENDING;
+        int possibleStates = ASCENDING;
+        for (int hop = 0; hop < hopCount; hop++) {
+            Answer sender = answers.getAnswer(hop, true);
+            Answer receiver = answers.getAnswer(hop, false);
+            boolean isUp = sender == Answer.PROVIDER;
+            boolean isDown = receiver == Answer.PROVIDER;
+            if (!isUp && !isDown && (sender == Answer.NONE || receiver == Answer.NONE)) {
+                return Verdict.UNKNOWN;
+            }
+            certainStates =
+                    advanceStates(certainStates, isUp, sender == Answer.PEER && receiver == Answer.PEER, isDown);
+            possibleStates = advanceStates(
+                    possibleStates, isUp || sender == Answer.NONE, true, isDown || receiver == Answer.NONE);
+        }
+        int acceptedStates = mayDescend ? ASCENDING | DESCENDING : ASCENDING;
+        if ((certainStates & acceptedStates) != 0) {
+            return Verdict.VALID;
+        }
+        return (possibleStates & acceptedStates) == 0 ? Verdict.INVALID : Verdict.UNKNOWN;
+    }
+
+    private static int advanceStates(int states, boolean isUp, boolean isPeering, boolean isDown) {
+        boolean wasAscending = (states & ASCENDING) != 0;
+        boolean isDescending = (wasAscending && isPeering) || (states != 0 && isDown);
+        return (wasAscending && isUp ? ASCENDING : 0) | (isDescending ? DESCENDING : 0);
+    }
+}
