@@ -1,0 +1,108 @@
+package org.hopproof.gateway.stream;
+
+import io.netty.buffer.ByteBuf;
+import org.hopproof.core.path.Role;
+import org.hopproof.core.path.Update;
+import org.jspecify.annotations.Nullable;
+
+/** The wire form of an {@link Update}. Neither direction allocates for a well-formed update. */
+final class UpdateCodec {
+    /** With the longest path, this many communities still fit in one request frame. */
+    static final int MAX_COMMUNITY_COUNT = 8192;
+
+    private static final int FIXED_LENGTH = 12;
+    private static final int AS_SET_FLAG = 1;
+    private static final int EVIDENCE_FLAG = 2;
+    private static final Role[] ROLES = Role.values();
+
+    private UpdateCodec() {}
+
+    /** Returns why {@code update} is too large to encode, or null. */
+    static @Nullable String checkSize(Update update) {
+        if (update.pathLength > Update.MAX_PATH_LENGTH) {
+            return "as_path has " + update.pathLength + " ASNs; the limit is " + Update.MAX_PATH_LENGTH;
+        }
+        if (update.communityCount > MAX_COMMUNITY_COUNT) {
+            return "large_communities has " + update.communityCount + " values; the limit is " + MAX_COMMUNITY_COUNT;
+        }
+        return null;
+    }
+
+    static void writeUpdate(ByteBuf output, Update update, boolean withEvidence) {
+        int flags = (update.hasAsSet ? AS_SET_FLAG : 0) | (withEvidence ? EVIDENCE_FLAG : 0);
+        output.writeInt(flags << 24 | update.role.ordinal() << 16 | update.ipVersion << 8 | update.prefixLength);
+        output.writeInt(update.neighborAsn);
+        output.writeInt(update.pathLength << 16 | update.communityCount);
+        if (update.ipVersion == 4) {
+            output.writeInt((int) (update.prefixHigh >>> 32));
+        } else if (update.ipVersion == 6) {
+            output.writeLong(update.prefixHigh).writeLong(update.prefixLow);
+        }
+        writeInts(output, update.path, update.pathLength);
+        writeInts(output, update.communities, 3 * update.communityCount);
+    }
+
+    static void writeInts(ByteBuf output, int[] values, int count) {
+        for (int index = 0; index < count; index++) {
+            output.writeInt(values[index]);
+        }
+    }
+
+    /** Returns whether the well-formed update at {@code index} asks for proofs. */
+    static boolean isEvidenceRequested(ByteBuf input, int index) {
+        return (input.getByte(index) & EVIDENCE_FLAG) != 0;
+    }
+
+    /** Decodes the bytes from {@code index} to {@code end}. Returns why they are malformed, or null. */
+    static @Nullable String readUpdate(ByteBuf input, int index, int end, Update update) {
+        if (end - index < FIXED_LENGTH) {
+            return "the update has " + (end - index) + " bytes; expected at least " + FIXED_LENGTH;
+        }
+        int head = input.getInt(index);
+        int flags = head >>> 24;
+        int role = head >> 16 & 0xFF;
+        int ipVersion = head >> 8 & 0xFF;
+        int prefixLength = head & 0xFF;
+        int counts = input.getInt(index + 8);
+        int pathLength = counts >>> 16;
+        int communityCount = counts & 0xFFFF;
+        int addressLength = ipVersion == 4 ? 4 : ipVersion == 6 ? 16 : 0;
+        int expectedLength = FIXED_LENGTH + addressLength + 4 * pathLength + 12 * communityCount;
+        if (flags > (AS_SET_FLAG | EVIDENCE_FLAG)) {
+            return "flags " + flags + " has an undefined bit set";
+        }
+        if (role >= ROLES.length) {
+            return "role " + role + " is not between 0 and " + (ROLES.length - 1);
+        }
+        if (ipVersion != 0 && addressLength == 0) {
+            return "ip_version " + ipVersion + " is not 0, 4 or 6";
+        }
+        if (prefixLength > 8 * addressLength) {
+            return "prefix_length " + prefixLength + " exceeds " + 8 * addressLength;
+        }
+        if (end - index != expectedLength) {
+            return "the update has " + (end - index) + " bytes; its counts require " + expectedLength;
+        }
+        update.clear();
+        update.hasAsSet = (flags & AS_SET_FLAG) != 0;
+        update.role = ROLES[role];
+        update.neighborAsn = input.getInt(index + 4);
+        update.ipVersion = ipVersion;
+        update.prefixLength = prefixLength;
+        int position = index + FIXED_LENGTH;
+        if (ipVersion == 4) {
+            update.prefixHigh = (long) input.getInt(position) << 32;
+        } else if (ipVersion == 6) {
+            update.prefixHigh = input.getLong(position);
+            update.prefixLow = input.getLong(position + 8);
+        }
+        position += addressLength;
+        for (int count = 0; count < pathLength; count++, position += 4) {
+            update.addAsn(input.getInt(position));
+        }
+        for (; position < end; position += 12) {
+            update.addCommunity(input.getInt(position), input.getInt(position + 4), input.getInt(position + 8));
+        }
+        return checkSize(update);
+    }
+}
