@@ -156,6 +156,7 @@ public final class TopologyGenerator {
         int[] ranks = IntStream.range(hubRank + 1, networkCount).toArray();
         double[] sortKeys = new double[networkCount];
         Arrays.setAll(sortKeys, rank -> (rank + 0.01 * networkCount) * StrictMath.exp(4 * random.nextDouble()));
+        sortKeys[hubRank + 1] = 0; // The network with the most peers also has a large customer cone.
         IntArrays.stableSort(ranks, (first, second) -> Double.compare(sortKeys[first], sortKeys[second]));
 
         int[] peerCounts = new int[Math.max(2, (int) (PEERING_SHARE * networkCount))];
