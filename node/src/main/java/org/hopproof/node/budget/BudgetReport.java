@@ -1,0 +1,45 @@
+package org.hopproof.node.budget;
+
+import java.util.List;
+import org.hopproof.core.Labels;
+
+/**
+ * A budget's state, for its operator only: the counts tell customers from other networks. ASNs are unsigned.
+ *
+ * @param spentGuessCount guesses that are not yet refilled
+ * @param effectiveGuessLimit the secretly drawn limit
+ * @param hasSettingsOverride whether {@code settings} were set at run time and replace the configured ones
+ * @param refusedCount questions refused by this budget since the host started
+ */
+public record BudgetReport(
+        long asn,
+        String status,
+        BudgetSettings settings,
+        boolean hasSettingsOverride,
+        int spentGuessCount,
+        int effectiveGuessLimit,
+        int disclosedCount,
+        int publicSubjectCount,
+        long refusedCount,
+        List<Querier> queriers,
+        List<Long> blockedQueriers) {
+    /** What a budget does with a question that has no token and no public subject. */
+    public enum Status {
+        OPEN,
+        /** Open, with at least three quarters of a limit spent. */
+        NEAR_LIMIT,
+        EXHAUSTED,
+        TOKENS_ONLY,
+        /** The ledger was lost or rolled back; refusing until the operator resets it. */
+        LEDGER_LOST,
+        /** The ledger cannot be written; refusing until it can. */
+        LEDGER_FAILED
+    }
+
+    /** The subjects that one querier introduced within the window. */
+    public record Querier(long asn, boolean isExhausted, List<Long> subjects) {}
+
+    public Status parseStatus() {
+        return Labels.parse(Status.class, "status", status);
+    }
+}
