@@ -1,0 +1,94 @@
+package org.hopproof.gateway.bgp.message;
+
+import java.nio.ByteBuffer;
+
+/**
+ * A reusable big-endian cursor over one field of a message. Reading past the field's end throws {@link
+ * MalformedMessageException}, so a length field can never lead into a neighboring field. Not thread-safe.
+ */
+public final class ByteReader {
+    private ByteBuffer buffer = ByteBuffer.allocate(0);
+    private String fieldName = "message";
+    private int position;
+    private int limit;
+
+    /** Covers the first {@code length} bytes of {@code bytes}, which are not copied. */
+    public ByteReader wrap(String name, byte[] bytes, int length) {
+        if (buffer.array() != bytes) {
+            buffer = ByteBuffer.wrap(bytes);
+        }
+        fieldName = name;
+        position = 0;
+        limit = length;
+        return this;
+    }
+
+    /** Covers the unread bytes of {@code source}, which does not advance. */
+    public ByteReader copyRange(String name, ByteReader source) {
+        buffer = source.buffer;
+        fieldName = name;
+        position = source.position;
+        limit = source.limit;
+        return this;
+    }
+
+    /** Advances over {@code length} bytes and returns {@code target}, set to cover them. */
+    public ByteReader readField(String name, int length, ByteReader target) {
+        int start = advance(length);
+        target.buffer = buffer;
+        target.fieldName = name;
+        target.position = start;
+        target.limit = start + length;
+        return target;
+    }
+
+    public int getRemaining() {
+        return limit - position;
+    }
+
+    public boolean hasRemaining() {
+        return position < limit;
+    }
+
+    public void skip(int length) {
+        advance(length);
+    }
+
+    public void skipRemaining() {
+        position = limit;
+    }
+
+    public int readUnsignedByte() {
+        return buffer.get(advance(1)) & 0xFF;
+    }
+
+    public int readUnsignedShort() {
+        return buffer.getShort(advance(2)) & 0xFFFF;
+    }
+
+    public int readInt() {
+        return buffer.getInt(advance(4));
+    }
+
+    public long readLong() {
+        return buffer.getLong(advance(8));
+    }
+
+    public int readAsn(boolean hasFourByteAsns) {
+        return hasFourByteAsns ? readInt() : readUnsignedShort();
+    }
+
+    /** Reads {@code length} bytes into {@code target} at {@code targetOffset}. */
+    public void readBytes(byte[] target, int targetOffset, int length) {
+        System.arraycopy(buffer.array(), advance(length), target, targetOffset, length);
+    }
+
+    private int advance(int length) {
+        if (length < 0 || length > limit - position) {
+            throw new MalformedMessageException(fieldName + " is truncated: " + Integer.toUnsignedString(length)
+                    + " bytes are required and " + getRemaining() + " remain");
+        }
+        position += length;
+        return position - length;
+    }
+}

@@ -1,0 +1,115 @@
+package org.hopproof.gateway.bgp.message;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An index of one message's path attributes, checked as in RFC 7606. It refers to the message's bytes and is reused
+ * for the next message. Not thread-safe.
+ */
+public final class PathAttributes {
+    private static final int CODE_COUNT = 256;
+    private static final int MAX_ORIGIN = 2;
+
+    private final ByteReader[] values = new ByteReader[CODE_COUNT];
+    private final int[] flags = new int[CODE_COUNT];
+    private final int[] codes = new int[CODE_COUNT];
+    private final boolean[] isPresent = new boolean[CODE_COUNT];
+    private final ByteReader scratch = new ByteReader();
+    private int count;
+    private @Nullable String error;
+
+    public PathAttributes() {
+        Arrays.setAll(values, code -> new ByteReader());
+    }
+
+    /**
+     * Indexes all of {@code input}. An error that invalidates only this message's routes is left in {@link #getError}.
+     *
+     * @throws MalformedMessageException if the affected prefixes cannot be determined
+     */
+    public void parse(ByteReader input, boolean isInternalSession) {
+        while (count > 0) {
+            isPresent[codes[--count]] = false;
+        }
+        error = null;
+        while (input.hasRemaining()) {
+            int attributeFlags = input.readUnsignedByte();
+            int lengthSize = (attributeFlags & AttributeType.Flags.EXTENDED_LENGTH) == 0 ? 1 : 2;
+            if (input.getRemaining() < 1 + lengthSize) {
+                error = "the last path attribute has an incomplete header";
+                return;
+            }
+            int code = input.readUnsignedByte();
+            int length = lengthSize == 1 ? input.readUnsignedByte() : input.readUnsignedShort();
+            boolean hasPrefixes =
+                    code == AttributeType.MP_REACH_NLRI.code || code == AttributeType.MP_UNREACH_NLRI.code;
+            if (hasPrefixes && isPresent[code]) {
+                throw new MalformedMessageException("path attribute " + AttributeType.find(code) + " occurs twice");
+            }
+            if (length > input.getRemaining() && !hasPrefixes) {
+                error = "path attribute " + code + " has length " + length + " but " + input.getRemaining()
+                        + " bytes remain";
+                return;
+            }
+            if (isPresent[code]) {
+                input.skip(length);
+            } else {
+                input.readField("path attribute", length, values[code]);
+                addAttribute(code, attributeFlags, length, isInternalSession);
+            }
+        }
+        if (error == null && contains(AttributeType.ORIGIN)) {
+            int origin = getValue(AttributeType.ORIGIN, scratch).readUnsignedByte();
+            error = origin > MAX_ORIGIN ? "ORIGIN has the undefined value " + origin : null;
+        }
+    }
+
+    private void addAttribute(int code, int attributeFlags, int length, boolean isInternalSession) {
+        AttributeType type = AttributeType.find(code);
+        if (type != null && !type.isWellFormed(attributeFlags, length)) {
+            if (type.isDiscardedOnError(isInternalSession)) {
+                return;
+            }
+            error = "%s is malformed: flags 0x%02X, length %d".formatted(type, attributeFlags, length);
+        }
+        isPresent[code] = true;
+        flags[code] = attributeFlags;
+        codes[count++] = code;
+    }
+
+    /** Returns why the routes of this message must be treated as withdrawn, or null. */
+    public @Nullable String getError() {
+        return error;
+    }
+
+    public boolean contains(AttributeType type) {
+        return isPresent[type.code];
+    }
+
+    /** Returns {@code target}, set to cover the value of {@code type}; an absent attribute is empty. */
+    public ByteReader getValue(AttributeType type, ByteReader target) {
+        target.copyRange(type.name(), values[type.code]);
+        if (!isPresent[type.code]) {
+            target.skipRemaining();
+        }
+        return target;
+    }
+
+    /** Returns the number of attributes, unknown types included, which have indices in message order. */
+    public int getCount() {
+        return count;
+    }
+
+    public int getCodeAt(int index) {
+        return codes[index];
+    }
+
+    public int getFlagsAt(int index) {
+        return flags[codes[index]];
+    }
+
+    public ByteReader getValueAt(int index, ByteReader target) {
+        return target.copyRange("path attribute", values[codes[index]]);
+    }
+}
