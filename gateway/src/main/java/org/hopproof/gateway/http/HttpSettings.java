@@ -22,6 +22,9 @@ public record HttpSettings(
         List<String> hostNames) {
     public static final int DEFAULT_PORT = 8474;
 
+    /** The TLS server name with which a client asks for the host key, whatever certificate browsers are shown. */
+    static final String HOST_KEY_SERVER_NAME = "host-key.hopproof.invalid";
+
     public HttpSettings {
         listen = Objects.requireNonNullElse(listen, new Address("127.0.0.1", DEFAULT_PORT));
         hostNames = List.copyOf(Objects.requireNonNullElse(hostNames, List.of()));
