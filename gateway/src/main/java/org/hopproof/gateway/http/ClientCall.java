@@ -108,7 +108,8 @@ final class ClientCall extends InputStream {
         try {
             Object next = received.poll(timeout.toNanos(), TimeUnit.NANOSECONDS);
             if (next == null) {
-                throw new IOException("no response from the node at " + address + " within " + timeout.toMillis() + " ms");
+                throw new IOException(
+                        "no response from the node at " + address + " within " + timeout.toMillis() + " ms");
             }
             if (next instanceof Throwable failure) {
                 throw new IOException(
