@@ -21,6 +21,7 @@ import picocli.CommandLine.ScopeType;
         scope = ScopeType.INHERIT,
         subcommands = {
             CommandLine.HelpCommand.class,
+            org.hopproof.cli.lab.LabCommand.class,
         })
 public final class Main {
     private Main() {}

@@ -1,0 +1,99 @@
+package org.hopproof.lab.cluster;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Ends a lab when it is closed or when this JVM shuts down. If this JVM is killed instead, the lab's processes notice
+ * that their owner is gone and end the lab themselves. Thread-safe.
+ */
+final class Cleanup implements AutoCloseable {
+    private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(60);
+
+    private final LabFiles files;
+    private final boolean isTemporary;
+    private final Thread shutdownHook = new Thread(this::endLabUnchecked, "lab-cleanup");
+    private boolean hasEnded;
+
+    Cleanup(LabFiles files, boolean isTemporary) throws IOException {
+        this.files = files;
+        this.isTemporary = isTemporary;
+        files.writeOwner(ProcessId.getCurrent());
+        Runtime.getRuntime().addShutdownHook(shutdownHook);
+    }
+
+    /** Kills the lab's processes, except the caller, and waits until they have exited. */
+    static void killProcesses(LabFiles files) throws IOException {
+        List<ProcessId> processes = files.readProcessIds().stream()
+                .filter(process -> process.pid() != ProcessHandle.current().pid())
+                .toList();
+        processes.forEach(ProcessId::kill);
+        Polling.waitUntil(
+                "the processes of " + files.directory() + " to exit",
+                EXIT_TIMEOUT,
+                () -> processes.stream().noneMatch(ProcessId::checkAlive));
+    }
+
+    static void deleteTree(Path root) throws IOException {
+        if (Files.exists(root)) {
+            try (Stream<Path> paths = Files.walk(root)) {
+                for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+                    Files.delete(path);
+                }
+            }
+        }
+    }
+
+    /** Starts a process, unless the lab has ended: the shutdown hook runs beside the launcher. */
+    synchronized void startProcess(ProcessControl control) throws IOException {
+        if (hasEnded) {
+            throw new IOException("the start of the lab was interrupted");
+        }
+        control.start();
+    }
+
+    /** Lets the processes outlive this JVM. */
+    void cancel() throws IOException {
+        files.deleteOwner();
+        removeShutdownHook();
+    }
+
+    @Override
+    public void close() throws IOException {
+        removeShutdownHook();
+        endLab();
+    }
+
+    private void removeShutdownHook() {
+        try {
+            Runtime.getRuntime().removeShutdownHook(shutdownHook);
+        } catch (IllegalStateException shutdownInProgress) {
+            // The hook is running already, and ends the lab.
+        }
+    }
+
+    private synchronized void endLab() throws IOException {
+        if (!hasEnded) {
+            hasEnded = true;
+            killProcesses(files);
+            files.deleteOwner();
+            if (isTemporary) {
+                deleteTree(files.directory());
+            }
+        }
+    }
+
+    private void endLabUnchecked() {
+        try {
+            endLab();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,114 @@
+package org.hopproof.lab.cluster;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import org.hopproof.net.Json;
+
+/**
+ * The files through which a lab's launcher, its commands and its processes coordinate. They describe running
+ * processes, so they are replaced atomically but not synced. Thread-safe.
+ */
+record LabFiles(Path directory) {
+    /** What a process last reported. {@code leaderTerm} is 0 unless it is a log replica that leads. */
+    record Report(ProcessId process, boolean ready, long leaderTerm, long faultGeneration) {}
+
+    /** File locks belong to the whole JVM, so its threads take turns here first. */
+    private static final Object FAULTS_MONITOR = new Object();
+
+    Path getManifestFile() {
+        return directory.resolve("lab.json");
+    }
+
+    Path getTopologyFile() {
+        return directory.resolve("policies.jsonl");
+    }
+
+    Path getRunDirectory() {
+        return directory.resolve("run");
+    }
+
+    Path getOutputFile(String name) {
+        return getRunDirectory().resolve(name + ".log");
+    }
+
+    Optional<ProcessId> readProcessId(String name) throws IOException {
+        return readValue(name + ".pid.json", ProcessId.class);
+    }
+
+    /** Returns the last started process of each name, alive or not. */
+    List<ProcessId> readProcessIds() throws IOException {
+        List<ProcessId> processes = new ArrayList<>();
+        try (DirectoryStream<Path> pidFiles = Files.newDirectoryStream(getRunDirectory(), "*.pid.json")) {
+            for (Path pidFile : pidFiles) {
+                readValue(pidFile.getFileName().toString(), ProcessId.class).ifPresent(processes::add);
+            }
+        }
+        return processes;
+    }
+
+    void writeProcessId(String name, ProcessId process) throws IOException {
+        writeValue(name + ".pid.json", process);
+    }
+
+    Optional<Report> readReport(String name) throws IOException {
+        return readValue(name + ".report.json", Report.class);
+    }
+
+    void writeReport(String name, Report report) throws IOException {
+        writeValue(name + ".report.json", report);
+    }
+
+    /** Returns the process whose exit ends the lab. A detached lab has none. */
+    Optional<ProcessId> readOwner() throws IOException {
+        return readValue("owner.json", ProcessId.class);
+    }
+
+    void writeOwner(ProcessId owner) throws IOException {
+        writeValue("owner.json", owner);
+    }
+
+    void deleteOwner() throws IOException {
+        Files.deleteIfExists(getRunDirectory().resolve("owner.json"));
+    }
+
+    Faults readFaults() throws IOException {
+        return readValue("faults.json", Faults.class).orElse(Faults.NONE);
+    }
+
+    Faults updateFaults(UnaryOperator<Faults> change) throws IOException {
+        synchronized (FAULTS_MONITOR) {
+            try (FileChannel lockFile = FileChannel.open(
+                    getRunDirectory().resolve("faults.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+                lockFile.lock();
+                Faults changed = change.apply(readFaults());
+                writeValue("faults.json", changed);
+                return changed;
+            }
+        }
+    }
+
+    private <T> Optional<T> readValue(String fileName, Class<T> type) throws IOException {
+        try {
+            return Optional.of(
+                    Json.MAPPER.readValue(Files.readAllBytes(getRunDirectory().resolve(fileName)), type));
+        } catch (NoSuchFileException absent) {
+            return Optional.empty();
+        }
+    }
+
+    private void writeValue(String fileName, Object value) throws IOException {
+        Path temporary = Files.createTempFile(getRunDirectory(), "." + fileName, ".tmp");
+        Files.write(temporary, Json.MAPPER.writeValueAsBytes(value));
+        Files.move(temporary, getRunDirectory().resolve(fileName), StandardCopyOption.ATOMIC_MOVE);
+    }
+}

@@ -1,0 +1,34 @@
+package org.hopproof.lab.cluster;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+
+/** Waits for a condition that another process brings about. */
+public final class Polling {
+    /** A condition whose check reads files or sockets. */
+    @FunctionalInterface
+    public interface Condition {
+        boolean check() throws IOException;
+    }
+
+    private static final long MAX_INTERVAL_MILLIS = 50;
+
+    private Polling() {}
+
+    /** Returns once {@code condition} holds. After {@code timeout} it fails with "waiting for {@code subject}". */
+    public static void waitUntil(String subject, Duration timeout, Condition condition) throws IOException {
+        long startNanos = System.nanoTime();
+        for (long interval = 1; !condition.check(); interval = Math.min(2 * interval, MAX_INTERVAL_MILLIS)) {
+            if (System.nanoTime() - startNanos > timeout.toNanos()) {
+                throw new IOException("timed out after " + timeout.toSeconds() + " s waiting for " + subject);
+            }
+            try {
+                Thread.sleep(interval);
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                throw new InterruptedIOException("interrupted while waiting for " + subject);
+            }
+        }
+    }
+}

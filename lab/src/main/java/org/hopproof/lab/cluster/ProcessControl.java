@@ -1,0 +1,106 @@
+package org.hopproof.lab.cluster;
+
+import java.io.File;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.hopproof.lab.cluster.LabFiles.Report;
+import org.hopproof.lab.cluster.Manifest.Launch;
+
+/** Starts, signals and observes one process of a lab. Its state is in the lab's files, so any command can use it. */
+record ProcessControl(LabFiles files, Launch launch) {
+    private static final Duration SIGNAL_TIMEOUT = Duration.ofSeconds(60);
+    private static final int OUTPUT_TAIL_LINES = 15;
+    private static final Path SETSID = Path.of("/usr/bin/setsid");
+
+    String getName() {
+        return launch.name();
+    }
+
+    void start() throws IOException {
+        List<String> command = new ArrayList<>();
+        if (launch.detached() && Files.isExecutable(SETSID)) {
+            // In its own session, the process gets no signal that is meant for the terminal's jobs.
+            command.add(SETSID.toString());
+        }
+        command.addAll(launch.javaCommand());
+        command.addAll(List.of(files.directory().toString(), launch.kind().toString(), getName()));
+        Process process = new ProcessBuilder(command)
+                .directory(files.getRunDirectory().toFile())
+                .redirectInput(Redirect.from(new File("/dev/null")))
+                .redirectErrorStream(true)
+                .redirectOutput(Redirect.appendTo(files.getOutputFile(getName()).toFile()))
+                .start();
+        try {
+            files.writeProcessId(getName(), ProcessId.find(process.pid()).orElseThrow(this::createExitError));
+        } catch (IOException e) {
+            process.destroyForcibly();
+            throw e;
+        }
+    }
+
+    /** Returns the process if it is running or paused. */
+    Optional<ProcessId> findProcess() throws IOException {
+        return files.readProcessId(getName()).filter(ProcessId::checkAlive);
+    }
+
+    /** Returns the last report of the live process; reports of an earlier start are ignored. */
+    Optional<Report> findReport() throws IOException {
+        Optional<ProcessId> process = findProcess();
+        return files.readReport(getName()).filter(report -> process.equals(Optional.of(report.process())));
+    }
+
+    /** Returns whether the process is alive and not paused. */
+    boolean checkExecuting() throws IOException {
+        return findProcess()
+                .flatMap(ProcessId::sample)
+                .filter(sample -> !sample.isPaused())
+                .isPresent();
+    }
+
+    /** Returns whether the process is ready, and fails with the end of its output if it has exited. */
+    boolean checkReady() throws IOException {
+        if (findProcess().isEmpty()) {
+            throw createExitError();
+        }
+        return findReport().filter(Report::ready).isPresent();
+    }
+
+    void kill() throws IOException {
+        findProcess().ifPresent(ProcessId::kill);
+        Polling.waitUntil(
+                getName() + " to exit", SIGNAL_TIMEOUT, () -> findProcess().isEmpty());
+    }
+
+    void setPaused(boolean isPaused) throws IOException {
+        ProcessId process = findProcess()
+                .orElseThrow(() -> new IOException(getName() + " is stopped; start it with: hopproof lab restart"));
+        process.sendSignal(isPaused ? "STOP" : "CONT");
+        Polling.waitUntil(
+                getName() + (isPaused ? " to pause" : " to resume"),
+                SIGNAL_TIMEOUT,
+                () -> process.sample()
+                        .map(sample -> sample.isPaused() == isPaused)
+                        .orElse(true));
+    }
+
+    private IOException createExitError() {
+        Path outputFile = files.getOutputFile(getName());
+        try {
+            List<String> lines = new String(Files.readAllBytes(outputFile), StandardCharsets.UTF_8)
+                    .lines()
+                    .filter(line -> !line.startsWith("\tat "))
+                    .toList();
+            return new IOException(getName() + " exited before it was ready; its output ends with:\n"
+                    + String.join("\n", lines.subList(Math.max(0, lines.size() - OUTPUT_TAIL_LINES), lines.size())));
+        } catch (IOException e) {
+            return new IOException(getName() + " exited before it was ready, and " + outputFile + " is unreadable", e);
+        }
+    }
+}
