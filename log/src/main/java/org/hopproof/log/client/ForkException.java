@@ -1,0 +1,14 @@
+package org.hopproof.log.client;
+
+import java.io.IOException;
+import org.hopproof.log.directory.ChainHead;
+
+/** The log's hash chain does not extend what this process has already read: it was rolled back or has forked. */
+public final class ForkException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    ForkException(ChainHead known, ChainHead offered) {
+        super("the log was rolled back or has forked: this process has read up to " + known + ", but the log has "
+                + offered + "; if the federation operator confirms a forced recovery, restart this process");
+    }
+}

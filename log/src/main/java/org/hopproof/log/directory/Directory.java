@@ -1,0 +1,195 @@
+package org.hopproof.log.directory;
+
+import io.netty.buffer.ByteBuf;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.List;
+import org.hopproof.net.Fingerprint;
+
+/**
+ * The state of the log at one height: listed ASNs, members' keys, hosts and current commitments.
+ *
+ * <p>Immutable and thread-safe. Accessors take constant time and do not allocate; callers must not modify the arrays
+ * that they return. Network and host indices are append-only, so they mean the same in every later directory.
+ */
+public final class Directory {
+    public static final int MAX_SIZE = 1 << 20;
+    public static final int MAX_HOST_COUNT = 1 << 20;
+    private static final int FORMAT_VERSION = 1;
+
+    final Federation federation;
+    final int replicaRevision;
+    final ChainHead head;
+    final NetworkRecord[] networks;
+    final Int2IntOpenHashMap indexByAsn;
+    final HostTable hosts;
+    // Columns of networks, so that the verifier's lookups touch one cache line each.
+    final int[] asns;
+    final int[] epochs;
+    final int[] hostIndices;
+    final int memberCount;
+
+    Directory(DirectoryEditor editor, ChainHead head) {
+        this.head = head;
+        federation = editor.federation;
+        replicaRevision = editor.replicaRevision;
+        indexByAsn = editor.indexByAsn;
+        hosts = editor.hosts;
+        memberCount = editor.memberCount;
+        networks = editor.buildNetworks();
+        asns = editor.buildColumn(base -> base.asns, NetworkRecord::asn);
+        epochs = editor.buildColumn(base -> base.epochs, NetworkRecord::getEpoch);
+        hostIndices = editor.buildColumn(base -> base.hostIndices, NetworkRecord::hostIndex);
+    }
+
+    private Directory(Federation federation) {
+        this.federation = federation;
+        replicaRevision = 0;
+        head = ChainHead.createGenesis(federation.publicKey());
+        networks = new NetworkRecord[0];
+        indexByAsn = new Int2IntOpenHashMap(16, 0.5f);
+        indexByAsn.defaultReturnValue(-1);
+        hosts = new HostTable();
+        asns = new int[0];
+        epochs = asns;
+        hostIndices = asns;
+        memberCount = 0;
+    }
+
+    /** Returns the directory at height 0. */
+    public static Directory createEmpty(Federation federation) {
+        return new Directory(federation);
+    }
+
+    /** Returns the federation's key and its current replicas. */
+    public Federation getFederation() {
+        return federation;
+    }
+
+    /** Returns how many times the replica list has changed. */
+    public int getReplicaRevision() {
+        return replicaRevision;
+    }
+
+    public ChainHead getHead() {
+        return head;
+    }
+
+    /** Returns the number of blocks applied. Two directories of one federation with equal heights are equal. */
+    public long getHeight() {
+        return head.height();
+    }
+
+    /** Returns the number of listed ASNs, members or not. */
+    public int getSize() {
+        return asns.length;
+    }
+
+    public int getMemberCount() {
+        return memberCount;
+    }
+
+    /** Returns the index of {@code asn}, or -1 if it is not listed. */
+    public int findIndex(int asn) {
+        return indexByAsn.get(asn);
+    }
+
+    public int getAsn(int index) {
+        return asns[index];
+    }
+
+    public boolean isMember(int index) {
+        return networks[index].isMember();
+    }
+
+    /** Returns the current epoch, or 0 for a network that has no commitment, is no member or is revoked. */
+    public int getEpoch(int index) {
+        return epochs[index];
+    }
+
+    /** Returns the highest epoch ever committed, also before a revocation. The next commit must name this plus 1. */
+    public int getLastEpoch(int index) {
+        return networks[index].lastEpoch();
+    }
+
+    public int getLeafCount(int index) {
+        return networks[index].leafCount();
+    }
+
+    /** Returns the current root, which is empty when {@link #getEpoch} is 0. */
+    public byte[] getRoot(int index) {
+        return networks[index].root();
+    }
+
+    /** Returns the public Ed25519 key, which is empty for a non-member. */
+    public byte[] getSigningKey(int index) {
+        return networks[index].signingKey();
+    }
+
+    /** Returns the public X25519 key, which is empty for a non-member. */
+    public byte[] getAgreementKey(int index) {
+        return networks[index].agreementKey();
+    }
+
+    /** Returns the index of the host that speaks for the network, or -1. */
+    public int getHostIndex(int index) {
+        return hostIndices[index];
+    }
+
+    /** Returns how many times the network was bound to a different host: 1 after its first binding. */
+    public int getBindingCount(int index) {
+        return networks[index].bindingCount();
+    }
+
+    public int getHostCount() {
+        return hosts.getSize();
+    }
+
+    /** Returns a host's record. Its fingerprint never changes; its address may. */
+    public HostRecord getHost(int hostIndex) {
+        return hosts.getRow(hostIndex).host();
+    }
+
+    /** Returns the index of the host with this TLS key, or -1. */
+    public int findHostIndex(Fingerprint fingerprint) {
+        return hosts.findIndex(fingerprint);
+    }
+
+    /** Returns the number of members that are bound to the host now. */
+    public int getHostedCount(int hostIndex) {
+        return hosts.getRow(hostIndex).hostedCount();
+    }
+
+    /** Returns the highest ledger sequence number checkpointed for the host, or 0. */
+    public long getLedgerSequence(int hostIndex) {
+        return hosts.getRow(hostIndex).ledgerSequence();
+    }
+
+    int findRevision(int asn) {
+        int index = findIndex(asn);
+        return index < 0 ? 0 : networks[index].revision();
+    }
+
+    /** Writes a snapshot. */
+    public void writeTo(ByteBuf output) {
+        output.writeByte(FORMAT_VERSION).writeBytes(federation.publicKey()).writeInt(replicaRevision);
+        Binary.writeList(output, federation.replicas(), HostRecord::writeTo);
+        head.writeTo(output);
+        hosts.writeTo(output);
+        Binary.writeList(output, List.of(networks), NetworkRecord::writeTo);
+    }
+
+    public static Directory readFrom(ByteBuf input) {
+        Binary.requireVersion("directory snapshot", input.readByte(), FORMAT_VERSION);
+        byte[] federationKey = Binary.readFixed(input, SigningKey.KEY_LENGTH);
+        int replicaRevision = input.readInt();
+        Federation federation = Federation.of(federationKey, Binary.readList(input, HostRecord::readFrom));
+        ChainHead head = ChainHead.readFrom(input);
+        DirectoryEditor editor = new DirectoryEditor(createEmpty(federation));
+        editor.replicaRevision = replicaRevision;
+        editor.editHosts().readFrom(input);
+        for (int remaining = Binary.readCount(input); remaining > 0; remaining--) {
+            editor.putNetwork(NetworkRecord.readFrom(input));
+        }
+        return new Directory(editor, head);
+    }
+}

@@ -1,0 +1,184 @@
+package org.hopproof.log.directory;
+
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.ToIntFunction;
+import org.hopproof.core.BadInputException;
+import org.hopproof.core.path.Asn;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The log's state machine: applies commands or blocks to a directory and builds the next one. It copies only the
+ * columns that change. Deterministic; confined to one thread, and unusable after {@link #build()}.
+ */
+public final class DirectoryEditor {
+    /** The outcome of each command, and the block of those that changed the state, if any did. */
+    public record Execution(
+            List<Outcome> outcomes, @Nullable Block block) {}
+
+    private final Directory base;
+    private final Int2ObjectMap<NetworkRecord> changes = new Int2ObjectOpenHashMap<>();
+    private ChainHead head;
+
+    Federation federation;
+    int replicaRevision;
+    Int2IntOpenHashMap indexByAsn;
+    HostTable hosts;
+    int memberCount;
+
+    public DirectoryEditor(Directory base) {
+        this.base = base;
+        head = base.head;
+        federation = base.federation;
+        replicaRevision = base.replicaRevision;
+        indexByAsn = base.indexByAsn;
+        hosts = base.hosts;
+        memberCount = base.memberCount;
+    }
+
+    /** Executes commands whose signatures are already verified; checks that each signer has the authority. */
+    public Execution executeCommands(List<Command> commands) {
+        List<Outcome> outcomes = new ArrayList<>(commands.size());
+        List<Command> applied = new ArrayList<>();
+        for (Command command : commands) {
+            Outcome outcome = executeCommand(command);
+            outcomes.add(outcome);
+            if (outcome.status() == Outcome.Status.APPLIED) {
+                applied.add(command);
+            }
+        }
+        if (applied.isEmpty()) {
+            return new Execution(outcomes, null);
+        }
+        Block block = Block.create(head, applied);
+        head = block.head();
+        return new Execution(outcomes, block);
+    }
+
+    private Outcome executeCommand(Command command) {
+        Operation operation = command.operation();
+        if (operation.isInEffect(this)) {
+            return Outcome.DUPLICATE;
+        }
+        if (!Arrays.equals(command.signer(), getAuthorizedKey(operation))) {
+            int asn = operation.getSignerAsn();
+            return Outcome.reject("the signer is not the current key of "
+                    + (asn == 0 ? "the federation" : "member " + Asn.format(asn)));
+        }
+        String conflict = operation.findConflict(this);
+        if (conflict != null) {
+            return Outcome.reject(conflict);
+        }
+        operation.applyTo(this);
+        return Outcome.APPLIED;
+    }
+
+    /** Sees each operation of a block just before it is applied. */
+    @FunctionalInterface
+    public interface Observer {
+        void observeOperation(int position, Operation operation, byte[] authorizedKey);
+    }
+
+    public void applyBlock(Block.Delta delta) {
+        applyBlock(delta, (position, operation, authorizedKey) -> {});
+    }
+
+    /** Applies the next block of the chain. Raises {@link BadInputException} if an operation breaks a rule. */
+    public void applyBlock(Block.Delta delta, Observer observer) {
+        List<Operation> operations = delta.decodeOperations();
+        for (int position = 0; position < operations.size(); position++) {
+            Operation operation = operations.get(position);
+            byte[] key = getAuthorizedKey(operation);
+            String conflict = key.length == 0 ? "its signer is not a member" : operation.findConflict(this);
+            if (conflict != null) {
+                throw new BadInputException("block " + (head.height() + 1) + ", command " + position + ": " + conflict);
+            }
+            observer.observeOperation(position, operation, key);
+            operation.applyTo(this);
+        }
+        head = head.extend(delta.operations(), delta.signatureHash());
+    }
+
+    public ChainHead getHead() {
+        return head;
+    }
+
+    /** Returns the index of {@code asn}, or -1 if it is not listed. */
+    public int findIndex(int asn) {
+        return indexByAsn.get(asn);
+    }
+
+    public Directory build() {
+        return head.equals(base.head) ? base : new Directory(this, head);
+    }
+
+    private byte[] getAuthorizedKey(Operation operation) {
+        int asn = operation.getSignerAsn();
+        return asn == 0 ? federation.publicKey() : getNetwork(asn).signingKey();
+    }
+
+    int getSize() {
+        return indexByAsn.size();
+    }
+
+    /** Returns the row of {@code asn}; an unlisted ASN reads as a listed non-member. */
+    NetworkRecord getNetwork(int asn) {
+        int index = findIndex(asn);
+        if (index < 0) {
+            return NetworkRecord.createListed(asn);
+        }
+        NetworkRecord changed = changes.get(index);
+        return changed != null ? changed : base.networks[index];
+    }
+
+    /** Replaces a row, listing its ASN first if necessary. */
+    void putNetwork(NetworkRecord network) {
+        NetworkRecord previous = getNetwork(network.asn());
+        if (findIndex(network.asn()) < 0) {
+            if (indexByAsn == base.indexByAsn) {
+                indexByAsn = indexByAsn.clone();
+            }
+            indexByAsn.put(network.asn(), indexByAsn.size());
+        }
+        changes.put(findIndex(network.asn()), network);
+        memberCount += (network.isMember() ? 1 : 0) - (previous.isMember() ? 1 : 0);
+        if (network.hostIndex() != previous.hostIndex()) {
+            editHosts().addHostedCount(previous.hostIndex(), -1);
+            editHosts().addHostedCount(network.hostIndex(), 1);
+        }
+    }
+
+    HostTable editHosts() {
+        if (hosts == base.hosts) {
+            hosts = hosts.copy();
+        }
+        return hosts;
+    }
+
+    NetworkRecord[] buildNetworks() {
+        if (changes.isEmpty()) {
+            return base.networks;
+        }
+        NetworkRecord[] networks = Arrays.copyOf(base.networks, getSize());
+        changes.int2ObjectEntrySet().forEach(change -> networks[change.getIntKey()] = change.getValue());
+        return networks;
+    }
+
+    int[] buildColumn(Function<Directory, int[]> getColumn, ToIntFunction<NetworkRecord> getValue) {
+        int[] shared = getColumn.apply(base);
+        int[] column = shared.length == getSize() ? shared : Arrays.copyOf(shared, getSize());
+        for (Int2ObjectMap.Entry<NetworkRecord> change : changes.int2ObjectEntrySet()) {
+            int value = getValue.applyAsInt(change.getValue());
+            if (column[change.getIntKey()] != value) {
+                column = column == shared ? shared.clone() : column;
+                column[change.getIntKey()] = value;
+            }
+        }
+        return column;
+    }
+}
