@@ -140,7 +140,7 @@ public final class DirectoryEditor {
     void putNetwork(NetworkRecord network) {
         NetworkRecord previous = getNetwork(network.asn());
         if (findIndex(network.asn()) < 0) {
-            if (indexByAsn == base.indexByAsn) {
+            if (getSize() == base.getSize()) {
                 indexByAsn = indexByAsn.clone();
             }
             indexByAsn.put(network.asn(), indexByAsn.size());
