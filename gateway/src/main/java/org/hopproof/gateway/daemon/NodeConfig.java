@@ -1,0 +1,79 @@
+package org.hopproof.gateway.daemon;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.hopproof.core.BadInputException;
+import org.hopproof.gateway.http.HttpSettings;
+import org.hopproof.net.Address;
+import org.hopproof.net.DurableFiles;
+import org.hopproof.net.Json;
+import org.hopproof.node.budget.BudgetSettings;
+
+/**
+ * A host's configuration file (TOML). It holds no secret: keys, credentials and policies are in the data directory.
+ * Fields are public so that a launcher can fill them in; each starts at its default. Not thread-safe.
+ */
+public final class NodeConfig {
+    public static final int DEFAULT_PEER_PORT = 8472;
+    public static final int DEFAULT_STREAM_PORT = 8473;
+
+    /** The name of the host's TLS key file in the data directory. */
+    public static final String IDENTITY_FILE_NAME = "host.pem";
+
+    private static final int FORMAT_VERSION = 1;
+    private static final int MAX_THREAD_COUNT = 1024;
+
+    public int version = FORMAT_VERSION;
+
+    /** A relative path in a file is relative to that file's directory. */
+    public String dataDirectory = "data";
+
+    public String federationFile = "federation.toml";
+
+    /** Where other hosts send questions. They find the public address in the directory. */
+    public Address peerListen = new Address("127.0.0.1", DEFAULT_PEER_PORT);
+
+    public Address streamListen = new Address("127.0.0.1", DEFAULT_STREAM_PORT);
+
+    /** The number of event loops for verifiers and questions; 0 means one for each processor. */
+    public int threads;
+
+    /** The longest time spent compiling the hot path before the host reports ready; 0 skips the warm-up. */
+    public int warmUpSeconds = 4;
+
+    public BudgetSettings budget = BudgetSettings.DEFAULT;
+    public HttpSettings http = HttpSettings.of(new Address("127.0.0.1", HttpSettings.DEFAULT_PORT));
+
+    private Path baseDirectory = Path.of("");
+
+    public static NodeConfig load(Path file) throws IOException {
+        NodeConfig config = Json.readFile(Json.TOML, file, NodeConfig.class);
+        config.baseDirectory = requireNonNull(file.toAbsolutePath().getParent());
+        checkRange(file, "version", config.version, FORMAT_VERSION, FORMAT_VERSION);
+        checkRange(file, "threads", config.threads, 0, MAX_THREAD_COUNT);
+        checkRange(file, "warm_up_seconds", config.warmUpSeconds, 0, 60);
+        return config;
+    }
+
+    private static void checkRange(Path file, String field, int value, int min, int max) {
+        if (value < min || value > max) {
+            String expected = min == max ? String.valueOf(min) : "between " + min + " and " + max;
+            throw new BadInputException(file + ": " + field + " " + value + " is not " + expected);
+        }
+    }
+
+    public void save(Path file) throws IOException {
+        DurableFiles.writePublic(file, Json.TOML.writeValueAsBytes(this));
+    }
+
+    /** Resolves a path that this configuration names. */
+    public Path resolvePath(String path) {
+        return baseDirectory.resolve(path);
+    }
+
+    public int resolveThreadCount() {
+        return threads > 0 ? threads : Runtime.getRuntime().availableProcessors();
+    }
+}
