@@ -6,6 +6,8 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import org.hopproof.cli.operator.EventsCommand;
+import org.hopproof.cli.operator.PolicyCommand;
 import org.hopproof.core.BadInputException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -20,6 +22,8 @@ import picocli.CommandLine.ScopeType;
         mixinStandardHelpOptions = true,
         scope = ScopeType.INHERIT,
         subcommands = {
+            PolicyCommand.class,
+            EventsCommand.class,
             CommandLine.HelpCommand.class,
             org.hopproof.cli.lab.LabCommand.class,
         })

@@ -93,6 +93,16 @@ public final class ResultJson {
         }
     }
 
+    /** Writes {@code explanation}, and for a leak the index {@code leak_hop} and its sender {@code leaker}. */
+    public static void writeExplanationFields(JsonGenerator generator, Result result) throws IOException {
+        generator.writeStringField("explanation", ResultText.describeCause(result));
+        int leakHop = ResultText.findLeakHop(result);
+        if (leakHop >= 0) {
+            generator.writeNumberField("leak_hop", leakHop);
+            generator.writeNumberField("leaker", Asn.toLong(result.asns[leakHop]));
+        }
+    }
+
     private static void writeHop(JsonGenerator generator, Result result, int hop) throws IOException {
         generator.writeStartObject();
         writeUnsigned(generator, FROM, result.asns[hop]);

@@ -44,7 +44,7 @@ public final class TextLines {
         }
     }
 
-    private static BufferedReader createReader(InputStream raw) throws IOException {
+    static BufferedReader createReader(InputStream raw) throws IOException {
         InputStream input = new BufferedInputStream(raw);
         byte[] signature = peekSignature(input);
         if (GzipCompressorInputStream.matches(signature, signature.length)) {

@@ -1,0 +1,84 @@
+package org.hopproof.cli.operator;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.stream.Collectors;
+import org.hopproof.cli.TargetOptions;
+import org.hopproof.gateway.format.PolicyChange;
+import org.hopproof.gateway.format.PolicyList;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** What the commands that change a policy share: the target, the dry run and the report. */
+final class ChangeOptions {
+    @Spec(Spec.Target.MIXEE)
+    private CommandSpec spec;
+
+    @Mixin
+    private TargetOptions target;
+
+    @Option(
+            names = "--dry-run",
+            description = "Shows the difference and the watched routes whose verdict would change.")
+    private boolean isDryRun;
+
+    @Option(names = "--json", description = "Prints JSON.")
+    private boolean isJson;
+
+    int getAsn() throws IOException {
+        return target.loadProfile().asn();
+    }
+
+    /** Sends {@code change} and prints the report, which for a real change follows the log's acknowledgement. */
+    void submitChange(PolicyChange change) throws IOException {
+        JsonNode report = target.createClient().sendPolicyChange(change, isDryRun);
+        PrintWriter output = spec.commandLine().getOut();
+        if (isJson) {
+            output.println(report);
+            return;
+        }
+        String outcome =
+                isDryRun ? "dry run against" : report.path("changes").isEmpty() ? "unchanged at" : "acknowledged at";
+        output.println("AS" + report.path("asn") + ": " + outcome + " epoch " + report.path("epoch"));
+        for (PolicyList list : PolicyList.values()) {
+            output.println(formatList(report, list.getFieldName()));
+        }
+        if (isDryRun) {
+            printRoutes(report, output);
+        }
+    }
+
+    private static String formatList(JsonNode report, String name) {
+        String difference = joinValues(report.path("changes").path("add_" + name), " +")
+                + joinValues(report.path("changes").path("remove_" + name), " -");
+        return "  %-10s%s (%s in all)"
+                .formatted(
+                        name + ":",
+                        difference.isEmpty() ? " unchanged" : difference,
+                        report.path("counts").path(name));
+    }
+
+    private static void printRoutes(JsonNode report, PrintWriter output) {
+        long changedCount = report.path("changed_route_count").asLong();
+        output.println(changedCount + " of " + report.path("watched_route_count") + " watched routes would change");
+        JsonNode routes = report.path("changed_routes");
+        for (JsonNode route : routes) {
+            output.println("  %s -> %s  %s %s"
+                    .formatted(
+                            route.path("before").asText(),
+                            route.path("after").asText(),
+                            route.path("prefix").asText("-"),
+                            joinValues(route.path("as_path"), " ")));
+        }
+        if (changedCount > routes.size()) {
+            output.println("  and " + (changedCount - routes.size()) + " more");
+        }
+    }
+
+    private static String joinValues(JsonNode array, String valuePrefix) {
+        return array.valueStream().map(value -> valuePrefix + value).collect(Collectors.joining());
+    }
+}

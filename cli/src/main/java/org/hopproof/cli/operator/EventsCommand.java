@@ -1,0 +1,70 @@
+package org.hopproof.cli.operator;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import org.hopproof.cli.TargetOptions;
+import org.hopproof.net.Json;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The {@code events} command. */
+@Command(name = "events", description = "Prints the latest leaks that a node has found, and with --follow new ones.")
+public final class EventsCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec spec;
+
+    @Mixin
+    private TargetOptions target;
+
+    @Option(
+            names = {"-n", "--recent"},
+            paramLabel = "COUNT",
+            description = "The number of earlier leaks to print (default: ${DEFAULT-VALUE}).")
+    private int recentCount = 100;
+
+    @Option(
+            names = {"-f", "--follow"},
+            description = "Keeps printing leaks until interrupted.")
+    private boolean isFollowing;
+
+    @Option(names = "--json", description = "Prints JSON Lines.")
+    private boolean isJson;
+
+    @Override
+    public Integer call() throws IOException {
+        PrintWriter output = spec.commandLine().getOut();
+        try (BufferedReader events =
+                target.createClient().openLines("events?recent=" + recentCount + "&follow=" + isFollowing)) {
+            for (String line = events.readLine(); line != null; line = events.readLine()) {
+                output.println(isJson ? line : formatEvent(Json.MAPPER.readTree(line)));
+                if (output.checkError() || System.out.checkError()) {
+                    break;
+                }
+            }
+        }
+        return ExitCode.OK;
+    }
+
+    private static String formatEvent(JsonNode event) {
+        if (event.has("missed_count")) {
+            return event.path("missed_count") + " leaks were missed because this client read too slowly";
+        }
+        return "%s  %s  %s  %s"
+                .formatted(
+                        event.path("time").asText(),
+                        event.path("prefix").asText("-"),
+                        event.path("as_path")
+                                .valueStream()
+                                .map(JsonNode::toString)
+                                .collect(Collectors.joining(" ")),
+                        event.path("explanation").asText());
+    }
+}

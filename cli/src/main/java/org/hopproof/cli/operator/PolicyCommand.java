@@ -1,0 +1,111 @@
+package org.hopproof.cli.operator;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.Map;
+import org.hopproof.cli.TargetOptions;
+import org.hopproof.core.BadInputException;
+import org.hopproof.gateway.format.PolicyChange;
+import org.hopproof.gateway.format.PolicyFile;
+import org.hopproof.gateway.format.PolicyJson;
+import org.hopproof.gateway.format.PolicyList;
+import org.hopproof.gateway.input.PolicyReader;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** The {@code policy} commands. */
+@Command(name = "policy", description = "Shows or changes a network's providers, peers and customers.")
+public final class PolicyCommand {
+    @Spec
+    private CommandSpec spec;
+
+    @Command(name = "show", description = "Prints the policy as a file that 'policy set' reads back.")
+    void showPolicy(@Mixin TargetOptions target, @Option(names = "--json", description = "Prints JSON.") boolean isJson)
+            throws IOException {
+        JsonNode policy = target.createClient().get("policy", JsonNode.class);
+        PrintWriter output = spec.commandLine().getOut();
+        if (isJson) {
+            output.println(policy);
+        } else {
+            output.println("# Policy of AS" + policy.path("asn") + " at epoch " + policy.path("epoch")
+                    + ". It is secret. Apply an edited copy with 'hopproof policy set FILE'.");
+            output.print(PolicyFile.format(PolicyJson.read(policy)));
+            output.flush();
+        }
+    }
+
+    @Command(
+            name = "set",
+            description = "Replaces the lists that a file or the options give. An omitted list stays as it is.")
+    void setPolicy(@Mixin ChangeOptions options, @Mixin ListOptions lists, @Mixin FileArgument argument)
+            throws IOException {
+        Path file = argument.findFile();
+        PolicyChange change = file == null ? new PolicyChange() : PolicyReader.readPolicyFile(file, options.getAsn());
+        lists.parseLists().forEach(change::set);
+        if (change.isEmpty()) {
+            throw new BadInputException("give a policy file, or --providers, --peers or --customers");
+        }
+        options.submitChange(change);
+    }
+
+    @Command(name = "add", description = "Adds neighbors, all of them in one epoch.")
+    void addNeighbors(@Mixin ChangeOptions options, @Mixin ListOptions lists) throws IOException {
+        PolicyChange change = new PolicyChange();
+        requireLists(lists).forEach(change::add);
+        options.submitChange(change);
+    }
+
+    @Command(name = "remove", description = "Removes neighbors, all of them in one epoch.")
+    void removeNeighbors(@Mixin ChangeOptions options, @Mixin ListOptions lists) throws IOException {
+        PolicyChange change = new PolicyChange();
+        requireLists(lists).forEach(change::remove);
+        options.submitChange(change);
+    }
+
+    @Command(
+            name = "import",
+            description = "Sets all three lists from a CAIDA as-rel file, or the providers from the ASPA records in"
+                    + " the JSON output of Routinator or rpki-client.")
+    void importPolicy(@Mixin ChangeOptions options, @Mixin FileArgument argument) throws IOException {
+        Path file = argument.findFile();
+        if (file == null) {
+            throw new BadInputException("give the as-rel or ASPA JSON file to import");
+        }
+        options.submitChange(PolicyReader.importPolicy(file, options.getAsn()));
+    }
+
+    private static Map<PolicyList, int[]> requireLists(ListOptions options) {
+        Map<PolicyList, int[]> lists = options.parseLists();
+        if (lists.values().stream().allMatch(asns -> asns.length == 0)) {
+            throw new BadInputException("give at least one ASN with --providers, --peers or --customers");
+        }
+        return lists;
+    }
+
+    /** A file, given by position or by option. */
+    static final class FileArgument {
+        @Parameters(arity = "0..1", paramLabel = "FILE", description = "The file to read.")
+        private @Nullable Path positionalFile;
+
+        @Option(
+                names = {"--file", "--input"},
+                paramLabel = "FILE",
+                description = "The same as the FILE argument.")
+        private @Nullable Path optionFile;
+
+        @Nullable
+        Path findFile() {
+            if (positionalFile != null && optionFile != null) {
+                throw new BadInputException("two files are given: " + positionalFile + " and " + optionFile);
+            }
+            return positionalFile == null ? optionFile : positionalFile;
+        }
+    }
+}
