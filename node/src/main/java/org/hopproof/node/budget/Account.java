@@ -66,8 +66,11 @@ final class Account {
     /** Forgets what has outlived its window. */
     void removeExpired(long nowMillis, IntPredicate isNeighbor) {
         refillEndMillis.values().removeIf((long endMillis) -> endMillis <= nowMillis);
-        if (freeSubjects.values().removeIf(subject -> subject.isExpired(nowMillis))) {
-            publicSubjects.removeIf(subject -> !isNeighbor.test(subject) && !freeSubjects.containsKey(subject));
+        if (!freeSubjects.isEmpty()) {
+            publicSubjects.removeIf(subject -> freeSubjects.containsKey(subject)
+                    && freeSubjects.get(subject).isExpired(nowMillis)
+                    && !isNeighbor.test(subject));
+            freeSubjects.values().removeIf(subject -> subject.isExpired(nowMillis));
         }
     }
 

@@ -24,7 +24,9 @@ final class AsnSet {
     }
 
     void removeIf(IntPredicate predicate) {
-        sorted = Arrays.stream(sorted).filter(predicate.negate()).toArray();
+        if (sorted.length > 0) {
+            sorted = Arrays.stream(sorted).filter(predicate.negate()).toArray();
+        }
     }
 
     void clear() {
