@@ -11,12 +11,18 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.hopproof.core.path.Asn;
+import org.hopproof.log.client.LogMirror;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.net.Clock;
+import org.hopproof.net.Fingerprint;
 import org.hopproof.node.budget.BudgetReport.Status;
 import org.hopproof.node.budget.LedgerEntry.EntryType;
 import org.hopproof.node.budget.LedgerFiles.Content;
@@ -29,6 +35,9 @@ public final class BudgetGroup implements Closeable {
     private static final long REFRESH_INTERVAL_SECONDS = 5;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(BudgetGroup.class);
+
+    /** A network that is bound to this host, and so may sign its checkpoints. */
+    public record Signer(int asn, NetworkKeys keys) {}
 
     private final Clock clock;
     private final BudgetStateStore store;
@@ -99,6 +108,14 @@ public final class BudgetGroup implements Closeable {
                     lostCount,
                     specs.size());
         }
+    }
+
+    /** Keeps the checkpoint of {@code host} in the log current until this group is closed. */
+    public void startCheckpoints(
+            LogMirror mirror, Fingerprint host, Function<Directory, Optional<Signer>> signerSource) {
+        LedgerCheckpointer checkpointer = new LedgerCheckpointer(ledger, mirror, host, signerSource);
+        maintenance.scheduleWithFixedDelay(
+                checkpointer::appendIfDue, 0, LedgerCheckpointer.POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     public Budget getBudget(int asn) {
