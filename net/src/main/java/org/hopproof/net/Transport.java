@@ -65,8 +65,14 @@ public final class Transport implements AutoCloseable {
 
     /** Binds {@code address} and returns the server channel. Accepted connections are spread over the event loops. */
     public Channel listen(Address address, Consumer<Channel> initializer) throws IOException {
+        return listen(group, address, initializer);
+    }
+
+    /** Binds {@code address} so that accepted connections run on {@code eventLoops}, which may be a single one. */
+    public static Channel listen(EventLoopGroup eventLoops, Address address, Consumer<Channel> initializer)
+            throws IOException {
         ChannelFuture future = new ServerBootstrap()
-                .group(group.next(), group)
+                .group(eventLoops.next(), eventLoops)
                 .channel(Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childOption(ChannelOption.SO_KEEPALIVE, true)

@@ -5,13 +5,12 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.hopproof.core.path.Update;
 
 /**
- * Assigns a dense index to each distinct (peer, prefix, path identifier), so that a route's other state can be held in
+ * Assigns a dense index to each distinct (prefix, path identifier), so that a route's other state can be held in
  * flat arrays. An index is stable until its route is removed, and is then reused. Not thread-safe.
  */
 public final class RouteTable {
     public static final int ABSENT = -1;
     public static final int MAX_CAPACITY = 1 << 27;
-    public static final int MAX_PEER_ID = (1 << 20) - 1;
 
     /*
      * A chained hash table in one long[]. Each entry has three key words and a link word, so that a lookup reads one
@@ -21,7 +20,7 @@ public final class RouteTable {
     private static final int ENTRY_LENGTH = 4;
     private static final int QUALIFIER = 2;
     private static final int LINK = 3;
-    private static final int INITIAL_CAPACITY = 256;
+    private static final int INITIAL_CAPACITY = 16;
 
     /** Secret, because outside networks choose the prefixes. */
     private final long seed = ThreadLocalRandom.current().nextLong();
@@ -41,9 +40,9 @@ public final class RouteTable {
         return indexLimit;
     }
 
-    /** Returns the index of {@code route}'s prefix from that peer with that path identifier, or {@link #ABSENT}. */
-    public int find(int peerId, Update route, int pathId) {
-        long qualifier = packQualifier(peerId, route, pathId);
+    /** Returns the index of {@code route}'s prefix with that path identifier, or {@link #ABSENT}. */
+    public int find(Update route, int pathId) {
+        long qualifier = packQualifier(route, pathId);
         int index = buckets[hashKey(route, qualifier) & (buckets.length - 1)];
         while (index != ABSENT) {
             int offset = ENTRY_LENGTH * index;
@@ -58,7 +57,7 @@ public final class RouteTable {
     }
 
     /** Adds a key that is absent and returns its index. */
-    public int add(int peerId, Update route, int pathId) {
+    public int add(Update route, int pathId) {
         int index = firstFreeIndex;
         if (index != ABSENT) {
             firstFreeIndex = getNext(index);
@@ -68,7 +67,7 @@ public final class RouteTable {
             }
             index = indexLimit++;
         }
-        long qualifier = packQualifier(peerId, route, pathId);
+        long qualifier = packQualifier(route, pathId);
         int offset = ENTRY_LENGTH * index;
         entries[offset] = route.prefixHigh;
         entries[offset + 1] = route.prefixLow;
@@ -100,10 +99,6 @@ public final class RouteTable {
         return entries[ENTRY_LENGTH * index + QUALIFIER] != 0;
     }
 
-    public int getPeerId(int index) {
-        return (int) (entries[ENTRY_LENGTH * index + QUALIFIER] >>> 44);
-    }
-
     public int getPathId(int index) {
         return (int) entries[ENTRY_LENGTH * index + QUALIFIER];
     }
@@ -114,11 +109,11 @@ public final class RouteTable {
         target.prefixHigh = entries[offset];
         target.prefixLow = entries[offset + 1];
         target.prefixLength = (int) (entries[offset + QUALIFIER] >>> 32) & 0xFF;
-        target.ipVersion = (int) (entries[offset + QUALIFIER] >>> 40) & 0xF;
+        target.ipVersion = (int) (entries[offset + QUALIFIER] >>> 40);
     }
 
-    private static long packQualifier(int peerId, Update route, int pathId) {
-        return (long) (peerId << 12 | route.ipVersion << 8 | route.prefixLength) << 32 | Integer.toUnsignedLong(pathId);
+    private static long packQualifier(Update route, int pathId) {
+        return (long) (route.ipVersion << 8 | route.prefixLength) << 32 | Integer.toUnsignedLong(pathId);
     }
 
     private int hashKey(Update route, long qualifier) {

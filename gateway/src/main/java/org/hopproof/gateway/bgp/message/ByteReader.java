@@ -1,5 +1,6 @@
 package org.hopproof.gateway.bgp.message;
 
+import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 
 /**
@@ -78,9 +79,10 @@ public final class ByteReader {
         return hasFourByteAsns ? readInt() : readUnsignedShort();
     }
 
-    /** Reads {@code length} bytes into {@code target} at {@code targetOffset}. */
-    public void readBytes(byte[] target, int targetOffset, int length) {
-        System.arraycopy(buffer.array(), advance(length), target, targetOffset, length);
+    /** Appends the unread bytes to {@code output}. */
+    public void readRemaining(ByteBuf output) {
+        int length = getRemaining();
+        output.writeBytes(buffer.array(), advance(length), length);
     }
 
     private int advance(int length) {

@@ -72,7 +72,7 @@ public final class UpdateParser {
         Family reachFamily = readFamily(AttributeType.MP_REACH_NLRI, reach);
         if (reachFamily != null) {
             int nextHopLength = reach.readUnsignedByte();
-            if (nextHopLength != 4 && nextHopLength != 16 && nextHopLength != 32) {
+            if (nextHopLength != 16 && nextHopLength != 32 && (nextHopLength != 4 || reachFamily != Family.IPV4)) {
                 throw new MalformedMessageException("MP_REACH_NLRI has a next hop of " + nextHopLength + " bytes");
             }
             reach.readField("next hop", nextHopLength, multiprotocolNextHop);

@@ -1,0 +1,129 @@
+package org.hopproof.gateway.bmp;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.net.InetAddress;
+import java.util.HashMap;
+import java.util.Map;
+import org.hopproof.core.path.Asn;
+import org.hopproof.gateway.bgp.message.ByteReader;
+import org.hopproof.gateway.bgp.message.MalformedMessageException;
+import org.hopproof.gateway.bgp.message.MessageHeader;
+import org.hopproof.gateway.bgp.message.OpenMessage;
+import org.hopproof.gateway.bgp.message.UpdateParser;
+import org.hopproof.gateway.router.RouterConnection;
+import org.hopproof.node.verifier.Verifier;
+
+/**
+ * One router's BMP stream. A malformed message is logged and skipped; only a malformed common header, after which no
+ * message can be located, ends the session. Runs on the verifier's event loop only.
+ */
+final class BmpSession extends RouterConnection {
+    private static final int MAX_PEER_COUNT = 16_384;
+
+    private record PeerKey(int type, long distinguisher, long addressHigh, long addressLow) {}
+
+    private final int asn;
+    private final Verifier verifier;
+    private final Map<PeerKey, MonitoredPeer> peers = new HashMap<>();
+    private final UpdateParser parser = new UpdateParser();
+    private final ByteReader body = new ByteReader();
+
+    BmpSession(BmpSettings settings, InetAddress address, Verifier verifier) {
+        super("BMP", address, BmpFormat.HEADER_LENGTH, settings);
+        this.verifier = verifier;
+        asn = Asn.fromLong(settings.asn());
+        logEvent("established");
+    }
+
+    @Override
+    protected int getMessageLength(ByteBuf header) {
+        int version = header.getUnsignedByte(header.readerIndex());
+        long length = header.getUnsignedInt(header.readerIndex() + 1);
+        if (version != BmpFormat.VERSION) {
+            throw new MalformedMessageException("BMP version " + version + " is not " + BmpFormat.VERSION);
+        }
+        if (length < BmpFormat.HEADER_LENGTH || length > BmpFormat.MAX_MESSAGE_LENGTH) {
+            throw new MalformedMessageException("BMP message length " + length + " is outside the range "
+                    + BmpFormat.HEADER_LENGTH + " to " + BmpFormat.MAX_MESSAGE_LENGTH);
+        }
+        return (int) length;
+    }
+
+    @Override
+    protected void onMessage(ByteReader message) {
+        message.skip(BmpFormat.HEADER_LENGTH - 1);
+        int type = message.readUnsignedByte();
+        if (type == BmpFormat.TERMINATION) {
+            endSession("the router sent a termination message", Unpooled.EMPTY_BUFFER);
+        } else if (type == BmpFormat.ROUTE_MONITORING || type == BmpFormat.PEER_UP || type == BmpFormat.PEER_DOWN) {
+            try {
+                handlePeerMessage(type, message);
+            } catch (MalformedMessageException e) {
+                logWarning("skipping a malformed message of type " + type + ": " + e.getMessage());
+            }
+        }
+    }
+
+    private void handlePeerMessage(int type, ByteReader message) {
+        int peerType = message.readUnsignedByte();
+        int flags = message.readUnsignedByte();
+        PeerKey key = new PeerKey(peerType, message.readLong(), message.readLong(), message.readLong());
+        int peerAsn = message.readInt();
+        // The peer's BGP identifier and the timestamp.
+        message.skip(4 + 8);
+        if (type == BmpFormat.PEER_DOWN) {
+            MonitoredPeer peer = peers.remove(key);
+            if (peer != null) {
+                peer.close();
+            }
+            return;
+        }
+        MonitoredPeer peer = peers.get(key);
+        if (peer == null) {
+            if (peers.size() == MAX_PEER_COUNT) {
+                onRouteLimit("the router reports more than " + MAX_PEER_COUNT + " peers");
+                return;
+            }
+            peer = new MonitoredPeer(asn, peerAsn, verifier, this);
+            peers.put(key, peer);
+        }
+        if (type == BmpFormat.PEER_UP) {
+            // The local address and the two ports.
+            message.skip(16 + 2 + 2);
+            OpenMessage sentOpen = readOpen(message);
+            peer.applyOpenMessages(sentOpen, readOpen(message));
+        } else if (peerType == BmpFormat.LOC_RIB_PEER) {
+            handleUpdate(peer, 0, message);
+        } else if ((flags & BmpFormat.ADJ_RIB_OUT_FLAG) == 0) {
+            handleUpdate(peer, flags, message);
+        }
+    }
+
+    private OpenMessage readOpen(ByteReader message) {
+        readBgpMessage(message, MessageHeader.OPEN);
+        return OpenMessage.parse(body);
+    }
+
+    private void handleUpdate(MonitoredPeer peer, int flags, ByteReader message) {
+        readBgpMessage(message, MessageHeader.UPDATE);
+        peer.parseUpdate(body, (flags & BmpFormat.TWO_BYTE_ASN_FLAG) == 0, parser);
+        if (parser.getAttributeError() != null) {
+            logWarning("treating the routes of an UPDATE as withdrawn: " + parser.getAttributeError());
+        }
+        peer.applyUpdate(parser, (flags & BmpFormat.POST_POLICY_FLAG) != 0);
+    }
+
+    private void readBgpMessage(ByteReader message, int expectedType) {
+        int type = MessageHeader.readMessage(message, body);
+        if (type != expectedType) {
+            throw new MalformedMessageException("BGP message type " + type + " is not the expected " + expectedType);
+        }
+    }
+
+    @Override
+    protected void onSessionEnd() {
+        peers.values().forEach(MonitoredPeer::close);
+        peers.clear();
+    }
+}
