@@ -1,0 +1,271 @@
+package org.hopproof.node.prover;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.hopproof.core.path.Asn;
+import org.hopproof.log.client.LogMirror;
+import org.hopproof.log.client.LogView;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.log.directory.HostRecord;
+import org.hopproof.net.Clock;
+import org.hopproof.node.budget.BudgetGroup;
+import org.hopproof.node.budget.BudgetSettings;
+import org.hopproof.node.budget.BudgetSpec;
+import org.hopproof.node.budget.BudgetState;
+import org.hopproof.node.prover.ProverStatus.State;
+import org.hopproof.node.store.NodeStore;
+import org.hopproof.node.transport.AnswerWriter;
+import org.hopproof.node.transport.Question;
+import org.hopproof.node.transport.QuestionHandler;
+import org.hopproof.node.transport.Refusal;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs the provers of one host, with their store, their budgets and one thread for all commits. Thread-safe. */
+public final class ProverGroup implements QuestionHandler, Closeable {
+    public static final String LEDGER_DIRECTORY = "ledger";
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(ProverGroup.class);
+    private static final long POLL_INTERVAL_MILLIS = 500;
+    private static final long RETRY_DELAY_MILLIS = 200;
+    private static final String STOPPED = "the node stopped";
+
+    private final Path dataDirectory;
+    private final HostRecord host;
+    private final BudgetSettings budgetSettings;
+    private final LogMirror mirror;
+    private final Clock clock;
+    private final NodeStore store;
+    private final List<Prover> provers;
+    private final Int2ObjectOpenHashMap<Prover> proverByAsn = new Int2ObjectOpenHashMap<>(16, 0.5f);
+    private final Committer committer;
+    private final Responder responder = new Responder();
+    private final Queue<PolicyRequest> requests = new ConcurrentLinkedQueue<>();
+    private final Semaphore wakeups = new Semaphore(0);
+    private final Consumer<LogView> syncListener = view -> wakeups.release();
+    private final CompletableFuture<Void> ready = new CompletableFuture<>();
+    private final Thread thread = new DefaultThreadFactory("committer", true).newThread(this::runCommitter);
+    private volatile @Nullable BudgetGroup budgets;
+    private volatile boolean isStopped;
+    private Map<State, Integer> loggedCounts = Map.of();
+
+    private ProverGroup(
+            Path dataDirectory,
+            NodeStore store,
+            HostRecord host,
+            BudgetSettings budgetSettings,
+            LogMirror mirror,
+            Clock clock)
+            throws IOException {
+        this.dataDirectory = dataDirectory;
+        this.store = store;
+        this.host = host;
+        this.budgetSettings = budgetSettings;
+        this.mirror = mirror;
+        this.clock = clock;
+        long dataVersion = store.readDataVersion();
+        provers = store.loadNetworks().stream()
+                .map(network -> new Prover(network, this::submitRequest))
+                .toList();
+        provers.forEach(prover -> proverByAsn.put(prover.getAsn(), prover));
+        committer = new Committer(provers, store, dataVersion, mirror, host, clock);
+    }
+
+    /**
+     * Loads the networks in {@code dataDirectory} and returns without waiting for the log. After the first sync the
+     * group rebuilds its trees, binds each unbound network to {@code host}, and commits the initial policies.
+     */
+    public static ProverGroup start(
+            Path dataDirectory, HostRecord host, BudgetSettings budgetSettings, LogMirror mirror, Clock clock)
+            throws IOException {
+        NodeStore store = NodeStore.open(dataDirectory);
+        try {
+            ProverGroup group = new ProverGroup(dataDirectory, store, host, budgetSettings, mirror, clock);
+            mirror.addListener(group.syncListener);
+            group.thread.start();
+            return group;
+        } catch (IOException | RuntimeException e) {
+            store.close();
+            throw e;
+        }
+    }
+
+    /** Returns the provers in ascending order of ASN. */
+    public List<Prover> getProvers() {
+        return provers;
+    }
+
+    public @Nullable Prover findProver(int asn) {
+        return proverByAsn.get(asn);
+    }
+
+    /** Returns the budgets, or null before the first log sync. */
+    public @Nullable BudgetGroup findBudgets() {
+        return budgets;
+    }
+
+    /** Completes when each prover is either ready or waiting for its operator. Fails if the store or ledger does. */
+    public CompletableFuture<Void> whenReady() {
+        return ready.copy();
+    }
+
+    /** Returns the number of provers in each state that has any. */
+    public Map<State, Integer> countByState() {
+        Map<State, Integer> counts = new EnumMap<>(State.class);
+        provers.forEach(prover -> counts.merge(prover.getStatus().state(), 1, Integer::sum));
+        return counts;
+    }
+
+    @Override
+    public void handleQuestion(Question question, AnswerWriter writer) {
+        Prover prover = proverByAsn.get(question.prover);
+        if (prover == null) {
+            writer.writeRefusal(question.id, Refusal.UNAVAILABLE);
+        } else {
+            responder.answerQuestion(prover, question, writer);
+        }
+    }
+
+    private void submitRequest(PolicyRequest request) {
+        requests.add(request);
+        wakeups.release();
+        if (isStopped) {
+            request.result().completeExceptionally(new ProverUnavailableException(STOPPED));
+        }
+    }
+
+    private void runCommitter() {
+        try {
+            openBudgets(mirror.whenSynced().get().directory());
+            committer.rebuildTrees();
+            runRounds();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        } catch (IOException | ExecutionException | RuntimeException e) {
+            if (!isStopped) {
+                LOGGER.error("the committer failed, so this host commits nothing until it restarts", e);
+            }
+            ready.completeExceptionally(e);
+        } finally {
+            isStopped = true;
+            ready.completeExceptionally(new ProverUnavailableException(STOPPED));
+            drainRequests();
+            committer.failRequests(STOPPED);
+        }
+    }
+
+    private void openBudgets(Directory directory) throws IOException {
+        List<BudgetSpec> specs = provers.stream()
+                .map(prover -> {
+                    int index = directory.findIndex(prover.getAsn());
+                    return new BudgetSpec(
+                            prover.getAsn(),
+                            budgetSettings,
+                            BudgetState.decode(prover.getNetwork().budgetState()),
+                            index >= 0 && directory.getLastEpoch(index) > 0);
+                })
+                .toList();
+        int hostIndex = directory.findHostIndex(host.fingerprint());
+        BudgetGroup group = BudgetGroup.open(
+                dataDirectory.resolve(LEDGER_DIRECTORY),
+                clock,
+                specs,
+                hostIndex < 0 ? 0 : directory.getLedgerSequence(hostIndex),
+                store::saveBudgetState);
+        budgets = group;
+        provers.forEach(prover -> prover.setBudget(group.getBudget(prover.getAsn())));
+    }
+
+    private void runRounds() throws InterruptedException {
+        String lastFailure = "";
+        while (!isStopped) {
+            wakeups.drainPermits();
+            drainRequests();
+            try {
+                boolean hasMoreWork = committer.runRound();
+                lastFailure = "";
+                reportStates();
+                if (!hasMoreWork) {
+                    wakeups.tryAcquire(POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+                }
+            } catch (IOException e) {
+                if (!lastFailure.equals(e.getMessage())) {
+                    lastFailure = String.valueOf(e.getMessage());
+                    LOGGER.warn("{}; retrying", lastFailure);
+                }
+                reportStates();
+                Thread.sleep(RETRY_DELAY_MILLIS);
+            }
+        }
+    }
+
+    private void drainRequests() {
+        for (PolicyRequest request = requests.poll(); request != null; request = requests.poll()) {
+            committer.addRequest(request);
+        }
+    }
+
+    private void reportStates() {
+        Map<State, Integer> counts = countByState();
+        if (!counts.containsKey(State.STARTING)) {
+            ready.complete(null);
+        }
+        counts.forEach((state, count) -> {
+            if (!count.equals(loggedCounts.get(state))) {
+                logState(state, count);
+            }
+        });
+        loggedCounts = counts;
+    }
+
+    private void logState(State state, int count) {
+        Prover first = provers.stream()
+                .filter(prover -> prover.getStatus().state() == state)
+                .findFirst()
+                .orElseThrow();
+        String operatorAction = first.getStatus().operatorAction();
+        if (operatorAction != null) {
+            LOGGER.warn(
+                    "{}{} cannot answer: {}",
+                    Asn.format(first.getAsn()),
+                    count > 1 ? " and " + (count - 1) + " more" : "",
+                    operatorAction);
+        } else if (state == State.READY) {
+            LOGGER.info("{} of {} networks are committed", count, provers.size());
+        }
+    }
+
+    /** Stops committing. A change in progress is resolved at the next start. */
+    @Override
+    public void close() throws IOException {
+        isStopped = true;
+        mirror.removeListener(syncListener);
+        thread.interrupt();
+        try {
+            thread.join();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+        responder.close();
+        try (store) {
+            BudgetGroup opened = budgets;
+            if (opened != null) {
+                opened.close();
+            }
+        }
+    }
+}

@@ -1,0 +1,23 @@
+package org.hopproof.node.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.HexFormat;
+import org.hopproof.core.crypto.Secrets;
+import org.hopproof.core.crypto.Sha256;
+
+/** Bearer credentials. Each has 192 random bits, so an unsalted SHA-256 is enough to store it. */
+public final class Credentials {
+    private static final String PREFIX = "hp1_";
+    private static final int RANDOM_LENGTH = 24;
+
+    private Credentials() {}
+
+    public static String generate() {
+        return PREFIX + HexFormat.of().formatHex(Secrets.generateBytes(RANDOM_LENGTH));
+    }
+
+    static byte[] hash(String credential) {
+        return Sha256.hash(credential.getBytes(UTF_8));
+    }
+}
