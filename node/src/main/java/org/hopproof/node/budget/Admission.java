@@ -73,6 +73,11 @@ public final class Admission {
         }
     }
 
+    /** Sends the admitted question's reply through {@code replacement}, which must use the same event loop. */
+    public void replaceWriter(AnswerWriter replacement) {
+        writer = replacement;
+    }
+
     boolean isFull() {
         return deferredAnswers.size() >= MAX_DEFERRED_COUNT;
     }

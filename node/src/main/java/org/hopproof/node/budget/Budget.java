@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.policy.Policy;
@@ -50,10 +51,11 @@ public final class Budget {
      * Decides a question, on the event loop of {@code writer}. Unless the question is a guess or a {@code
      * disclosure_limit} is set, this takes no lock.
      *
-     * @param relation the subject's relation in the commitment that will answer
+     * @param relations gives a subject's relation in the commitment that will answer. It is not called when a guess
+     *     limit refuses the question, because unlimited refusals would let a querier measure the lookup's duration
      * @return where to write the answer before the next call, or null if a refusal was written
      */
-    public @Nullable Admission admit(Question question, Relation relation, AnswerWriter writer) {
+    public @Nullable Admission admit(Question question, IntFunction<Relation> relations, AnswerWriter writer) {
         if (limiter.isBlocked(question.querier)) {
             return refuse(question, writer, Refusal.BUDGET_EXCEEDED);
         }
@@ -68,14 +70,14 @@ public final class Budget {
         boolean isExempt = needsNoAnswerToken || usesAnswerToken;
         boolean isCapped = settings.disclosureLimit() != null;
         if (!isExempt || isCapped) {
-            Refusal refusal = chargeQuestion(question, relation, isExempt, settings, admission);
+            Refusal refusal = chargeQuestion(question, relations, isExempt, settings, admission);
             if (refusal != null) {
                 return refuse(question, writer, refusal);
             }
         }
         // Renewing a token for neighbors alone would identify them, and renewing it for all would extend a guess
         // forever. So only a provider's token renews itself; that answer identifies the subject anyway.
-        boolean isProvider = relation == Relation.PROVIDER;
+        boolean isProvider = relations.apply(question.subject) == Relation.PROVIDER;
         long answerToken = usesAnswerToken && !isProvider
                 ? question.answerToken
                 : tokens.createAnswerToken(state.tokenKey, question, nowMillis);
@@ -83,7 +85,11 @@ public final class Budget {
     }
 
     private @Nullable Refusal chargeQuestion(
-            Question question, Relation relation, boolean isExempt, BudgetSettings settings, Admission admission) {
+            Question question,
+            IntFunction<Relation> relations,
+            boolean isExempt,
+            BudgetSettings settings,
+            Admission admission) {
         if (!isExempt && !limiter.isOpen(question.querier)) {
             return Refusal.BUDGET_EXCEEDED;
         }
@@ -95,6 +101,7 @@ public final class Budget {
         }
         admission.markArrival();
         Integer disclosureLimit = settings.disclosureLimit();
+        Relation relation = relations.apply(question.subject);
         boolean isDisclosure = relation == Relation.PROVIDER || relation == Relation.PEER;
         boolean isAdmitted = disclosureLimit == null
                 ? limiter.chargeQuestion(question.querier, question.subject, admission.hash)

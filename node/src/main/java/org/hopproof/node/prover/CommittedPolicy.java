@@ -2,6 +2,7 @@ package org.hopproof.node.prover;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.hopproof.core.commitment.CommitmentTree;
 import org.hopproof.core.commitment.Leaves;
@@ -34,6 +35,7 @@ public final class CommittedPolicy {
     private final int leafCount;
     private final CommitmentTree tree;
     private final byte[] root;
+    private final IntFunction<Relation> relations = this::getRelation;
     private volatile Policy policy;
     private volatile KeyDirectory directory;
     private volatile Int2ObjectOpenHashMap<byte[]> entries;
@@ -129,8 +131,12 @@ public final class CommittedPolicy {
         return tree.findPeerKey(subjectIndex);
     }
 
-    /** Returns {@code PROVIDER}, {@code PEER} or, for customers too, {@code NONE}. */
-    Relation getRelation(int subject) {
+    /** Maps a subject to {@code PROVIDER}, {@code PEER} or, for customers too, {@code NONE}. */
+    IntFunction<Relation> getRelations() {
+        return relations;
+    }
+
+    private Relation getRelation(int subject) {
         byte[] entry = findEntry(subject);
         return entry == null ? Relation.NONE : RELATIONS[entry[0]];
     }

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -20,6 +21,7 @@ import org.hopproof.log.client.LogMirror;
 import org.hopproof.log.client.LogView;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.HostRecord;
+import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.net.Clock;
 import org.hopproof.node.budget.BudgetGroup;
 import org.hopproof.node.budget.BudgetSettings;
@@ -56,7 +58,7 @@ public final class ProverGroup implements QuestionHandler, Closeable {
     private final Responder responder = new Responder();
     private final Queue<PolicyRequest> requests = new ConcurrentLinkedQueue<>();
     private final Semaphore wakeups = new Semaphore(0);
-    private final Consumer<LogView> syncListener = view -> wakeups.release();
+    private final Consumer<LogView> syncListener = this::wakeCommitter;
     private final CompletableFuture<Void> ready = new CompletableFuture<>();
     private final Thread thread = new DefaultThreadFactory("committer", true).newThread(this::runCommitter);
     private volatile @Nullable BudgetGroup budgets;
@@ -140,6 +142,10 @@ public final class ProverGroup implements QuestionHandler, Closeable {
         }
     }
 
+    private void wakeCommitter(LogView unused) {
+        wakeups.release();
+    }
+
     private void submitRequest(PolicyRequest request) {
         requests.add(request);
         wakeups.release();
@@ -188,6 +194,21 @@ public final class ProverGroup implements QuestionHandler, Closeable {
                 store::saveBudgetState);
         budgets = group;
         provers.forEach(prover -> prover.setBudget(group.getBudget(prover.getAsn())));
+        group.startCheckpoints(mirror, host.fingerprint(), this::findCheckpointSigner);
+    }
+
+    private Optional<BudgetGroup.Signer> findCheckpointSigner(Directory directory) {
+        int hostIndex = directory.findHostIndex(host.fingerprint());
+        for (Prover prover : provers) {
+            int index = directory.findIndex(prover.getAsn());
+            if (hostIndex >= 0 && index >= 0 && directory.getHostIndex(index) == hostIndex) {
+                NetworkKeys keys = prover.getNetwork().findKeys(directory.getSigningKey(index));
+                if (keys != null) {
+                    return Optional.of(new BudgetGroup.Signer(prover.getAsn(), keys));
+                }
+            }
+        }
+        return Optional.empty();
     }
 
     private void runRounds() throws InterruptedException {

@@ -53,16 +53,14 @@ final class Responder implements AutoCloseable {
             writer.writeRefusal(question.id, Refusal.UNAVAILABLE);
             return;
         }
-        byte[] entry = committed.findEntry(question.subject);
-        Admission admission = prover.getBudget()
-                .admit(
-                        question,
-                        committed.getRelation(question.subject),
-                        entry == null ? new ComputingWriter(committed, question.copy(), writer) : writer);
+        Admission admission = prover.getBudget().admit(question, committed.getRelations(), writer);
         if (admission == null) {
             return;
         }
+        byte[] entry = committed.findEntry(question.subject);
         if (entry == null) {
+            admission.replaceWriter(
+                    new ComputingWriter(submitComputation(committed, question.subject), question.copy(), writer));
             admission.writeAnswer(ZERO_FIELDS, ZERO_FIELDS, 0, 0);
         } else {
             admission.writeAnswer(
@@ -100,13 +98,13 @@ final class Responder implements AutoCloseable {
     }
 
     /** Replaces the empty answer that the budget releases with the computed one. */
-    private final class ComputingWriter implements AnswerWriter {
-        private final CommittedPolicy committed;
+    private static final class ComputingWriter implements AnswerWriter {
+        private final CompletableFuture<byte[]> computation;
         private final Question question;
         private final AnswerWriter target;
 
-        ComputingWriter(CommittedPolicy committed, Question question, AnswerWriter target) {
-            this.committed = committed;
+        ComputingWriter(CompletableFuture<byte[]> computation, Question question, AnswerWriter target) {
+            this.computation = computation;
             this.question = question;
             this.target = target;
         }
@@ -119,7 +117,6 @@ final class Responder implements AutoCloseable {
         @Override
         public void writeAnswer(
                 int questionId, long answerToken, byte[] peerFields, byte[] opening, int offset, int length) {
-            CompletableFuture<byte[]> computation = submitComputation(committed, question.subject);
             // A finished computation is written in place, so that the order of replies does not identify it.
             computation.whenCompleteAsync(
                     (entry, failure) -> {

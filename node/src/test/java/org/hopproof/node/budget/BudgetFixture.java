@@ -103,7 +103,7 @@ final class BudgetFixture implements AutoCloseable, Clock {
         question.answerToken = answerToken;
         ReplyWriter writer = new ReplyWriter(eventLoop);
         eventLoop.execute(() -> {
-            Admission admission = budget.admit(question, POLICY.getRelation(subject), writer);
+            Admission admission = budget.admit(question, POLICY::getRelation, writer);
             if (admission != null) {
                 admission.writeAnswer(new byte[32], new byte[64], 0, 64);
             }
