@@ -24,6 +24,8 @@ import picocli.CommandLine.ScopeType;
         subcommands = {
             PolicyCommand.class,
             EventsCommand.class,
+            org.hopproof.cli.bench.BenchCommand.class,
+            org.hopproof.cli.generate.GenerateCommand.class,
             CommandLine.HelpCommand.class,
             org.hopproof.cli.lab.LabCommand.class,
         })

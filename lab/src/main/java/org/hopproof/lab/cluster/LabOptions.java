@@ -13,6 +13,9 @@ public final class LabOptions {
     /** The event loops of each host; 0 divides the machine's cores among the hosts. */
     public int hostThreadCount;
 
+    /** Sets the switch of the same name on every host, for the control run of hub-change. */
+    public boolean refreshAtOnce;
+
     /** Whether the processes outlive their creator once they are ready. Otherwise they exit when it does. */
     public boolean isDetached;
 

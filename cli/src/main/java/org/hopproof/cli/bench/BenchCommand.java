@@ -1,0 +1,108 @@
+package org.hopproof.cli.bench;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import org.hopproof.lab.bench.Bench;
+import org.hopproof.lab.bench.BenchParameters;
+import org.hopproof.lab.bench.Scenario;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The {@code bench} command. Each load scenario is a method; other scenarios are classes in {@code subcommands}. */
+@Command(
+        name = "bench",
+        description = "Starts a lab, loads it, checks every verdict and stops it.",
+        synopsisSubcommandLabel = "SCENARIO",
+        subcommands = {})
+public final class BenchCommand {
+    @Spec
+    private CommandSpec spec;
+
+    /** The options of every load scenario. */
+    static final class RunOptions {
+        @Option(names = "--networks", paramLabel = "N", description = "Topology size, 5 to 100000 (default: 40000).")
+        int networkCount = Scenario.FULL_NETWORK_COUNT;
+
+        @Option(names = "--seed", paramLabel = "S", description = "Seed of topology and traffic (default: random).")
+        long seed = ThreadLocalRandom.current().nextInt(1_000_000_000);
+
+        @Option(names = "--hosts", paramLabel = "H", description = "Host processes (default: by topology size).")
+        int hostCount;
+
+        @Option(names = "--log-replicas", paramLabel = "R", description = "Log replicas: 3 or 5 (default: 3).")
+        int replicaCount = 3;
+
+        @Option(names = "--jvm-option", paramLabel = "OPTION", description = "An extra JVM option for every process.")
+        List<String> jvmOptions;
+
+        @Option(names = "--json", description = "Prints the report as one JSON object.")
+        boolean isJson;
+
+        @Mixin
+        BenchOptions load;
+    }
+
+    @Command(name = "steady", description = "Skewed everyday traffic over all verifiers.")
+    int runSteady(@Mixin RunOptions options) throws IOException {
+        return runScenario(Scenario.STEADY, options, false);
+    }
+
+    @Command(name = "mass-reset", description = "Hundreds of routers with cold caches reset at once.")
+    int runMassReset(@Mixin RunOptions options) throws IOException {
+        return runScenario(Scenario.MASS_RESET, options, false);
+    }
+
+    @Command(name = "single-reset", description = "One verifier gets a full table. Variants: shuffled, grouped.")
+    int runSingleReset(@Mixin RunOptions options) throws IOException {
+        return runScenario(Scenario.SINGLE_RESET, options, false);
+    }
+
+    @Command(
+            name = "question-flood",
+            description = "Distinct hop questions; --rate counts questions. Variants: all-links, hot-network.")
+    int runQuestionFlood(@Mixin RunOptions options) throws IOException {
+        return runScenario(Scenario.QUESTION_FLOOD, options, false);
+    }
+
+    @Command(
+            name = "overload",
+            description = "Three times the capacity given as --rate, then normal load. Variants: verify, announce.")
+    int runOverload(@Mixin RunOptions options) throws IOException {
+        return runScenario(Scenario.OVERLOAD, options, false);
+    }
+
+    @Command(name = "reset-failure", description = "A mass reset in which one host is killed and another paused.")
+    int runResetFailure(@Mixin RunOptions options) throws IOException {
+        return runScenario(Scenario.RESET_FAILURE, options, false);
+    }
+
+    @Command(
+            name = "hub-change",
+            description = "A hub drops a provider under millions of watched routes."
+                    + " Variants: most-customers, most-peers, every-second.")
+    int runHubChange(
+            @Mixin RunOptions options,
+            @Option(names = "--no-control", description = "Skips the second lab, whose verifiers refresh at once.")
+                    boolean skipsControl)
+            throws IOException {
+        return runScenario(Scenario.HUB_CHANGE, options, !skipsControl);
+    }
+
+    private int runScenario(Scenario scenario, RunOptions options, boolean hasControl) throws IOException {
+        BenchParameters parameters = options.load.createParameters(scenario, options.seed);
+        parameters.networkCount = options.networkCount;
+        parameters.hostCount = options.hostCount;
+        parameters.replicaCount = options.replicaCount;
+        parameters.jvmOptions = options.jvmOptions == null ? List.of() : options.jvmOptions;
+        parameters.hasControl = hasControl;
+        parameters.progress = spec.commandLine().getErr()::println;
+        return ReportPrinter.printReport(
+                Bench.runInNewLab(parameters),
+                options.isJson,
+                spec.commandLine().getOut());
+    }
+}

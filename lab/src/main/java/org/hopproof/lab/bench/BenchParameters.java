@@ -1,0 +1,102 @@
+package org.hopproof.lab.bench;
+
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.hopproof.core.BadInputException;
+import org.hopproof.lab.topology.UpdatePlan;
+
+/** What a benchmark runs. Set the fields before passing it to {@link Bench}. Not thread-safe. */
+public final class BenchParameters {
+    private static final double MAX_DURATION_SECONDS = 3_600;
+
+    public final Scenario scenario;
+
+    /** The size of the generated topology. A worker uses the topology of its cluster instead. */
+    public int networkCount = Scenario.FULL_NETWORK_COUNT;
+
+    public long seed;
+
+    /** Offered rates per second, one phase for each. If empty, the scenario's default, scaled to the topology. */
+    public List<Integer> rates = List.of();
+
+    /** If empty, the scenario's default. */
+    public List<String> variants = List.of();
+
+    /** The length of each phase; 0 is the scenario's default. */
+    public double durationSeconds;
+
+    /** The number of routers that reset, flood or hold watched routes; 0 chooses it from the load. */
+    public int routerCount;
+
+    /** The number of host processes; 0 chooses it from the topology and the machine. */
+    public int hostCount;
+
+    public int replicaCount = 3;
+
+    /** Extra options for the JVM of every host and log replica. */
+    public List<String> jvmOptions = List.of();
+
+    /** The threads of the load generator; 0 chooses the number from the machine. */
+    public int loadThreadCount;
+
+    public boolean hasLinkTokens;
+
+    /** The length of the load generator's warm-up before each phase. */
+    public double warmUpSeconds = 2;
+
+    /** Whether hub-change is repeated in a second lab whose verifiers refresh a changed network's answers at once. */
+    public boolean hasControl = true;
+
+    /** Hosts that fail during the run. Their verifiers get no load, and paths that cross them are counted apart. */
+    public Set<String> lostHosts = Set.of();
+
+    /** Receives one line for each step. */
+    public Consumer<String> progress = line -> {};
+
+    public BenchParameters(Scenario scenario) {
+        this.scenario = scenario;
+    }
+
+    /** @throws BadInputException if a field is out of range */
+    void validate() {
+        checkRange("duration", durationSeconds, MAX_DURATION_SECONDS);
+        checkRange("warm-up", warmUpSeconds, 60);
+        checkRange("routers", routerCount, 1_000_000);
+        checkRange("load-threads", loadThreadCount, 256);
+        int loadFactor = scenario == Scenario.OVERLOAD ? ResetScenarios.OVERLOAD_FACTOR : 1;
+        for (int rate : rates) {
+            if (rate < 1) {
+                throw new BadInputException("rate " + rate + " is not positive");
+            }
+            if (scenario != Scenario.SINGLE_RESET && rate * getDurationSeconds() * loadFactor > UpdatePlan.MAX_SIZE) {
+                throw new BadInputException("rate " + rate + " for " + getDurationSeconds() + " s exceeds the limit of "
+                        + UpdatePlan.MAX_SIZE + " updates in one phase");
+            }
+        }
+        for (String variant : variants) {
+            if (!scenario.getVariants().contains(variant)) {
+                throw new BadInputException("variant '" + variant + "' is unknown; " + scenario.getName() + " has "
+                        + (scenario.getVariants().isEmpty() ? "none" : String.join(", ", scenario.getVariants())));
+            }
+        }
+        if (scenario == Scenario.RESET_FAILURE && hostCount > 0 && hostCount < 3) {
+            throw new BadInputException(
+                    "hosts " + hostCount + " is too few; reset-failure loses 2 and needs 3 or more");
+        }
+    }
+
+    private static void checkRange(String name, double value, double maxValue) {
+        if (!(value >= 0 && value <= maxValue)) {
+            throw new BadInputException(name + " " + value + " is outside the range 0 to " + (long) maxValue);
+        }
+    }
+
+    double getDurationSeconds() {
+        return durationSeconds > 0 ? durationSeconds : scenario.getDefaultDurationSeconds();
+    }
+
+    List<String> getVariants() {
+        return variants.isEmpty() ? scenario.getDefaultVariants() : variants;
+    }
+}

@@ -1,0 +1,181 @@
+package org.hopproof.lab.bench;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.hopproof.core.BadInputException;
+import org.hopproof.core.path.Asn;
+import org.hopproof.core.path.Role;
+import org.hopproof.core.policy.Policy;
+import org.hopproof.gateway.format.PolicyChange;
+import org.hopproof.gateway.format.PolicyList;
+import org.hopproof.gateway.http.ApiClient;
+import org.hopproof.lab.topology.Oracle;
+import org.hopproof.lab.topology.UpdatePlan;
+import org.hopproof.lab.workload.Workload.Operation;
+
+/**
+ * A hub removes one provider while many watched routes cross it. Three phases share the routers' sessions: loading the
+ * routes, everyday traffic alone, and everyday traffic during the change. Each instance runs one case.
+ */
+final class HubChange {
+    private static final int WATCHED_ROUTE_COUNT = 5_000_000;
+    private static final int WATCHING_ROUTER_COUNT = 1_000;
+    private static final int LOADING_RATE = 250_000;
+
+    /** Longer than an epoch stays usable, so a refresh that every change postpones would show. */
+    private static final int REPEATED_CHANGE_COUNT = 31;
+
+    private final BenchRun run;
+    private final String name;
+    private final int hub;
+    private final Policy initial;
+    private final Policy changed;
+    private final int changeCount;
+
+    private HubChange(BenchRun run, String name, String variant) {
+        this.run = run;
+        this.name = name;
+        boolean isByPeers = variant.equals("most-peers");
+        hub = run.findTopMember(policy ->
+                policy.providers().length == 0 ? -1 : (isByPeers ? policy.peers() : policy.customers()).length);
+        initial = run.topology.getPolicy(hub);
+        if (initial.providers().length == 0) {
+            throw new BadInputException("no member of the topology has a provider to change");
+        }
+        changed = new PolicyChange()
+                .remove(PolicyList.PROVIDERS, initial.providers()[0])
+                .apply(initial);
+        changeCount = variant.equals("every-second") ? REPEATED_CHANGE_COUNT : 1;
+    }
+
+    /** A control run omits the phase without the change. */
+    static void run(BenchRun run, boolean isControl) throws IOException {
+        run.runCases((name, variant, rate, remainingCount) -> new HubChange(
+                        run, isControl ? name + " control" : name, variant)
+                .runCase(rate, remainingCount, isControl));
+    }
+
+    private void runCase(int rate, int remainingCount, boolean isControl) throws IOException {
+        int[] verifiers = run.verifiers.takeVerifiers(Integer.MAX_VALUE, remainingCount);
+        double seconds = run.parameters.getDurationSeconds();
+        double changeSeconds = seconds + changeCount - 1;
+        Traffic loading = planLoading(verifiers);
+        List<Traffic> before = splitChurn(run.planChurn(verifiers, rate * seconds), seconds);
+        List<Traffic> during = splitChurn(run.planChurn(verifiers, rate * changeSeconds), changeSeconds);
+        ChangeSchedule schedule = new ChangeSchedule(initial, changed, readHubEpoch(), changeCount);
+
+        Phase loadingPhase = new Phase(run, name + ", loading", List.of(loading));
+        ChangeChecker checker = new ChangeChecker(loadingPhase.checker, schedule, loading.plan());
+        List<Traffic> allTraffic = List.of(loading, before.get(0), before.get(1), during.get(0), during.get(1));
+        try (LoadSession session = new LoadSession(run, allTraffic)) {
+            session.getDriver().setChangeInspectors(checker::createChangeInspector);
+            loadingPhase.inspectorFactory = traffic -> checker::createWatchInspector;
+            loadingPhase.sums.put("watched_routes", (long) loading.getSize());
+            loadingPhase.sums.put("routers", loading.plan().getVerifiers().count());
+            loadingPhase.run(session);
+            if (!isControl) {
+                Phase phase = new Phase(run, name + ", no change", before);
+                checker.attachTo(phase);
+                phase.action = startNanos -> observeHub(phase, startNanos, seconds, () -> {});
+                phase.run(session);
+            }
+            Phase phase = new Phase(run, name + ", change", during);
+            checker.attachTo(phase);
+            phase.sums.put("unproven_routes_at_start", checker.countUnprovenRoutes());
+            phase.action = startNanos -> {
+                schedule.start(startNanos);
+                observeHub(phase, startNanos, changeSeconds, () -> submitChanges(schedule));
+                checker.checkFinalStates(phase.sums, phase.maxima);
+            };
+            phase.run(session);
+        }
+        if (run.cluster.isLocal(initial.asn())) {
+            createHubClient().changePolicy(PolicyChange.compare(changed, initial));
+        }
+    }
+
+    private Traffic planLoading(int[] verifiers) {
+        int routerCount = run.parameters.routerCount > 0 ? run.parameters.routerCount : WATCHING_ROUTER_COUNT;
+        int[] routers = IntStream.of(verifiers)
+                .filter(verifier -> verifier != hub)
+                .limit(routerCount)
+                .toArray();
+        int routeCount = run.scaleToTopology(WATCHED_ROUTE_COUNT);
+        UpdatePlan plan = run.patterns.planRoutesVia(run.keepLocal(routers), 1 + routeCount / routers.length, hub);
+        double seconds = (double) routeCount / run.scaleToTopology(LOADING_RATE);
+        return new Traffic("watched routes", plan, Operation.ANNOUNCE, 0, seconds, false);
+    }
+
+    /** Separates the updates whose verdict the change alters; many of those rightly become Unknown. */
+    private List<Traffic> splitChurn(UpdatePlan plan, double seconds) {
+        Oracle oracle = new Oracle(run.topology);
+        byte[] initialVerdicts = plan.computeVerdicts(oracle);
+        byte[] finalVerdicts = plan.computeVerdicts(oracle.withPolicy(changed));
+        UpdatePlan other = plan.filterUpdates(index -> initialVerdicts[index] == finalVerdicts[index]);
+        UpdatePlan affected = plan.filterUpdates(index -> initialVerdicts[index] != finalVerdicts[index]);
+        Traffic traffic = Traffic.of("other traffic", other, Operation.VERIFY, seconds);
+        return List.of(traffic, traffic.derive("affected traffic", affected, false));
+    }
+
+    /** Learns the hub's epoch from a verdict, since only one worker has a credential for the hub. */
+    private int readHubEpoch() throws IOException {
+        int[] verifier = IntStream.of(run.keepLocal(run.topology.getMemberIndices()))
+                .limit(1)
+                .toArray();
+        UpdatePlan plan = new UpdatePlan(run.topology, verifier, new int[verifier.length], (index, update) -> {
+            update.role = Role.OBSERVER;
+            update.addAsn(initial.providers()[0]);
+            update.addAsn(initial.asn());
+        });
+        Traffic probe = Traffic.of("probe", plan, Operation.VERIFY, 1);
+        AtomicInteger epoch = new AtomicInteger();
+        try (LoadSession session = new LoadSession(run, List.of(probe))) {
+            session.runTraffic(
+                    probe,
+                    () -> (index, result, latencyNanos) ->
+                            epoch.set(ChangeChecker.findCitedEpoch(result, initial.asn())));
+        }
+        if (epoch.get() == 0 && verifier.length > 0) {
+            throw new IOException("the hub " + Asn.format(initial.asn()) + " gave no answer before the run");
+        }
+        return epoch.get();
+    }
+
+    private ApiClient createHubClient() {
+        return new ApiClient(run.cluster.getProfile(initial.asn()));
+    }
+
+    /** Lasts for {@code seconds}. On the hub's machine it runs {@code task} and records the peak question rate. */
+    private void observeHub(Phase phase, long startNanos, double seconds, Task task) throws IOException {
+        if (run.cluster.isLocal(initial.asn())) {
+            try (QuestionRateProbe probe = new QuestionRateProbe(createHubClient())) {
+                task.run();
+                BenchRun.sleepUntil(startNanos + (long) (1e9 * seconds));
+                probe.addFigures(phase.sums, phase.maxima);
+            }
+        }
+        BenchRun.sleepUntil(startNanos + (long) (1e9 * seconds));
+    }
+
+    private void submitChanges(ChangeSchedule schedule) throws IOException {
+        for (int changeIndex = 0; changeIndex < changeCount; changeIndex++) {
+            BenchRun.sleepUntil(schedule.getChangeNanos(changeIndex));
+            int epoch = createHubClient()
+                    .changePolicy(
+                            changeIndex % 2 == 0
+                                    ? PolicyChange.compare(initial, changed)
+                                    : PolicyChange.compare(changed, initial));
+            if (epoch != schedule.getEpoch(changeIndex)) {
+                throw new IOException("change " + changeIndex + " of " + Asn.format(initial.asn()) + " got epoch "
+                        + epoch + ", expected " + schedule.getEpoch(changeIndex));
+            }
+        }
+    }
+
+    @FunctionalInterface
+    private interface Task {
+        void run() throws IOException;
+    }
+}

@@ -1,0 +1,100 @@
+package org.hopproof.lab.bench;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.hopproof.core.path.Role;
+import org.hopproof.lab.topology.Topology;
+import org.hopproof.lab.topology.UpdatePlan;
+import org.hopproof.lab.workload.LinkTokenWorkload;
+import org.hopproof.lab.workload.LoadDriver;
+import org.hopproof.lab.workload.LoadRun;
+import org.hopproof.lab.workload.ResultInspector;
+import org.hopproof.lab.workload.Workload;
+import org.hopproof.lab.workload.Workload.Operation;
+
+/** The routers' open sessions for one or more phases. Closing it drops their watched routes. Not thread-safe. */
+final class LoadSession implements AutoCloseable {
+    private static final int CORES_PER_THREAD = 6;
+    private static final int WARM_UP_RATE_PER_THREAD = 10_000;
+
+    /** Few, so that the warm-up leaves the provers' caches cold. */
+    private static final int WARM_UP_ORIGIN_COUNT = 64;
+
+    private final BenchRun run;
+    private final int threadCount;
+    private final UpdatePlan warmUpPlan;
+    private final LoadDriver driver;
+
+    /** Opens a session for each verifier of {@code traffic}. */
+    LoadSession(BenchRun run, List<Traffic> traffic) throws IOException {
+        this.run = run;
+        threadCount = run.parameters.loadThreadCount > 0
+                ? run.parameters.loadThreadCount
+                : Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_PER_THREAD);
+        warmUpPlan = planWarmUp(run, (int) (run.parameters.warmUpSeconds * WARM_UP_RATE_PER_THREAD * threadCount));
+        IntStream asns = IntStream.concat(
+                warmUpPlan.getVerifiers(),
+                traffic.stream().flatMapToInt(part -> part.plan().getVerifiers()));
+        driver = LoadDriver.connect(
+                asns.distinct().mapToObj(run.cluster::getRouterProfile).toList(), threadCount);
+    }
+
+    /**
+     * Plans real routes for the verifiers that are never measured. A host with a single network has none, and gets
+     * paths of one AS, which need no question.
+     */
+    private static UpdatePlan planWarmUp(BenchRun run, int updateCount) {
+        Topology topology = run.topology;
+        int[] reserved = run.keepLocal(run.verifiers.getWarmUpVerifiers().toArray());
+        int[] candidates = reserved.length > 0 ? reserved : run.keepLocal(topology.getMemberIndices());
+        int[] verifiers = new int[candidates.length == 0 ? 0 : updateCount];
+        int[] prefixes = new int[verifiers.length];
+        Arrays.setAll(verifiers, index -> candidates[index % candidates.length]);
+        if (reserved.length == 0) {
+            return new UpdatePlan(topology, verifiers, prefixes, (index, update) -> {
+                update.role = Role.OBSERVER;
+                update.addAsn(topology.getAsn(verifiers[index]));
+            });
+        }
+        Arrays.setAll(
+                prefixes,
+                index -> run.planner
+                        .getPrefixTable()
+                        .getFirstPrefix(
+                                index / candidates.length % Math.min(WARM_UP_ORIGIN_COUNT, topology.getSize())));
+        return run.planner.planRoutes(verifiers, prefixes);
+    }
+
+    /** Runs the load generator's own code until it is compiled, without a question from any measured verifier. */
+    void warmUp(Operation operation, VerdictChecker checker) throws IOException {
+        if (warmUpPlan.getSize() > 0) {
+            Traffic traffic = Traffic.of("warm-up", warmUpPlan, operation, run.parameters.warmUpSeconds);
+            runTraffic(traffic, checker.createInspectors(traffic));
+        }
+    }
+
+    /** Sends {@code traffic} outside any phase and waits for its results. */
+    void runTraffic(Traffic traffic, Supplier<ResultInspector> inspectors) {
+        driver.run(attachLinkTokens(traffic), inspectors);
+    }
+
+    LoadRun startTraffic(Traffic traffic, Supplier<ResultInspector> inspectors, long startNanos) {
+        return driver.start(attachLinkTokens(traffic), inspectors, startNanos);
+    }
+
+    private Workload attachLinkTokens(Traffic traffic) {
+        return run.parameters.hasLinkTokens ? new LinkTokenWorkload(traffic, run.cluster::getLinkToken) : traffic;
+    }
+
+    LoadDriver getDriver() {
+        return driver;
+    }
+
+    @Override
+    public void close() {
+        driver.close();
+    }
+}

@@ -1,0 +1,108 @@
+package org.hopproof.lab.bench;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.hopproof.core.BadInputException;
+import org.hopproof.core.path.Role;
+import org.hopproof.lab.topology.RoutingGraph;
+import org.hopproof.lab.topology.Shuffles;
+import org.hopproof.lab.topology.Topology;
+import org.hopproof.lab.topology.UpdatePlan;
+import org.hopproof.lab.workload.Workload.Operation;
+
+/**
+ * Makes real verifiers ask distinct questions, with observer paths that each consist of one real link. Links are drawn
+ * uniformly, so a network is asked in proportion to its neighbor count. The rate is in questions per second.
+ */
+final class QuestionFlood {
+    private static final int MIN_VERIFIER_COUNT = 1_000;
+
+    /** A peering needs the answers of both ends; a transit link needs only the customer's. */
+    private record Link(int sender, int receiver, int minQuestionCount) {}
+
+    private QuestionFlood() {}
+
+    static void run(BenchRun run) throws IOException {
+        run.runCases((name, variant, rate, remainingCount) -> {
+            int hotNetwork = run.findTopMember(policy -> policy.peers().length);
+            Link[] links = variant.equals("hot-network")
+                    ? listPeerings(run.planner.getGraph(), hotNetwork, peer -> true)
+                            .toArray(Link[]::new)
+                    : listLinks(run.planner.getGraph());
+            if (links.length == 0) {
+                throw new BadInputException("the topology has no link for the variant '" + variant + "'");
+            }
+            double seconds = run.parameters.getDurationSeconds();
+            UpdatePlan plan = planFlood(run, links, rate * seconds, remainingCount);
+            Phase phase = new Phase(run, name, List.of(Traffic.of("links", plan, Operation.VERIFY, seconds)));
+            phase.sums.put("verifiers", plan.getVerifiers().count());
+            phase.run();
+        });
+    }
+
+    private static Stream<Link> listPeerings(RoutingGraph graph, int network, IntPredicate peerFilter) {
+        return IntStream.of(graph.getPeers(network)).filter(peerFilter).mapToObj(peer -> new Link(network, peer, 2));
+    }
+
+    /** Lists each link once, mutual transit included. */
+    private static Link[] listLinks(RoutingGraph graph) {
+        return IntStream.range(0, graph.getSize())
+                .boxed()
+                .flatMap(network -> Stream.concat(
+                        listPeerings(graph, network, peer -> peer > network),
+                        IntStream.of(graph.getProviders(network))
+                                .filter(provider -> provider > network
+                                        || IntStream.of(graph.getProviders(provider))
+                                                .noneMatch(other -> other == network))
+                                .mapToObj(provider -> new Link(network, provider, 1))))
+                .toArray(Link[]::new);
+    }
+
+    /** Gives each verifier a window of one random order of the links, so that none of its questions repeats. */
+    private static UpdatePlan planFlood(BenchRun run, Link[] links, double questionCount, int remainingCount) {
+        int[] order = IntStream.range(0, links.length).toArray();
+        Shuffles.shufflePrefix(order, order.length, run.planner.createRandom(-1, 2));
+        double questionsPerVerifier =
+                Arrays.stream(links).mapToInt(Link::minQuestionCount).sum();
+        int verifierCount = run.parameters.routerCount > 0
+                ? run.parameters.routerCount
+                : (int) Math.max(MIN_VERIFIER_COUNT, Math.ceil(2 * questionCount / questionsPerVerifier));
+        int[] verifiers = run.keepSurviving(run.verifiers.takeVerifiers(verifierCount, remainingCount));
+        int[] local = run.keepLocal(verifiers);
+        int[] offsets = IntStream.of(local)
+                .map(verifier -> run.planner.createRandom(verifier, -2).nextInt(links.length))
+                .toArray();
+
+        int[] plannedCounts = new int[local.length];
+        double quota = questionCount / verifiers.length;
+        IntArrayList updateVerifiers = new IntArrayList();
+        IntArrayList updateLinks = new IntArrayList();
+        for (int step = 0; step < Math.min(links.length, 2 * quota); step++) {
+            for (int slot = 0; slot < local.length; slot++) {
+                int linkIndex = order[(offsets[slot] + step) % links.length];
+                Link link = links[linkIndex];
+                if (plannedCounts[slot] < quota && link.sender != local[slot] && link.receiver != local[slot]) {
+                    plannedCounts[slot] += link.minQuestionCount;
+                    updateVerifiers.add(local[slot]);
+                    updateLinks.add(linkIndex);
+                }
+            }
+        }
+        Topology topology = run.topology;
+        int[] prefixes = updateLinks
+                .intStream()
+                .map(linkIndex -> run.planner.getPrefixTable().getFirstPrefix(links[linkIndex].sender))
+                .toArray();
+        return new UpdatePlan(topology, updateVerifiers.toIntArray(), prefixes, (index, update) -> {
+            Link link = links[updateLinks.getInt(index)];
+            update.role = Role.OBSERVER;
+            update.addAsn(topology.getAsn(link.receiver));
+            update.addAsn(topology.getAsn(link.sender));
+        });
+    }
+}

@@ -1,0 +1,97 @@
+package org.hopproof.lab.bench;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.hopproof.core.Labels;
+import org.hopproof.core.path.Asn;
+import org.hopproof.core.path.Update;
+import org.hopproof.core.policy.Policy;
+import org.hopproof.core.verdict.Result;
+import org.hopproof.core.verdict.Verdict;
+import org.hopproof.lab.topology.Oracle;
+import org.hopproof.lab.topology.Topology;
+import org.hopproof.lab.topology.UpdatePlan;
+import org.hopproof.lab.workload.ResultInspector;
+import org.jspecify.annotations.Nullable;
+
+/** Checks results against the {@link Oracle} and counts the wrong ones. Thread-safe. */
+final class VerdictChecker {
+    static final int MAX_EXAMPLE_COUNT = 10;
+
+    /** Checking citations costs about as much as a verdict, so above this rate they are sampled. */
+    private static final int CITATION_CHECKS_PER_SECOND = 50_000;
+
+    private final Topology topology;
+    private final Oracle oracle;
+    private final AtomicLong wrongCount = new AtomicLong();
+    private final List<String> examples = new CopyOnWriteArrayList<>();
+
+    VerdictChecker(Topology topology) {
+        this.topology = topology;
+        oracle = new Oracle(topology);
+    }
+
+    Oracle getOracle() {
+        return oracle;
+    }
+
+    /** Returns inspectors that compare every decided verdict of {@code traffic}, while no policy changes. */
+    Supplier<ResultInspector> createInspectors(Traffic traffic) {
+        UpdatePlan plan = traffic.plan();
+        byte[] expected = plan.computeVerdicts(oracle);
+        int citationStride = 1 + (int) (plan.getSize() / traffic.durationSeconds() / (CITATION_CHECKS_PER_SECOND + 1));
+        return () -> {
+            Update update = new Update();
+            return (index, result, latencyNanos) -> {
+                if (result.verdict.isDecided() && result.verdict.ordinal() != expected[index]) {
+                    recordError(
+                            plan,
+                            index,
+                            "got " + Labels.format(result.verdict) + ", expected "
+                                    + Labels.format(Verdict.values()[expected[index]]));
+                } else if (index % citationStride == 0) {
+                    checkCitations(plan, index, result, update);
+                }
+            };
+        };
+    }
+
+    private void checkCitations(UpdatePlan plan, int index, Result result, Update update) {
+        plan.readUpdate(index, update);
+        String error = oracle.findError(plan.getVerifier(index), update, result, this::findInitialPolicy);
+        if (error != null) {
+            recordError(plan, index, error);
+        }
+    }
+
+    /** Returns the topology's policy of a member, for any epoch that can exist. */
+    @Nullable
+    Policy findInitialPolicy(int asn, int epoch) {
+        int index = topology.findIndex(asn);
+        return epoch > 0 && index >= 0 && topology.isMember(index) ? topology.getPolicy(index) : null;
+    }
+
+    void recordError(UpdatePlan plan, int index, String error) {
+        if (wrongCount.incrementAndGet() <= MAX_EXAMPLE_COUNT) {
+            Update update = new Update();
+            plan.readUpdate(index, update);
+            String path = Arrays.stream(update.path, 0, update.pathLength)
+                    .mapToObj(Integer::toUnsignedString)
+                    .collect(Collectors.joining(" "));
+            examples.add("verifier " + Asn.format(plan.getVerifier(index)) + ", role " + Labels.format(update.role)
+                    + ", path " + path + ": " + error);
+        }
+    }
+
+    long getWrongCount() {
+        return wrongCount.get();
+    }
+
+    List<String> getExamples() {
+        return List.copyOf(examples);
+    }
+}

@@ -1,0 +1,52 @@
+package org.hopproof.lab.bench;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.hopproof.core.BadInputException;
+import org.hopproof.lab.topology.Shuffles;
+import org.hopproof.lab.topology.Topology;
+
+/**
+ * Hands out verifiers that have had no traffic, by network index, in an order that every worker derives from the
+ * seed. One verifier of each host that has several is reserved for warm-up. Not thread-safe.
+ */
+final class VerifierPool {
+    private final int[] warmUpVerifiers;
+    private final int[] measuredVerifiers;
+    private int takenCount;
+
+    VerifierPool(Topology topology, int hostCount, SplittableRandom random) {
+        int[] members = topology.getMemberIndices();
+        Shuffles.shufflePrefix(members, members.length, random);
+        int[] memberCounts = new int[hostCount];
+        IntArrayList reserved = new IntArrayList();
+        IntArrayList measured = new IntArrayList();
+        for (int member : members) {
+            boolean isSecondOfHost = ++memberCounts[topology.getHostIndex(topology.getAsn(member), hostCount)] == 2;
+            (isSecondOfHost ? reserved : measured).add(member);
+        }
+        warmUpVerifiers = reserved.toIntArray();
+        measuredVerifiers = measured.toIntArray();
+    }
+
+    IntStream getWarmUpVerifiers() {
+        return IntStream.of(warmUpVerifiers);
+    }
+
+    int getRemainingCount() {
+        return measuredVerifiers.length - takenCount;
+    }
+
+    /** Takes up to {@code maxCount} verifiers, and at most an equal share of those left for {@code phaseCount} phases. */
+    int[] takeVerifiers(int maxCount, int phaseCount) {
+        int count = Math.min(maxCount, getRemainingCount() / phaseCount);
+        if (count == 0) {
+            throw new BadInputException("the topology has " + getRemainingCount() + " cold verifiers left for "
+                    + phaseCount + " phases; use more networks, or fewer rates and variants");
+        }
+        takenCount += count;
+        return Arrays.copyOfRange(measuredVerifiers, takenCount - count, takenCount);
+    }
+}
