@@ -6,8 +6,10 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import org.hopproof.cli.operator.BudgetCommand;
 import org.hopproof.cli.operator.EventsCommand;
 import org.hopproof.cli.operator.PolicyCommand;
+import org.hopproof.cli.operator.TokensCommand;
 import org.hopproof.core.BadInputException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -23,6 +25,8 @@ import picocli.CommandLine.ScopeType;
         scope = ScopeType.INHERIT,
         subcommands = {
             PolicyCommand.class,
+            BudgetCommand.class,
+            TokensCommand.class,
             EventsCommand.class,
             org.hopproof.cli.bench.BenchCommand.class,
             org.hopproof.cli.generate.GenerateCommand.class,

@@ -1,0 +1,187 @@
+package org.hopproof.cli.operator;
+
+import io.netty.handler.codec.http.HttpMethod;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.hopproof.cli.TargetOptions;
+import org.hopproof.core.BadInputException;
+import org.hopproof.core.path.Asn;
+import org.hopproof.gateway.http.ApiClient;
+import org.hopproof.net.Json;
+import org.hopproof.node.budget.BudgetReport;
+import org.hopproof.node.budget.BudgetSettings;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** The {@code budget} commands. Each prints the budget as it is afterwards. */
+@Command(name = "budget", description = "Shows or changes a network's privacy budget.")
+public final class BudgetCommand {
+    @Spec
+    private CommandSpec spec;
+
+    static final class CommonOptions {
+        @Mixin
+        private TargetOptions target;
+
+        @Option(names = "--json", description = "Prints JSON.")
+        private boolean isJson;
+    }
+
+    static final class QuerierArgument {
+        @Parameters(paramLabel = "QUERIER", description = "The ASN of the querier.")
+        private String asn;
+
+        Map<String, Long> createBody() {
+            return Map.of("querier", Asn.toLong(Asn.parse(asn)));
+        }
+    }
+
+    static final class SettingsOptions {
+        @Option(
+                names = "--guess-limit",
+                paramLabel = "N",
+                description =
+                        "Wrong guesses of all queriers together in 30 days. 0 answers only questions with a token.")
+        private @Nullable Integer guessLimit;
+
+        @Option(names = "--querier-guess-limit", paramLabel = "N", description = "The same for one querier.")
+        private @Nullable Integer querierGuessLimit;
+
+        @Option(
+                names = "--public-threshold",
+                paramLabel = "N",
+                description = "Distinct queriers after which a link is exempt from both limits. 0 exempts none.")
+        private @Nullable Integer publicThreshold;
+
+        @Option(
+                names = "--disclosure-limit",
+                paramLabel = "N|none",
+                description = "Cap on the providers and peers disclosed, with or without a token.")
+        private @Nullable String disclosureLimit;
+
+        @Option(names = "--from-config", description = "Returns to the settings of the node's configuration file.")
+        private boolean isFromConfig;
+
+        boolean hasLimit() {
+            return guessLimit != null
+                    || querierGuessLimit != null
+                    || publicThreshold != null
+                    || disclosureLimit != null;
+        }
+
+        BudgetSettings applyTo(BudgetSettings current) {
+            return new BudgetSettings(
+                    Objects.requireNonNullElse(guessLimit, current.guessLimit()),
+                    Objects.requireNonNullElse(querierGuessLimit, current.querierGuessLimit()),
+                    Objects.requireNonNullElse(publicThreshold, current.publicThreshold()),
+                    disclosureLimit == null ? current.disclosureLimit() : parseDisclosureLimit(disclosureLimit));
+        }
+
+        private static @Nullable Integer parseDisclosureLimit(String text) {
+            try {
+                return text.equalsIgnoreCase("none") ? null : Integer.valueOf(text);
+            } catch (NumberFormatException e) {
+                throw new BadInputException("--disclosure-limit '" + text + "' is neither an integer nor 'none'", e);
+            }
+        }
+    }
+
+    @Command(name = "show", description = "Prints the limits, what is spent and by whom.")
+    void showBudget(@Mixin CommonOptions options) throws IOException {
+        sendRequest(options, HttpMethod.GET, "budget", null);
+    }
+
+    @Command(
+            name = "reset",
+            description = "Refills the limits and forgets guesses, disclosures and public links. Blocks stay.")
+    void resetBudget(@Mixin CommonOptions options) throws IOException {
+        sendRequest(options, HttpMethod.POST, "budget/reset", null);
+    }
+
+    @Command(name = "block", description = "Refuses every question of a querier, with or without a token.")
+    void blockQuerier(@Mixin CommonOptions options, @Mixin QuerierArgument querier) throws IOException {
+        sendRequest(options, HttpMethod.POST, "budget/block", querier.createBody());
+    }
+
+    @Command(name = "unblock", description = "Ends the block of a querier.")
+    void unblockQuerier(@Mixin CommonOptions options, @Mixin QuerierArgument querier) throws IOException {
+        sendRequest(options, HttpMethod.POST, "budget/unblock", querier.createBody());
+    }
+
+    @Command(
+            name = "set",
+            description = "Changes limits at once. They outlast restarts and override the configuration.")
+    void setLimits(@Mixin CommonOptions options, @Mixin SettingsOptions settings) throws IOException {
+        if (settings.hasLimit() == settings.isFromConfig) {
+            throw new BadInputException("give either --from-config or at least one limit, such as --guess-limit 0");
+        }
+        if (settings.isFromConfig) {
+            sendRequest(options, HttpMethod.DELETE, "budget/settings", null);
+            return;
+        }
+        ApiClient client = options.target.createClient();
+        BudgetSettings current = client.get("budget", BudgetReport.class).settings();
+        sendRequest(options, HttpMethod.PUT, "budget/settings", settings.applyTo(current));
+    }
+
+    private void sendRequest(CommonOptions options, HttpMethod method, String path, @Nullable Object body)
+            throws IOException {
+        BudgetReport report = options.target.createClient().send(method, path, body, BudgetReport.class);
+        PrintWriter output = spec.commandLine().getOut();
+        if (options.isJson) {
+            output.println(Json.MAPPER.writeValueAsString(report));
+        } else {
+            printReport(report, output);
+        }
+    }
+
+    private static void printReport(BudgetReport report, PrintWriter output) {
+        BudgetSettings settings = report.settings();
+        output.println("Privacy budget of AS" + report.asn() + ": " + describeStatus(report));
+        output.printf(
+                "  guesses spent      %d of %d (drawn in secret from guess_limit %d; querier_guess_limit %d)%n",
+                report.spentGuessCount(),
+                report.effectiveGuessLimit(),
+                settings.guessLimit(),
+                settings.querierGuessLimit());
+        output.println("  disclosure_limit   "
+                + (settings.disclosureLimit() == null
+                        ? "none"
+                        : settings.disclosureLimit() + ", of which " + report.disclosedCount() + " spent"));
+        output.printf(
+                "  public subjects    %d (public_threshold %d)%n",
+                report.publicSubjectCount(), settings.publicThreshold());
+        output.println("  refused questions  " + report.refusedCount() + " since the node started");
+        output.println("  blocked queriers   " + formatAsns(report.blockedQueriers()));
+        output.println("  settings from      " + (report.hasSettingsOverride() ? "'budget set'" : "the configuration"));
+        for (BudgetReport.Querier querier : report.queriers()) {
+            output.println("  AS" + querier.asn() + " guessed " + formatAsns(querier.subjects())
+                    + (querier.isExhausted() ? " (at its limit)" : ""));
+        }
+    }
+
+    private static String describeStatus(BudgetReport report) {
+        return switch (report.parseStatus()) {
+            case OPEN -> "open";
+            case NEAR_LIMIT -> "open, near a limit";
+            case EXHAUSTED -> "exhausted; block the queriers that spent it, then run 'hopproof budget reset'";
+            case TOKENS_ONLY -> "only questions with a token are answered";
+            case LEDGER_LOST ->
+                "counted as spent, because its ledger is missing or rolled back; run 'hopproof budget reset'";
+            case LEDGER_FAILED -> "its ledger cannot be written; check the node's disk";
+        };
+    }
+
+    private static String formatAsns(List<Long> asns) {
+        return asns.isEmpty() ? "none" : asns.stream().map(asn -> "AS" + asn).collect(Collectors.joining(", "));
+    }
+}

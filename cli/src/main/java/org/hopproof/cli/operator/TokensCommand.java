@@ -1,0 +1,121 @@
+package org.hopproof.cli.operator;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.hopproof.cli.TargetOptions;
+import org.hopproof.core.BadInputException;
+import org.hopproof.gateway.format.TokenConfig;
+import org.hopproof.net.DurableFiles;
+import org.hopproof.net.Json;
+import org.hopproof.node.budget.Budget;
+import org.hopproof.node.budget.LinkTokenList;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The {@code tokens} commands. */
+@Command(name = "tokens", description = "Exports or rotates the link tokens that a network's routers attach to routes.")
+public final class TokensCommand {
+    private static final Pattern DURATION_SYNTAX = Pattern.compile("0|\\d{1,9}[smhd]");
+
+    @Spec
+    private CommandSpec spec;
+
+    enum ConfigFormat {
+        BIRD,
+        FRR,
+        JSON
+    }
+
+    static final class ExportOptions {
+        @Option(names = "--format", paramLabel = "bird|frr|json", description = "Default: bird.")
+        private ConfigFormat format = ConfigFormat.BIRD;
+
+        @Option(names = "--json", description = "The same as --format json.")
+        private boolean isJson;
+
+        @Option(names = "--output", paramLabel = "FILE", description = "Replaces FILE atomically, with mode 0600.")
+        private @Nullable Path outputFile;
+    }
+
+    static final class RotateOptions {
+        @Option(
+                names = "--overlap",
+                paramLabel = "DURATION",
+                description = "How long the replaced tokens keep working, such as 36h, or 0. Default: 7d.")
+        private @Nullable String overlap;
+
+        @Option(names = "--json", description = "Prints JSON.")
+        private boolean isJson;
+    }
+
+    @Command(name = "export", description = "Prints router configuration that attaches the current tokens.")
+    void exportTokens(@Mixin TargetOptions target, @Mixin ExportOptions options) throws IOException {
+        Path file = options.outputFile;
+        if (file != null) {
+            checkOutputFile(file);
+        }
+        LinkTokenList tokens = target.createClient().get("tokens", LinkTokenList.class);
+        String text = switch (options.isJson ? ConfigFormat.JSON : options.format) {
+            case BIRD -> TokenConfig.formatBird(tokens);
+            case FRR -> TokenConfig.formatFrr(tokens);
+            case JSON -> Json.MAPPER.writeValueAsString(tokens) + "\n";
+        };
+        if (file == null) {
+            spec.commandLine().getOut().print(text);
+            spec.commandLine().getOut().flush();
+        } else {
+            DurableFiles.writeSecret(file, text.getBytes(StandardCharsets.US_ASCII));
+            spec.commandLine()
+                    .getErr()
+                    .println("Wrote the tokens of " + tokens.links().size() + " links to " + file);
+        }
+    }
+
+    /** The file is replaced by a rename, which must not remove a device such as /dev/stdout. */
+    private static void checkOutputFile(Path file) {
+        if (Files.isSymbolicLink(file) || (Files.exists(file) && !Files.isRegularFile(file))) {
+            throw new BadInputException("--output " + file + " is not a regular file");
+        }
+        Path directory = file.toAbsolutePath().getParent();
+        if (directory == null || !Files.isDirectory(directory)) {
+            throw new BadInputException("--output " + file + ": the directory " + directory + " does not exist");
+        }
+    }
+
+    @Command(
+            name = "rotate",
+            description = "Draws a new token key. Export and load the tokens before the overlap ends.")
+    void rotateTokens(@Mixin TargetOptions target, @Mixin RotateOptions options) throws IOException {
+        Duration overlap = options.overlap == null ? Budget.DEFAULT_OVERLAP : parseOverlap(options.overlap);
+        JsonNode result = target.createClient()
+                .post("tokens/rotate", Map.of("overlap_seconds", overlap.toSeconds()), JsonNode.class);
+        PrintWriter output = spec.commandLine().getOut();
+        if (options.isJson) {
+            output.println(result);
+            return;
+        }
+        output.println("AS" + result.path("asn") + " has a new token key. The previous tokens "
+                + (result.hasNonNull("overlap_end")
+                        ? "work until " + result.path("overlap_end").asText()
+                        : "no longer work")
+                + ". Run 'hopproof tokens export' and load the result into each router.");
+    }
+
+    private static Duration parseOverlap(String text) {
+        if (!DURATION_SYNTAX.matcher(text).matches()) {
+            throw new BadInputException("--overlap '" + text + "' is not a duration such as 90s, 15m, 36h, 7d or 0");
+        }
+        return text.equals("0") ? Duration.ZERO : Duration.parse((text.endsWith("d") ? "P" : "PT") + text);
+    }
+}
