@@ -31,6 +31,8 @@ import picocli.CommandLine.ScopeType;
             org.hopproof.cli.bench.BenchCommand.class,
             org.hopproof.cli.generate.GenerateCommand.class,
             CommandLine.HelpCommand.class,
+            org.hopproof.cli.verify.VerifyCommand.class,
+            org.hopproof.cli.verify.ReplayCommand.class,
             org.hopproof.cli.lab.LabCommand.class,
         })
 public final class Main {

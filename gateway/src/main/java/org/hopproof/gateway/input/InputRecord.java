@@ -11,6 +11,9 @@ public final class InputRecord {
     /** The network that should verify the route, or 0 when the input does not state it. */
     public int verifier;
 
+    /** The scheduled time in a replay, or NaN when the input does not state it. */
+    public double timeMillis = Double.NaN;
+
     /** The line, or the MRT record, counted from 1. The routes of one MRT record share a number. */
     public long number;
 

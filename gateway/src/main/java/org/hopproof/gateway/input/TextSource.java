@@ -41,6 +41,7 @@ final class TextSource implements UpdateReader.Source {
             try {
                 if (parseLine((line.startsWith("\uFEFF") ? line.substring(1) : line).strip())) {
                     record.verifier = parsed.verifier;
+                    record.timeMillis = parsed.timeMillis;
                     return true;
                 }
             } catch (BadInputException e) {

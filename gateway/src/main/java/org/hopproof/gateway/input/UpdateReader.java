@@ -110,6 +110,7 @@ public final class UpdateReader implements Closeable {
      */
     public boolean readRecord(InputRecord record) {
         record.verifier = 0;
+        record.timeMillis = Double.NaN;
         record.error = null;
         try {
             if (!source.readRecord(record)) {

@@ -14,7 +14,7 @@ import org.hopproof.core.verdict.Result;
 import org.hopproof.core.verdict.Verdict;
 
 /** The wire form of a {@link Result}. Neither direction allocates unless there is a detail text or evidence. */
-final class ResultCodec {
+public final class ResultCodec {
     private static final int DETAIL_FLAG = 1;
     private static final int EVIDENCE_FLAG = 2;
     private static final int MAX_DETAIL_CHARACTERS = 1024;
@@ -24,7 +24,7 @@ final class ResultCodec {
 
     private ResultCodec() {}
 
-    static void writeResult(ByteBuf output, Result result) {
+    public static void writeResult(ByteBuf output, Result result) {
         String detail = result.detail;
         int flags = (detail == null ? 0 : DETAIL_FLAG) | (result.evidence.isEmpty() ? 0 : EVIDENCE_FLAG);
         output.writeInt(result.verdict.ordinal() << 24
@@ -66,7 +66,7 @@ final class ResultCodec {
     }
 
     /** Decodes the bytes from the reader index to {@code end}; throws a runtime exception if they are malformed. */
-    static void readResult(ByteBuf input, int end, Result result) {
+    public static void readResult(ByteBuf input, int end, Result result) {
         int head = input.readInt();
         int hopCount = input.readUnsignedShort();
         result.reset(hopCount);

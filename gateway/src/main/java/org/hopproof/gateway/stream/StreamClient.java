@@ -136,8 +136,8 @@ public final class StreamClient {
         if (disconnected != null) {
             return disconnected;
         }
-        if (session.isClosed) {
-            return createClosedRefusal();
+        if (session.refusal != null) {
+            return session.refusal;
         }
         String problem = UpdateCodec.checkSize(update);
         if (problem != null) {
@@ -146,12 +146,8 @@ public final class StreamClient {
         return pending.isFull() || (isSecured && !channel.isWritable()) ? overloaded : null;
     }
 
-    private static Result createClosedRefusal() {
-        return Result.refuse(Reason.UNREACHABLE, "the session is closed");
-    }
-
     void sendWithdraw(StreamSession session, long routeId) {
-        if (disconnected == null && !session.isClosed) {
+        if (disconnected == null && session.refusal == null) {
             ByteBuf buffer = getOutput();
             Frames.writeHeader(buffer, Frames.WITHDRAW, 12);
             buffer.writeInt(session.id).writeLong(routeId);
@@ -159,14 +155,19 @@ public final class StreamClient {
     }
 
     void closeSession(StreamSession session) {
-        session.isClosed = true;
-        if (sessions.remove(session.id) != null) {
+        if (sessions.containsKey(session.id)) {
             ByteBuf buffer = getOutput();
             Frames.writeHeader(buffer, Frames.CLOSE, 4);
             buffer.writeInt(session.id);
-            session.opened.completeExceptionally(new IOException("the session is closed"));
-            pending.completeSession(session, createClosedRefusal());
+            endSession(session, "the session is closed");
         }
+    }
+
+    private void endSession(StreamSession session, String cause) {
+        sessions.remove(session.id);
+        session.refusal = Result.refuse(Reason.UNREACHABLE, cause);
+        session.opened.completeExceptionally(new IOException(cause));
+        pending.completeSession(session, session.refusal);
     }
 
     private ByteBuf getOutput() {
@@ -282,7 +283,7 @@ public final class StreamClient {
             if (session != null && type == Frames.OPENED) {
                 session.opened.complete(null);
             } else if (session != null) {
-                session.opened.completeExceptionally(new IOException(address + ": " + readText(input, end)));
+                endSession(session, address + ": " + readText(input, end));
             }
         }
 

@@ -2,6 +2,8 @@ package org.hopproof.gateway.stream;
 
 import java.util.concurrent.CompletableFuture;
 import org.hopproof.core.path.Update;
+import org.hopproof.core.verdict.Result;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One network's requests and watched routes on a {@link StreamClient}. Every method but {@link #whenOpen} must be
@@ -11,7 +13,11 @@ public final class StreamSession {
     final int id;
     final StreamListener listener;
     final CompletableFuture<Void> opened = new CompletableFuture<>();
-    boolean isClosed;
+
+    /** The result of every request once the session is closed or denied. */
+    @Nullable
+    Result refusal;
+
     private final StreamClient client;
 
     StreamSession(StreamClient client, int id, StreamListener listener) {

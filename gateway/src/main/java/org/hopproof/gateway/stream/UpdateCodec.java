@@ -6,7 +6,7 @@ import org.hopproof.core.path.Update;
 import org.jspecify.annotations.Nullable;
 
 /** The wire form of an {@link Update}. Neither direction allocates for a well-formed update. */
-final class UpdateCodec {
+public final class UpdateCodec {
     /** With the longest path, this many communities still fit in one request frame. */
     static final int MAX_COMMUNITY_COUNT = 8192;
 
@@ -18,7 +18,7 @@ final class UpdateCodec {
     private UpdateCodec() {}
 
     /** Returns why {@code update} is too large to encode, or null. */
-    static @Nullable String checkSize(Update update) {
+    public static @Nullable String checkSize(Update update) {
         if (update.pathLength > Update.MAX_PATH_LENGTH) {
             return "as_path has " + update.pathLength + " ASNs; the limit is " + Update.MAX_PATH_LENGTH;
         }
@@ -28,7 +28,8 @@ final class UpdateCodec {
         return null;
     }
 
-    static void writeUpdate(ByteBuf output, Update update, boolean withEvidence) {
+    /** Appends {@code update}, which must have passed {@link #checkSize}. */
+    public static void writeUpdate(ByteBuf output, Update update, boolean withEvidence) {
         int flags = (update.hasAsSet ? AS_SET_FLAG : 0) | (withEvidence ? EVIDENCE_FLAG : 0);
         output.writeInt(flags << 24 | update.role.ordinal() << 16 | update.ipVersion << 8 | update.prefixLength);
         output.writeInt(update.neighborAsn);
@@ -54,7 +55,7 @@ final class UpdateCodec {
     }
 
     /** Decodes the bytes from {@code index} to {@code end}. Returns why they are malformed, or null. */
-    static @Nullable String readUpdate(ByteBuf input, int index, int end, Update update) {
+    public static @Nullable String readUpdate(ByteBuf input, int index, int end, Update update) {
         if (end - index < FIXED_LENGTH) {
             return "the update has " + (end - index) + " bytes; expected at least " + FIXED_LENGTH;
         }

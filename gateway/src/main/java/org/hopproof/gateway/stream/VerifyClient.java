@@ -2,9 +2,9 @@ package org.hopproof.gateway.stream;
 
 import io.netty.channel.EventLoop;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.hopproof.core.path.Update;
@@ -19,13 +19,26 @@ import org.hopproof.net.Transport;
 public final class VerifyClient implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
+    /** One update and the node that should verify it. */
+    public record Request(ClientProfile profile, Update update) {}
+
+    private static final class Batch {
+        final CompletableFuture<List<Result>> future = new CompletableFuture<>();
+        final Result[] results;
+        int resultCount;
+
+        Batch(int size) {
+            results = new Result[size];
+        }
+    }
+
     private record Connection(StreamClient client, Int2ObjectOpenHashMap<StreamSession> sessions) {}
 
     private final Transport transport = new Transport("verify-client", 1, Transport.Interceptor.NONE);
     private final EventLoop eventLoop = transport.getNextEventLoop();
     private final Map<Address, Connection> connections = new HashMap<>();
-    private final Long2ObjectOpenHashMap<CompletableFuture<Result>> futures = new Long2ObjectOpenHashMap<>();
-    private long nextTag;
+    private final Int2ObjectOpenHashMap<Batch> batches = new Int2ObjectOpenHashMap<>();
+    private int nextBatchKey;
 
     /** Opens the session of {@code profile}. Fails with an IOException if the node is unreachable or denies it. */
     public CompletableFuture<Void> openSession(ClientProfile profile) {
@@ -35,14 +48,25 @@ public final class VerifyClient implements AutoCloseable {
 
     /** Returns a future that always gets a result, refused if need be. {@code update} may be reused at once. */
     public CompletableFuture<Result> verify(ClientProfile profile, Update update, boolean withEvidence) {
-        CompletableFuture<Result> future = new CompletableFuture<>();
-        Update copy = update.copy();
+        return verifyAll(List.of(new Request(profile, update.copy())), withEvidence)
+                .thenApply(results -> results.get(0));
+    }
+
+    /** Sends {@code requests} together and returns their results in order. The updates must not change until then. */
+    public CompletableFuture<List<Result>> verifyAll(List<Request> requests, boolean withEvidence) {
+        if (requests.isEmpty()) {
+            return CompletableFuture.completedFuture(List.of());
+        }
+        Batch batch = new Batch(requests.size());
         eventLoop.execute(() -> {
-            long tag = nextTag++;
-            futures.put(tag, future);
-            getSession(profile).verify(tag, copy, withEvidence);
+            int key = nextBatchKey++;
+            batches.put(key, batch);
+            for (int index = 0; index < requests.size(); index++) {
+                Request request = requests.get(index);
+                getSession(request.profile()).verify((long) key << 32 | index, request.update(), withEvidence);
+            }
         });
-        return future;
+        return batch.future;
     }
 
     private StreamSession getSession(ClientProfile profile) {
@@ -55,14 +79,20 @@ public final class VerifyClient implements AutoCloseable {
         }
         StreamSession session = connection.sessions().get(profile.asn());
         if (session == null) {
-            session = connection.client().openSession(profile.asn(), profile.credential(), this::completeFuture);
+            session = connection.client().openSession(profile.asn(), profile.credential(), this::recordResult);
             connection.sessions().put(profile.asn(), session);
         }
         return session;
     }
 
-    private void completeFuture(long tag, Result result) {
-        futures.remove(tag).complete(result.copy());
+    private void recordResult(long tag, Result result) {
+        int key = (int) (tag >>> 32);
+        Batch batch = batches.get(key);
+        batch.results[(int) tag] = result.copy();
+        if (++batch.resultCount == batch.results.length) {
+            batches.remove(key);
+            batch.future.complete(List.of(batch.results));
+        }
     }
 
     @Override

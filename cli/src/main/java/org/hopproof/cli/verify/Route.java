@@ -1,0 +1,27 @@
+package org.hopproof.cli.verify;
+
+import org.hopproof.core.verdict.Result;
+import org.hopproof.gateway.stream.VerifyClient;
+import org.jspecify.annotations.Nullable;
+
+/** One route of {@code verify}'s input. {@code number} is its line or MRT record, or 0 for the command line. */
+final class Route {
+    final long number;
+
+    /** Null if the route was refused without being sent. */
+    final VerifyClient.@Nullable Request request;
+
+    @Nullable
+    Result result;
+
+    Route(long number, VerifyClient.Request request) {
+        this.number = number;
+        this.request = request;
+    }
+
+    Route(long number, Result refusal) {
+        this.number = number;
+        request = null;
+        result = refusal;
+    }
+}

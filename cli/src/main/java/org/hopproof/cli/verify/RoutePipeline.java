@@ -1,0 +1,123 @@
+package org.hopproof.cli.verify;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.hopproof.core.verdict.Reason;
+import org.hopproof.core.verdict.Result;
+import org.hopproof.gateway.stream.VerifyClient;
+
+/**
+ * Verifies routes in batches and delivers them in input order on a second thread. A fixed number of batches is in
+ * flight, and their size follows the node's latency, so that a large file neither overloads a small node nor leaves a
+ * large one idle. Used by one thread.
+ */
+final class RoutePipeline implements AutoCloseable {
+    private static final int MAX_BATCHES_IN_FLIGHT = 4;
+    private static final int MIN_BATCH_SIZE = 16;
+    private static final int MAX_BATCH_SIZE = 1024;
+    private static final long TARGET_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+    private static final int MAX_ATTEMPT_COUNT = 4;
+    private static final Executor RETRY_EXECUTOR = CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS);
+
+    @FunctionalInterface
+    interface Sink {
+        void acceptRoutes(List<Route> routes) throws IOException;
+    }
+
+    private final VerifyClient client;
+    private final boolean withEvidence;
+    private final Sink sink;
+    private final ExecutorService outputThread =
+            Executors.newSingleThreadExecutor(new DefaultThreadFactory("output", true));
+    private final Queue<CompletableFuture<Void>> inFlight = new ArrayDeque<>();
+    private CompletableFuture<Void> lastDelivery = CompletableFuture.completedFuture(null);
+    private List<Route> batch = new ArrayList<>();
+    private volatile int batchSize = MIN_BATCH_SIZE;
+
+    RoutePipeline(VerifyClient client, boolean withEvidence, Sink sink) {
+        this.client = client;
+        this.withEvidence = withEvidence;
+        this.sink = sink;
+    }
+
+    /** Blocks while the window is full. */
+    void addRoute(Route route) {
+        batch.add(route);
+        if (batch.size() >= batchSize) {
+            sendBatch();
+        }
+    }
+
+    /** Sends the routes added so far, without waiting for more. */
+    void sendBatch() {
+        if (batch.isEmpty()) {
+            return;
+        }
+        if (inFlight.size() == MAX_BATCHES_IN_FLIGHT) {
+            inFlight.remove().join();
+        }
+        List<Route> routes = batch;
+        batch = new ArrayList<>();
+        long sentNanos = System.nanoTime();
+        CompletableFuture<Void> verified = verifyRoutes(
+                        routes.stream().filter(route -> route.request != null).toList(), 1)
+                .thenRun(() -> adjustBatchSize(routes.size(), System.nanoTime() - sentNanos));
+        lastDelivery = lastDelivery.runAfterBothAsync(verified, () -> deliverRoutes(routes), outputThread);
+        inFlight.add(lastDelivery);
+    }
+
+    private CompletableFuture<Void> verifyRoutes(List<Route> routes, int attempt) {
+        List<VerifyClient.Request> requests =
+                routes.stream().map(route -> requireNonNull(route.request)).toList();
+        return client.verifyAll(requests, withEvidence).thenCompose(results -> {
+            List<Route> overloaded = new ArrayList<>();
+            for (int index = 0; index < routes.size(); index++) {
+                Result result = results.get(index);
+                routes.get(index).result = result;
+                if (result.reason == Reason.OVERLOADED && attempt < MAX_ATTEMPT_COUNT) {
+                    overloaded.add(routes.get(index));
+                }
+            }
+            CompletableFuture<Void> done = CompletableFuture.completedFuture(null);
+            return overloaded.isEmpty()
+                    ? done
+                    : done.thenComposeAsync(ignored -> verifyRoutes(overloaded, attempt + 1), RETRY_EXECUTOR);
+        });
+    }
+
+    private void adjustBatchSize(int sentSize, long latencyNanos) {
+        int size = latencyNanos > TARGET_LATENCY_NANOS ? sentSize / 2 : sentSize + sentSize / 2;
+        batchSize = Math.max(MIN_BATCH_SIZE, Math.min(MAX_BATCH_SIZE, size));
+    }
+
+    private void deliverRoutes(List<Route> routes) {
+        try {
+            sink.acceptRoutes(routes);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Waits until every route that was added has been delivered. */
+    @Override
+    public void close() {
+        try {
+            sendBatch();
+            lastDelivery.join();
+        } finally {
+            outputThread.shutdown();
+        }
+    }
+}

@@ -1,0 +1,81 @@
+package org.hopproof.cli.verify;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.io.Writer;
+import org.hopproof.core.path.Asn;
+import org.hopproof.core.path.Update;
+import org.hopproof.core.verdict.Result;
+import org.hopproof.core.verdict.Verdict;
+import org.hopproof.gateway.format.JsonLines;
+import org.hopproof.gateway.format.PrefixText;
+import org.hopproof.gateway.format.ResultJson;
+import org.hopproof.gateway.format.ResultText;
+import org.hopproof.gateway.format.UpdateJson;
+import org.hopproof.net.Json;
+
+/** Writes verified routes, for people or as JSON Lines. Not thread-safe. */
+final class RoutePrinter {
+    private final Writer output;
+    private final JsonGenerator generator;
+    private final boolean isJson;
+
+    RoutePrinter(Writer output, boolean isJson) throws IOException {
+        this.output = output;
+        this.isJson = isJson;
+        generator = Json.MAPPER.createGenerator(output).setRootValueSeparator(null);
+    }
+
+    void printRoute(Route route) throws IOException {
+        Result result = requireNonNull(route.result);
+        if (isJson) {
+            printJson(route, result);
+        } else if (route.number == 0) {
+            printLines("", ResultText.explain(result));
+        } else if (result.verdict == Verdict.INVALID) {
+            printLines(describeRoute(route), ResultText.explain(result));
+        } else {
+            output.write(describeRoute(route) + ResultText.summarize(result) + "\n");
+        }
+    }
+
+    private void printLines(String start, Iterable<String> lines) throws IOException {
+        output.write(start + String.join("\n", lines) + "\n");
+    }
+
+    private void printJson(Route route, Result result) throws IOException {
+        generator.writeStartObject();
+        ResultJson.writeFields(generator, result);
+        if (route.number != 0) {
+            generator.writeNumberField("line", route.number);
+        }
+        if (route.request != null) {
+            generator.writeNumberField(
+                    "verifier", Asn.toLong(route.request.profile().asn()));
+            UpdateJson.writeRouteFields(generator, route.request.update());
+        }
+        generator.writeEndObject();
+        JsonLines.endLine(generator);
+    }
+
+    private static String describeRoute(Route route) {
+        StringBuilder text = new StringBuilder().append(route.number).append(':');
+        if (route.request != null) {
+            Update update = route.request.update();
+            if (update.ipVersion != 0) {
+                text.append(' ').append(PrefixText.format(update));
+            }
+            for (int index = 0; index < update.pathLength; index++) {
+                text.append(' ').append(Asn.toLong(update.path[index]));
+            }
+            text.append(':');
+        }
+        return text.append(' ').toString();
+    }
+
+    void flush() throws IOException {
+        generator.flush();
+    }
+}

@@ -1,0 +1,237 @@
+package org.hopproof.cli.verify;
+
+import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import org.hopproof.cli.TargetOptions;
+import org.hopproof.core.BadInputException;
+import org.hopproof.core.Labels;
+import org.hopproof.core.path.NormalizedPath;
+import org.hopproof.core.path.Role;
+import org.hopproof.core.path.Update;
+import org.hopproof.core.verdict.Reason;
+import org.hopproof.core.verdict.Result;
+import org.hopproof.core.verdict.Verdict;
+import org.hopproof.gateway.format.ResultText;
+import org.hopproof.gateway.input.InputRecord;
+import org.hopproof.gateway.input.PathText;
+import org.hopproof.gateway.input.UpdateReader;
+import org.hopproof.gateway.stream.ClientProfile;
+import org.hopproof.gateway.stream.VerifyClient;
+import org.hopproof.lab.cluster.Lab;
+import org.hopproof.net.DurableFiles;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(name = "verify", description = "Verifies one AS path, or every route of a file, and explains each leak.")
+public final class VerifyCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec spec;
+
+    @Mixin
+    private TargetOptions target;
+
+    @Option(
+            names = "--role",
+            paramLabel = "ROLE",
+            description = "What the neighbor is to the verifier: customer, peer, provider, route_server,"
+                    + " route_server_client, or observer for a path seen elsewhere. Default: as the policy says.")
+    private @Nullable String roleText;
+
+    @Option(
+            names = "--input",
+            paramLabel = "FILE",
+            description = "JSON Lines, MRT, 'bgpdump -m' output or one path a line; plain, gzip or bzip2;"
+                    + " - for standard input. A line's own verifier and neighbor_role override --as and --role.")
+    private @Nullable Path inputFile;
+
+    @Option(
+            names = "--evidence",
+            paramLabel = "FILE",
+            description = "Saves the results with their proofs in a new file, for 'audit --evidence'.")
+    private @Nullable Path evidenceFile;
+
+    @Option(names = "--json", description = "Prints one JSON result a line.")
+    private boolean isJson;
+
+    @Parameters(paramLabel = "ASN", description = "The AS path, neighbor first.")
+    private List<String> pathWords = new ArrayList<>();
+
+    private final Int2ObjectMap<ClientProfile> profiles = new Int2ObjectOpenHashMap<>();
+    private final long[] verdictCounts = new long[Verdict.values().length];
+    private Role role = Role.UNSPECIFIED;
+    private @Nullable Result lastFailure;
+
+    @Override
+    public Integer call() throws IOException {
+        if (pathWords.isEmpty() == (inputFile == null)) {
+            throw new BadInputException("give either an AS path or --input FILE");
+        }
+        if (roleText != null) {
+            role = Labels.parse(Role.class, "--role", roleText);
+        }
+        if (inputFile == null) {
+            Route route = parseArguments();
+            verifyRoutes(pipeline -> pipeline.addRoute(route));
+            return lastFailure != null
+                    ? ExitCode.SOFTWARE
+                    : getCount(Verdict.REFUSED) > 0 ? ExitCode.USAGE : ExitCode.OK;
+        }
+        int defaultVerifier = target.findAsn();
+        if (defaultVerifier != 0) {
+            profiles.put(defaultVerifier, target.loadProfile());
+        }
+        try (UpdateReader reader = UpdateReader.open(inputFile)) {
+            verifyRoutes(pipeline -> readRoutes(reader, defaultVerifier, pipeline));
+        }
+        printSummary();
+        return lastFailure == null ? ExitCode.OK : ExitCode.SOFTWARE;
+    }
+
+    private Route parseArguments() throws IOException {
+        Update update = new Update();
+        PathText.parse(String.join(" ", pathWords), update);
+        update.role = role;
+        return new Route(0, new VerifyClient.Request(target.loadProfile(), update));
+    }
+
+    @FunctionalInterface
+    private interface RouteSource {
+        void addRoutes(RoutePipeline pipeline) throws IOException;
+    }
+
+    private void verifyRoutes(RouteSource source) throws IOException {
+        RoutePrinter printer = new RoutePrinter(spec.commandLine().getOut(), isJson);
+        try (Writer evidence = openEvidenceFile();
+                VerifyClient client = new VerifyClient()) {
+            RoutePrinter saver = new RoutePrinter(evidence, true);
+            try (RoutePipeline pipeline =
+                    new RoutePipeline(client, evidenceFile != null, routes -> printRoutes(routes, printer, saver))) {
+                source.addRoutes(pipeline);
+            }
+        }
+    }
+
+    /** Proofs disclose relationships, and the node cannot produce them again once their epoch has passed. */
+    private Writer openEvidenceFile() throws IOException {
+        if (evidenceFile == null) {
+            return Writer.nullWriter();
+        }
+        if (Files.exists(evidenceFile) && (Files.isDirectory(evidenceFile) || Files.size(evidenceFile) > 0)) {
+            throw new BadInputException("--evidence " + evidenceFile + " already exists");
+        }
+        if (!Files.exists(evidenceFile)) {
+            DurableFiles.writeSecret(evidenceFile, new byte[0]);
+        }
+        return Files.newBufferedWriter(evidenceFile);
+    }
+
+    private void readRoutes(UpdateReader reader, int defaultVerifier, RoutePipeline pipeline) throws IOException {
+        InputRecord record = new InputRecord();
+        NormalizedPath scratch = new NormalizedPath();
+        while (reader.readRecord(record)) {
+            String error = record.error;
+            if (error == null) {
+                if (record.update.role == Role.UNSPECIFIED) {
+                    record.update.role = role;
+                }
+                String problem = scratch.loadUpdate(record.update);
+                error = problem == null ? null : describeLine(record, problem);
+            }
+            pipeline.addRoute(
+                    error == null
+                            ? createRoute(record, record.verifier != 0 ? record.verifier : defaultVerifier)
+                            : new Route(record.number, Result.refuse(Reason.MALFORMED_PATH, error)));
+            if (!reader.isReady()) {
+                pipeline.sendBatch();
+            }
+        }
+    }
+
+    private static String describeLine(InputRecord record, String problem) {
+        return "line " + record.number + ": " + problem;
+    }
+
+    private Route createRoute(InputRecord record, int verifier) throws IOException {
+        Update update = record.update.copy();
+        int asn = verifier;
+        if (asn == 0) {
+            if (update.role != Role.UNSPECIFIED && update.role != Role.OBSERVER) {
+                String problem = "verifier is missing, and --as is not given";
+                return new Route(record.number, Result.refuse(Reason.MALFORMED_PATH, describeLine(record, problem)));
+            }
+            // A path with no hop to the verifier gets the same verdict from any member.
+            update.role = Role.OBSERVER;
+            asn = findAnyMember(requireNonNull(target.findLab()));
+        }
+        try {
+            if (!profiles.containsKey(asn)) {
+                profiles.put(asn, target.loadProfile(asn));
+            }
+            return new Route(record.number, new VerifyClient.Request(profiles.get(asn), update));
+        } catch (BadInputException e) {
+            String detail = describeLine(record, String.valueOf(e.getMessage()));
+            return new Route(record.number, Result.refuse(Reason.UNREACHABLE, detail));
+        }
+    }
+
+    private static int findAnyMember(Lab lab) {
+        return lab.getHosts().stream()
+                .filter(host -> host.asns().length > 0)
+                .findFirst()
+                .orElseThrow(() -> new BadInputException("the lab has no member"))
+                .asns()[0];
+    }
+
+    /** Runs on the pipeline's output thread. */
+    private void printRoutes(List<Route> routes, RoutePrinter printer, RoutePrinter saver) throws IOException {
+        for (Route route : routes) {
+            Result result = requireNonNull(route.result);
+            verdictCounts[result.verdict.ordinal()]++;
+            if (route.request != null && result.verdict == Verdict.REFUSED && result.reason != Reason.MALFORMED_PATH) {
+                lastFailure = result;
+            }
+            if (evidenceFile != null) {
+                saver.printRoute(route);
+            }
+            printer.printRoute(route);
+        }
+        saver.flush();
+        printer.flush();
+        if (System.out.checkError()) {
+            throw new IOException("cannot write to standard output");
+        }
+    }
+
+    private long getCount(Verdict verdict) {
+        return verdictCounts[verdict.ordinal()];
+    }
+
+    private void printSummary() {
+        String counts = Arrays.stream(Verdict.values())
+                .map(verdict -> getCount(verdict) + " " + Labels.format(verdict))
+                .collect(Collectors.joining(", "));
+        spec.commandLine().getErr().println(Arrays.stream(verdictCounts).sum() + " routes: " + counts);
+        if (lastFailure != null) {
+            spec.commandLine()
+                    .getErr()
+                    .println("error: not every route was verified: " + ResultText.describeCause(lastFailure));
+        }
+    }
+}

@@ -1,0 +1,182 @@
+package org.hopproof.lab.workload;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.hopproof.core.BadInputException;
+import org.hopproof.core.Labels;
+import org.hopproof.core.path.Asn;
+import org.hopproof.gateway.format.PolicyChange;
+import org.hopproof.gateway.format.PolicyList;
+import org.hopproof.gateway.http.ApiClient;
+import org.hopproof.gateway.stream.ClientProfile;
+import org.hopproof.lab.workload.ReplayEvent.Change;
+import org.hopproof.lab.workload.ReplayEvent.Fault;
+
+/**
+ * Applies a replay's events at their times, each on its own thread, so that a change that waits for the log delays no
+ * other event. Changes to one network keep their order. Used by one thread.
+ */
+final class EventPlayer implements AutoCloseable {
+    /** How long after the last event has ended a change is still retried. */
+    private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(2);
+
+    private static final long RETRY_INTERVAL_MILLIS = 100;
+
+    record Acknowledgement(int eventIndex, long submittedNanos, long acknowledgedNanos, int asn, int epoch) {}
+
+    @FunctionalInterface
+    private interface Action {
+        void run() throws IOException, InterruptedException;
+    }
+
+    private final ReplayTarget target;
+    private final List<ReplayEvent> events;
+    private final ExecutorService executor = Executors.newCachedThreadPool(new DefaultThreadFactory("event", true));
+    private final Map<Integer, CompletableFuture<Void>> lastChangeByAsn = new HashMap<>();
+    private final List<CompletableFuture<Void>> tasks = new ArrayList<>();
+    private final Queue<Acknowledgement> acknowledgements = new ConcurrentLinkedQueue<>();
+    private final Queue<String> failures = new ConcurrentLinkedQueue<>();
+    private final ActiveFaults faults;
+    private long retryUntilNanos;
+    private long startNanos;
+
+    /** @throws BadInputException if {@code target} cannot apply one of the events */
+    EventPlayer(ReplayTarget target, List<ReplayEvent> events) {
+        this.target = target;
+        this.events = events.stream()
+                .sorted(Comparator.comparingLong(ReplayEvent::timeNanos))
+                .toList();
+        for (ReplayEvent event : events) {
+            long endNanos = event.timeNanos();
+            if (event instanceof Fault fault) {
+                target.requireLab("a " + Labels.format(fault.type()) + " event");
+                endNanos += fault.durationNanos();
+                if (fault.target() == ReplayEvent.Target.HOST_OF_ASN) {
+                    checkNode(event, fault.asn());
+                }
+            } else if (event instanceof Change change) {
+                checkNode(event, change.asn());
+            }
+            retryUntilNanos = Math.max(retryUntilNanos, endNanos + RETRY_TIMEOUT.toNanos());
+        }
+        faults = new ActiveFaults(target);
+    }
+
+    private void checkNode(ReplayEvent event, int asn) {
+        if (target.findProfile(asn) == null) {
+            throw new BadInputException("event " + event.index() + ": " + Asn.format(asn) + " has no node here");
+        }
+    }
+
+    /** Plays the events from the {@link System#nanoTime} {@code runStartNanos}, and returns when all have ended. */
+    void playEvents(long runStartNanos) throws InterruptedException {
+        startNanos = runStartNanos;
+        for (ReplayEvent event : events) {
+            sleepUntil(event.timeNanos());
+            if (event instanceof Change change) {
+                submitChange(change);
+            } else if (event instanceof Fault fault) {
+                tasks.add(CompletableFuture.runAsync(() -> runAction(fault, () -> playFault(fault)), executor));
+            }
+        }
+        tasks.forEach(CompletableFuture::join);
+    }
+
+    private long getElapsedNanos() {
+        return System.nanoTime() - startNanos;
+    }
+
+    private void sleepUntil(long timeNanos) throws InterruptedException {
+        while (getElapsedNanos() < timeNanos) {
+            TimeUnit.NANOSECONDS.sleep(timeNanos - getElapsedNanos());
+        }
+    }
+
+    private void playFault(Fault fault) throws IOException, InterruptedException {
+        ActiveFaults.Key key = faults.injectFault(fault);
+        sleepUntil(fault.timeNanos() + fault.durationNanos());
+        faults.undoFault(key);
+    }
+
+    private void submitChange(Change event) {
+        enqueueAction(event, event.asn(), () -> {
+            long submittedNanos = getElapsedNanos();
+            int epoch = retryChange(event.asn(), event.change());
+            acknowledgements.add(
+                    new Acknowledgement(event.index(), submittedNanos, getElapsedNanos(), event.asn(), epoch));
+        });
+        for (int provider : event.change().getRemoved(PolicyList.PROVIDERS)) {
+            submitCustomerChange(event, provider, new PolicyChange().remove(PolicyList.CUSTOMERS, event.asn()));
+        }
+        for (int provider : event.change().getAdded(PolicyList.PROVIDERS)) {
+            submitCustomerChange(event, provider, new PolicyChange().add(PolicyList.CUSTOMERS, event.asn()));
+        }
+    }
+
+    private void submitCustomerChange(Change event, int provider, PolicyChange change) {
+        if (target.findProfile(provider) != null) {
+            enqueueAction(event, provider, () -> retryChange(provider, change));
+        }
+    }
+
+    private void enqueueAction(Change event, int asn, Action action) {
+        CompletableFuture<Void> task = lastChangeByAsn
+                .getOrDefault(asn, CompletableFuture.completedFuture(null))
+                .thenRunAsync(() -> runAction(event, action), executor);
+        lastChangeByAsn.put(asn, task);
+        tasks.add(task);
+    }
+
+    private int retryChange(int asn, PolicyChange change) throws IOException, InterruptedException {
+        ClientProfile profile = requireNonNull(target.findProfile(asn));
+        while (true) {
+            try {
+                return new ApiClient(profile).changePolicy(change);
+            } catch (IOException e) {
+                if (getElapsedNanos() > retryUntilNanos) {
+                    throw e;
+                }
+                Thread.sleep(RETRY_INTERVAL_MILLIS);
+            }
+        }
+    }
+
+    private void runAction(ReplayEvent event, Action action) {
+        try {
+            action.run();
+        } catch (IOException | BadInputException | InterruptedException e) {
+            failures.add("event " + event.index() + " failed: " + e.getMessage());
+        }
+    }
+
+    List<Acknowledgement> getAcknowledgements() {
+        return acknowledgements.stream()
+                .sorted(Comparator.comparingInt(Acknowledgement::eventIndex))
+                .toList();
+    }
+
+    List<String> getFailures() {
+        return List.copyOf(failures);
+    }
+
+    /** Undoes the faults that are still in force and waits until restarted processes are ready. */
+    @Override
+    public void close() throws IOException {
+        executor.shutdownNow();
+        faults.close();
+    }
+}

@@ -1,0 +1,68 @@
+package org.hopproof.lab.workload;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.List;
+import org.hopproof.core.path.Update;
+import org.hopproof.core.verdict.Result;
+import org.hopproof.gateway.stream.ResultCodec;
+import org.hopproof.gateway.stream.UpdateCodec;
+
+/**
+ * Millions of updates or results in their wire form, with no object for each. One thread adds them; afterwards any
+ * number of threads may read updates, and one thread may read results.
+ */
+final class RecordPool {
+    private static final int CHUNK_BYTES = 8 << 20;
+    private static final int MAX_RECORD_BYTES = 256 << 10;
+
+    private final List<ByteBuf> chunks = new ArrayList<>();
+
+    /** Returns the record's location. {@code update} must have passed {@link UpdateCodec#checkSize}. */
+    long addUpdate(Update update) {
+        long location = beginRecord();
+        UpdateCodec.writeUpdate(getChunk(location), update, false);
+        return endRecord(location);
+    }
+
+    long addResult(Result result) {
+        long location = beginRecord();
+        ResultCodec.writeResult(getChunk(location), result);
+        return endRecord(location);
+    }
+
+    void readUpdate(long location, Update update) {
+        String problem = UpdateCodec.readUpdate(getChunk(location), (int) location, getEnd(location), update);
+        if (problem != null) {
+            throw new IllegalStateException("a stored update is malformed: " + problem);
+        }
+    }
+
+    void readResult(long location, Result result) {
+        ResultCodec.readResult(getChunk(location).readerIndex((int) location), getEnd(location), result);
+    }
+
+    /** A location is a chunk's index and an offset in it. The four bytes before that offset hold the record's end. */
+    private long beginRecord() {
+        if (chunks.isEmpty() || chunks.get(chunks.size() - 1).writableBytes() < MAX_RECORD_BYTES) {
+            chunks.add(Unpooled.wrappedBuffer(new byte[CHUNK_BYTES]).clear());
+        }
+        int chunkIndex = chunks.size() - 1;
+        return (long) chunkIndex << 32 | chunks.get(chunkIndex).writeInt(0).writerIndex();
+    }
+
+    private long endRecord(long location) {
+        ByteBuf chunk = getChunk(location);
+        chunk.setInt((int) location - Integer.BYTES, chunk.writerIndex());
+        return location;
+    }
+
+    private int getEnd(long location) {
+        return getChunk(location).getInt((int) location - Integer.BYTES);
+    }
+
+    private ByteBuf getChunk(long location) {
+        return chunks.get((int) (location >>> 32));
+    }
+}

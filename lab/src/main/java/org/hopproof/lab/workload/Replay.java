@@ -1,0 +1,99 @@
+package org.hopproof.lab.workload;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.hopproof.core.BadInputException;
+import org.hopproof.gateway.stream.ClientProfile;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Sends a file of updates on its own schedule, applies a file of events beside it, and records what came back. */
+public final class Replay {
+    private static final Logger LOG = LoggerFactory.getLogger(Replay.class);
+
+    /**
+     * @param defaultVerifier the verifier of updates that name none, or 0
+     * @param speed the divisor of every time and duration in the two files
+     */
+    public record Options(
+            Path updatesFile,
+            @Nullable Path eventsFile,
+            Path outputFile,
+            int defaultVerifier,
+            double speed,
+            boolean withLinkTokens) {}
+
+    /** @param unreadableCount the bad records of the updates file, which were not sent and are not in the report */
+    public record Summary(LoadReport report, int unreadableCount, int changeCount, List<String> eventFailures) {}
+
+    private Replay() {}
+
+    /** Returns when every update has its result, every change is acknowledged and every fault is undone. */
+    public static Summary runReplay(ReplayTarget target, Options options) throws IOException, InterruptedException {
+        checkOptions(options);
+        Path eventsFile = options.eventsFile();
+        List<ReplayEvent> events = eventsFile == null ? List.of() : ReplayEvent.readFile(eventsFile, options.speed());
+        try (EventPlayer player = new EventPlayer(target, events)) {
+            LOG.info("reading {}", options.updatesFile());
+            RecordedWorkload recorded =
+                    new RecordedWorkload(options.updatesFile(), options.defaultVerifier(), options.speed());
+            Workload workload = options.withLinkTokens()
+                    ? new LinkTokenWorkload(recorded, target.requireLab("--link-tokens")::getLinkToken)
+                    : recorded;
+            List<ClientProfile> profiles = IntStream.of(recorded.getDistinctVerifiers())
+                    .mapToObj(target::findProfile)
+                    .filter(Objects::nonNull)
+                    .toList();
+            ReplayOutput output = new ReplayOutput(recorded);
+            try (OutputStream file = Files.newOutputStream(options.outputFile())) {
+                LoadReport report = sendWorkload(profiles, workload, output, player);
+                LOG.info("writing {}", options.outputFile());
+                output.writeLines(file, player.getAcknowledgements());
+                return new Summary(
+                        report,
+                        recorded.getEntryCount() - recorded.getSize(),
+                        player.getAcknowledgements().size(),
+                        player.getFailures());
+            }
+        }
+    }
+
+    private static void checkOptions(Options options) throws IOException {
+        if (!(options.speed() > 0) || Double.isInfinite(options.speed())) {
+            throw new BadInputException("--speed " + options.speed() + " is not a positive number");
+        }
+        for (Path input : new Path[] {options.updatesFile(), options.eventsFile()}) {
+            if (input != null
+                    && Files.isRegularFile(input)
+                    && Files.isRegularFile(options.outputFile())
+                    && Files.isSameFile(input, options.outputFile())) {
+                throw new BadInputException("--output " + options.outputFile() + " would overwrite an input file");
+            }
+        }
+    }
+
+    private static LoadReport sendWorkload(
+            List<ClientProfile> profiles, Workload workload, ReplayOutput output, EventPlayer player)
+            throws InterruptedException {
+        int threadCount = Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 4));
+        try (LoadDriver driver = LoadDriver.connect(profiles, threadCount)) {
+            long durationNanos = workload.getSize() == 0 ? 0 : workload.getTimeNanos(workload.getSize() - 1);
+            LOG.info(
+                    "sending {} updates to {} verifiers over {} ms",
+                    workload.getSize(),
+                    profiles.size(),
+                    durationNanos / 1_000_000);
+            // The garbage from reading the file would otherwise be collected during the run.
+            System.gc();
+            LoadRun run = driver.start(workload, output::createInspector);
+            player.playEvents(run.getStartNanos());
+            return run.awaitReport();
+        }
+    }
+}
