@@ -2,6 +2,7 @@ package org.hopproof.gateway.input;
 
 import java.io.BufferedInputStream;
 import java.io.BufferedReader;
+import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
@@ -9,14 +10,10 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Consumer;
-import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
-import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.hopproof.core.BadInputException;
 
 /** Reads a text file that is usable only as a whole: the first bad line fails it. */
 public final class TextLines {
-    private static final int SIGNATURE_LENGTH = 3;
-
     private TextLines() {}
 
     /**
@@ -26,7 +23,7 @@ public final class TextLines {
      * @throws BadInputException with the file name and line number, if {@code parser} throws one
      */
     public static void parseFile(Path file, Consumer<String> parser) throws IOException {
-        try (InputStream raw = Files.newInputStream(file)) {
+        try (InputStream raw = openFile(file)) {
             int lineNumber = 0;
             try (BufferedReader reader = createReader(raw)) {
                 for (String line = reader.readLine(); line != null; line = reader.readLine()) {
@@ -44,24 +41,18 @@ public final class TextLines {
         }
     }
 
+    private static InputStream openFile(Path file) throws IOException {
+        // The stream of Files.newInputStream fails on a pipe, but its exceptions name the cause.
+        return Files.exists(file) && !Files.isRegularFile(file) && !Files.isDirectory(file)
+                ? new FileInputStream(file.toFile())
+                : Files.newInputStream(file);
+    }
+
     static BufferedReader createReader(InputStream raw) throws IOException {
-        InputStream input = new BufferedInputStream(raw);
-        byte[] signature = peekSignature(input);
-        if (GzipCompressorInputStream.matches(signature, signature.length)) {
-            input = new BufferedInputStream(new java.util.zip.GZIPInputStream(input));
-        } else if (BZip2CompressorInputStream.matches(signature, signature.length)) {
-            input = new BufferedInputStream(new BZip2CompressorInputStream(input, true));
-        }
-        signature = peekSignature(input);
+        InputStream input = UpdateReader.decompress(new BufferedInputStream(raw));
+        byte[] signature = UpdateReader.peekSignature(input);
         boolean isUtf16 = signature.length > 0 && (signature[0] & 0xFE) == 0xFE;
         return new BufferedReader(
                 new InputStreamReader(input, isUtf16 ? StandardCharsets.UTF_16 : StandardCharsets.UTF_8));
-    }
-
-    private static byte[] peekSignature(InputStream input) throws IOException {
-        input.mark(SIGNATURE_LENGTH);
-        byte[] signature = input.readNBytes(SIGNATURE_LENGTH);
-        input.reset();
-        return signature;
     }
 }

@@ -79,7 +79,7 @@ public final class UpdateReader implements Closeable {
         }
     }
 
-    private static InputStream decompress(InputStream input) throws IOException {
+    static InputStream decompress(InputStream input) throws IOException {
         byte[] signature = peekSignature(input);
         if (GzipCompressorInputStream.matches(signature, signature.length)) {
             return new BufferedInputStream(
@@ -96,7 +96,7 @@ public final class UpdateReader implements Closeable {
         return input;
     }
 
-    private static byte[] peekSignature(InputStream input) throws IOException {
+    static byte[] peekSignature(InputStream input) throws IOException {
         input.mark(SIGNATURE_LENGTH);
         byte[] signature = input.readNBytes(SIGNATURE_LENGTH);
         input.reset();

@@ -56,9 +56,7 @@ final class QuestionFlood {
                 .flatMap(network -> Stream.concat(
                         listPeerings(graph, network, peer -> peer > network),
                         IntStream.of(graph.getProviders(network))
-                                .filter(provider -> provider > network
-                                        || IntStream.of(graph.getProviders(provider))
-                                                .noneMatch(other -> other == network))
+                                .filter(provider -> provider > network || !graph.isProvider(network, provider))
                                 .mapToObj(provider -> new Link(network, provider, 1))))
                 .toArray(Link[]::new);
     }

@@ -132,11 +132,11 @@ public final class RouteSelector {
         if (generations[network] == generation) {
             return;
         }
-        // NO_ROUTE during the recursion ends a cycle of providers, which mutual transit forms.
+        // NO_ROUTE during the recursion ends a cycle of three or more providers, which only a file can hold.
         generations[network] = generation;
         sources[network] = NO_ROUTE;
         int best = -1;
-        for (int provider : graph.getProviders(network)) {
+        for (int provider : graph.getUpstreams(network)) {
             resolveProviderRoute(provider);
             if (sources[provider] != NO_ROUTE && (best < 0 || isPreferred(network, provider, best))) {
                 best = provider;

@@ -16,6 +16,7 @@ public final class RoutingGraph {
     private final int[][] providers;
     private final int[][] peers;
     private final int[][] customers;
+    private final int[][] upstreams;
 
     public RoutingGraph(Topology topology) {
         this.topology = topology;
@@ -41,6 +42,46 @@ public final class RoutingGraph {
             }
         }
         customers = Arrays.stream(customerLists).map(IntArrayList::toIntArray).toArray(int[][]::new);
+        int[] depths = computeDepths();
+        upstreams = new int[size][];
+        Arrays.parallelSetAll(
+                upstreams,
+                index -> IntStream.of(providers[index])
+                        .filter(provider -> !isProvider(index, provider)
+                                || depths[provider] < depths[index]
+                                || (depths[provider] == depths[index] && provider < index))
+                        .toArray());
+    }
+
+    /** Returns the number of transit links between each network and the nearest one without a provider. */
+    private int[] computeDepths() {
+        int[] depths = new int[providers.length];
+        Arrays.setAll(depths, index -> providers[index].length == 0 ? 0 : Integer.MAX_VALUE);
+        IntArrayList queue =
+                IntArrayList.toList(IntStream.range(0, depths.length).filter(index -> depths[index] == 0));
+        for (int head = 0; head < queue.size(); head++) {
+            int provider = queue.getInt(head);
+            for (int customer : customers[provider]) {
+                if (depths[customer] == Integer.MAX_VALUE) {
+                    depths[customer] = depths[provider] + 1;
+                    queue.add(customer);
+                }
+            }
+        }
+        return depths;
+    }
+
+    /** Returns whether {@code customer} lists {@code candidate} as a provider. */
+    public boolean isProvider(int candidate, int customer) {
+        return topology.getPolicy(customer).getRelation(topology.getAsn(candidate)) == Relation.PROVIDER;
+    }
+
+    /**
+     * Returns the providers that send {@code index} a full table. Under mutual transit only the end nearer to the top
+     * does, so that route selection has one solution; routes from customers travel both ways.
+     */
+    int[] getUpstreams(int index) {
+        return upstreams[index];
     }
 
     public Topology getTopology() {

@@ -1,0 +1,83 @@
+package org.hopproof.lab.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.HdrHistogram.Histogram;
+import org.hopproof.core.BadInputException;
+import org.hopproof.net.Json;
+import org.junit.jupiter.api.Test;
+
+class BenchReportTest {
+    /** Returns a report of 1,000 updates in 2 s, of which {@code lateCount} took 300 ms and the rest 1 ms. */
+    private static BenchReport createReport(long seed, long lateCount, long wrongCount) {
+        Histogram latencies = new Histogram(3);
+        latencies.recordValueWithCount(1_000, 1_000 - lateCount);
+        latencies.recordValueWithCount(300_000, lateCount);
+        TrafficReport traffic = new TrafficReport(
+                "updates",
+                true,
+                2,
+                1_000,
+                1_000 - lateCount,
+                1_500,
+                Map.of("late", lateCount),
+                TrafficReport.encodeHistogram(latencies));
+        PhaseReport phase = new PhaseReport(
+                "500/s",
+                List.of(traffic),
+                new ResourceUsage(2_000, 4_000, 4_000, 30, 10, 500, 0, 1, 2, 3, 4),
+                wrongCount,
+                List.of(),
+                Map.of("routers", 10L),
+                Map.of("start_delay_ms", lateCount));
+        return new BenchReport(BenchReport.FORMAT_VERSION, "steady", 100, seed, 2, false, 1, 4, List.of(phase));
+    }
+
+    @Test
+    void storedReportsMergeIntoTotals() throws IOException {
+        BenchReport stored =
+                Json.MAPPER.readValue(Json.MAPPER.writeValueAsBytes(createReport(1, 10, 0)), BenchReport.class);
+        JsonNode phase =
+                ReportFormat.toJson(createReport(1, 2, 0).merge(stored)).at("/phases/0");
+        assertThat(phase.at("/traffic/0/offered_rate").asDouble()).isEqualTo(1_000);
+        assertThat(phase.at("/traffic/0/decided_in_time_rate").asDouble()).isEqualTo(994);
+        assertThat(phase.at("/traffic/0/answered_in_time_share").asDouble()).isEqualTo(0.994);
+        assertThat(phase.at("/traffic/0/misses/late").asLong()).isEqualTo(12);
+        assertThat(phase.at("/traffic/0/latency_ms/p99").asDouble()).isCloseTo(1, within(0.01));
+        assertThat(phase.at("/traffic/0/latency_ms/p99.9").asDouble()).isCloseTo(300, within(1.0));
+        assertThat(phase.at("/cpu_us_per_question").asDouble()).isEqualTo(10);
+        assertThat(phase.at("/routers").asLong()).isEqualTo(20);
+        assertThat(phase.at("/start_delay_ms").asLong()).isEqualTo(10);
+    }
+
+    @Test
+    void phasePassesWithAtMostOneMissPerThousandAndNoWrongVerdict() {
+        assertThat(ReportFormat.toLines(createReport(1, 1, 0)))
+                .last()
+                .asString()
+                .contains("0 wrong", "passed", "99.900%");
+        assertThat(ReportFormat.toLines(createReport(1, 2, 0)))
+                .last()
+                .asString()
+                .contains("missed");
+        assertThat(ReportFormat.toLines(createReport(1, 0, 1)))
+                .last()
+                .asString()
+                .contains("1 wrong", "missed");
+        assertThat(createReport(1, 0, 0).merge(createReport(1, 0, 1)).hasWrongVerdict())
+                .isTrue();
+    }
+
+    @Test
+    void reportsOfDifferentRunsDoNotMerge() {
+        assertThatThrownBy(() -> createReport(1, 0, 0).merge(createReport(2, 0, 0)))
+                .isInstanceOf(BadInputException.class)
+                .hasMessageContainingAll("seed 1", "seed 2");
+    }
+}
