@@ -49,8 +49,8 @@ final class Account {
                 isLost = false;
                 refillEndMillis.clear();
                 freeSubjects.values().removeIf(subject -> subject.entry().type() == EntryType.GUESS);
-                publicSubjects.clear();
-                disclosedSubjects.clear();
+                publicSubjects.setElements();
+                disclosedSubjects.setElements();
             }
             case LOST -> isLost = true;
             case BUCKET -> refillEndMillis.put(entry.querier(), entry.timeMillis());
@@ -83,11 +83,11 @@ final class Account {
         refillEndMillis.forEach(
                 (querier, endMillis) -> entries.add(new LedgerEntry(EntryType.BUCKET, asn, 0, querier, endMillis)));
         freeSubjects.values().forEach(subject -> entries.add(subject.entry()));
-        Arrays.stream(publicSubjects.getElements())
+        Arrays.stream(publicSubjects.toArray())
                 .forEach(subject -> entries.add(new LedgerEntry(EntryType.PUBLIC, asn, subject, 0, 0)));
-        Arrays.stream(disclosedSubjects.getElements())
+        Arrays.stream(disclosedSubjects.toArray())
                 .forEach(subject -> entries.add(new LedgerEntry(EntryType.DISCLOSURE, asn, subject, 0, 0)));
-        Arrays.stream(blockedQueriers.getElements())
+        Arrays.stream(blockedQueriers.toArray())
                 .forEach(querier -> entries.add(new LedgerEntry(EntryType.BLOCK, asn, 0, querier, 0)));
     }
 }

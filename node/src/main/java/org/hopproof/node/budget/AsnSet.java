@@ -1,40 +1,83 @@
 package org.hopproof.node.budget;
 
-import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 
-/** A copy-on-write set. Reads take no lock and allocate nothing; writers must hold a common lock. */
+/**
+ * A hash set of nonzero ASNs whose reads take no lock and allocate nothing. Writers must hold a common lock.
+ *
+ * <p>An insertion fills one empty slot of a linearly probed table, which a concurrent reader either sees or does not.
+ * Growth and removal publish a new table.
+ */
 final class AsnSet {
-    private volatile int[] sorted = IntArrays.EMPTY_ARRAY;
+    private static final int[] EMPTY_TABLE = {0};
+    private static final float LOAD_FACTOR = 0.7f;
+
+    private volatile int[] table = EMPTY_TABLE;
+    private int size;
 
     boolean contains(int asn) {
-        return Arrays.binarySearch(sorted, asn) >= 0;
+        return findSlot(asn) >= 0;
+    }
+
+    /** Returns the slot of {@code asn}, or -1. Slots are below {@link #getSlotCount}, and stable between changes. */
+    int findSlot(int asn) {
+        int[] current = table;
+        int slot = probeTable(current, asn);
+        return asn != 0 && current[slot] == asn ? slot : -1;
+    }
+
+    /** Returns the slot that holds {@code asn}, or the empty one where it belongs. */
+    private static int probeTable(int[] table, int asn) {
+        int mask = table.length - 1;
+        int slot = HashCommon.mix(asn) & mask;
+        while (table[slot] != asn && table[slot] != 0) {
+            slot = (slot + 1) & mask;
+        }
+        return slot;
+    }
+
+    int getSlotCount() {
+        return table.length;
+    }
+
+    int getSize() {
+        return size;
     }
 
     void add(int asn) {
-        int[] current = sorted;
-        int insertionIndex = -Arrays.binarySearch(current, asn) - 1;
-        if (insertionIndex >= 0) {
-            int[] updated = Arrays.copyOf(current, current.length + 1);
-            System.arraycopy(current, insertionIndex, updated, insertionIndex + 1, current.length - insertionIndex);
-            updated[insertionIndex] = asn;
-            sorted = updated;
+        if (asn == 0 || contains(asn)) {
+            return;
         }
+        int[] current = size + 1 > LOAD_FACTOR * table.length ? createTable(toArray(), size + 1) : table;
+        current[probeTable(current, asn)] = asn;
+        size++;
+        table = current;
+    }
+
+    /** Replaces the elements with {@code asns}, which must be distinct. */
+    void setElements(int... asns) {
+        size = asns.length;
+        table = size == 0 ? EMPTY_TABLE : createTable(asns, size);
+    }
+
+    private static int[] createTable(int[] asns, int capacity) {
+        int[] created = new int[HashCommon.arraySize(capacity, LOAD_FACTOR)];
+        for (int asn : asns) {
+            created[probeTable(created, asn)] = asn;
+        }
+        return created;
     }
 
     void removeIf(IntPredicate predicate) {
-        if (sorted.length > 0) {
-            sorted = Arrays.stream(sorted).filter(predicate.negate()).toArray();
+        if (size > 0) {
+            setElements(Arrays.stream(toArray()).filter(predicate.negate()).toArray());
         }
     }
 
-    void clear() {
-        sorted = IntArrays.EMPTY_ARRAY;
-    }
-
-    /** Returns the elements, which the caller must not modify. */
-    int[] getElements() {
-        return sorted;
+    /** Returns the elements in no particular order. */
+    int[] toArray() {
+        return Arrays.stream(table).filter(asn -> asn != 0).toArray();
     }
 }

@@ -101,13 +101,20 @@ public final class Budget {
         }
         admission.markArrival();
         Integer disclosureLimit = settings.disclosureLimit();
-        Relation relation = relations.apply(question.subject);
-        boolean isDisclosure = relation == Relation.PROVIDER || relation == Relation.PEER;
         boolean isAdmitted = disclosureLimit == null
                 ? limiter.chargeQuestion(question.querier, question.subject, admission.hash)
                 : limiter.chargeCappedQuestion(
-                        question.querier, question.subject, isExempt, isDisclosure, disclosureLimit, admission.hash);
+                        question.querier,
+                        question.subject,
+                        isExempt,
+                        isCommitted(relations.apply(question.subject)),
+                        disclosureLimit,
+                        admission.hash);
         return isAdmitted ? null : Refusal.BUDGET_EXCEEDED;
+    }
+
+    private static boolean isCommitted(Relation relation) {
+        return relation == Relation.PROVIDER || relation == Relation.PEER;
     }
 
     private boolean hasLinkToken(Tokens tokens, BudgetState state, Question question) {

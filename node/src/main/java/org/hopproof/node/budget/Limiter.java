@@ -3,7 +3,6 @@ package org.hopproof.node.budget;
 import static org.hopproof.node.budget.Account.ALL_QUERIERS;
 import static org.hopproof.node.budget.Account.WINDOW_MILLIS;
 
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -24,20 +23,23 @@ import org.slf4j.LoggerFactory;
 final class Limiter {
     private static final Logger LOGGER = LoggerFactory.getLogger(Limiter.class);
 
-    private record Neighbors(int[] asns, QuerierCounters counters) {
-        Neighbors(int[] asns) {
-            this(asns, new QuerierCounters(asns.length));
+    /** A set that never changes, with a counter for each of its slots. */
+    private record Neighbors(AsnSet asns, QuerierCounters counters) {
+        static Neighbors of(int... asns) {
+            AsnSet set = new AsnSet();
+            set.setElements(asns);
+            return new Neighbors(set, new QuerierCounters(set.getSlotCount()));
         }
 
         int findIndex(int asn) {
-            return Arrays.binarySearch(asns, asn);
+            return asns.findSlot(asn);
         }
     }
 
     private final Account account;
     private final Ledger ledger;
     private final AsnSet exhaustedQueriers = new AsnSet();
-    private volatile Neighbors neighbors = new Neighbors(IntArrays.EMPTY_ARRAY);
+    private volatile Neighbors neighbors = Neighbors.of();
     private volatile BudgetSettings settings;
     private volatile BudgetState state;
     private volatile boolean isExhausted;
@@ -59,7 +61,7 @@ final class Limiter {
     }
 
     int[] getNeighbors() {
-        return neighbors.asns();
+        return neighbors.asns().toArray();
     }
 
     boolean isBlocked(int querier) {
@@ -110,7 +112,7 @@ final class Limiter {
             return false;
         }
         boolean isDisclosed = account.disclosedSubjects.contains(subject);
-        if (!isDisclosed && (account.isLost || account.disclosedSubjects.getElements().length >= disclosureLimit)) {
+        if (!isDisclosed && (account.isLost || account.disclosedSubjects.getSize() >= disclosureLimit)) {
             // Refusals would enumerate the disclosed subjects, so each is charged, for a neighbor too.
             if (!isExempt && !isGuess(subject)) {
                 spendGuess(querier, subject, hash);
@@ -194,7 +196,7 @@ final class Limiter {
 
     synchronized void reset() {
         recordEntry(EntryType.RESET, 0, 0, Math.max(ledger.getTimeMillis(), account.resetMillis + 1));
-        neighbors = new Neighbors(neighbors.asns());
+        neighbors = Neighbors.of(getNeighbors());
         refreshLimits(new KeyedHash());
     }
 
@@ -206,12 +208,11 @@ final class Limiter {
 
     synchronized void setNeighbors(int[] asns) {
         Neighbors previous = neighbors;
-        Neighbors updated = new Neighbors(asns);
-        for (int previousIndex = 0; previousIndex < previous.asns().length; previousIndex++) {
-            int neighbor = previous.asns()[previousIndex];
+        Neighbors updated = Neighbors.of(asns);
+        for (int neighbor : previous.asns().toArray()) {
             int index = updated.findIndex(neighbor);
             if (index >= 0) {
-                updated.counters().copyCounter(index, previous.counters(), previousIndex);
+                updated.counters().copyCounter(index, previous.counters(), previous.findIndex(neighbor));
             } else {
                 recordEntry(EntryType.FORMER_NEIGHBOR, neighbor, 0, ledger.getTimeMillis());
             }
@@ -225,7 +226,7 @@ final class Limiter {
 
     synchronized Status getStatus(KeyedHash hash) {
         Integer disclosureLimit = settings.disclosureLimit();
-        int disclosedCount = account.disclosedSubjects.getElements().length;
+        int disclosedCount = account.disclosedSubjects.getSize();
         if (!ledger.isWritable()) {
             return Status.LEDGER_FAILED;
         } else if (account.isLost) {
@@ -277,8 +278,8 @@ final class Limiter {
                 state.settingsOverride != null,
                 getSpentCount(ALL_QUERIERS),
                 getEffectiveLimit(ALL_QUERIERS, hash),
-                account.disclosedSubjects.getElements().length,
-                account.publicSubjects.getElements().length,
+                account.disclosedSubjects.getSize(),
+                account.publicSubjects.getSize(),
                 refusedCount,
                 subjectsByQuerier.entrySet().stream()
                         .map(querier -> new BudgetReport.Querier(
@@ -286,7 +287,7 @@ final class Limiter {
                                 exhaustedQueriers.contains(querier.getKey().intValue()),
                                 querier.getValue().stream().sorted().toList()))
                         .toList(),
-                Arrays.stream(account.blockedQueriers.getElements())
+                Arrays.stream(account.blockedQueriers.toArray())
                         .mapToObj(Asn::toLong)
                         .sorted()
                         .toList());
