@@ -80,9 +80,10 @@ public final class NormalizedPath {
         return null;
     }
 
-    /** Writes the role and the path, neighbor first, to a cleared {@code update}. Tokens are left out. */
+    /** Writes the role and the path, neighbor first, to {@code update}. Tokens are left out. */
     public void storeUpdate(Update update) {
         update.role = role;
+        update.pathLength = 0;
         for (int i = length - 1; i >= 0; i--) {
             update.addAsn(asns[i]);
         }

@@ -76,15 +76,19 @@ public final class Update {
         communities[offset + 2] = localData2;
     }
 
+    public void copyPrefix(Update source) {
+        ipVersion = source.ipVersion;
+        prefixHigh = source.prefixHigh;
+        prefixLow = source.prefixLow;
+        prefixLength = source.prefixLength;
+    }
+
     public Update copy() {
         Update copy = new Update();
         copy.role = role;
         copy.neighborAsn = neighborAsn;
         copy.hasAsSet = hasAsSet;
-        copy.ipVersion = ipVersion;
-        copy.prefixHigh = prefixHigh;
-        copy.prefixLow = prefixLow;
-        copy.prefixLength = prefixLength;
+        copy.copyPrefix(this);
         copy.path = Arrays.copyOf(path, Math.max(1, pathLength));
         copy.pathLength = pathLength;
         copy.communities = Arrays.copyOf(communities, 3 * Math.max(1, communityCount));

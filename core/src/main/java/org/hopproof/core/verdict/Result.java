@@ -68,6 +68,10 @@ public final class Result {
         epochs[2 * hop + 1] = receiverEpoch;
     }
 
+    public void setHopType(int hop, HopType type) {
+        hopCodes[hop] = (byte) (type.ordinal() << 4 | (hopCodes[hop] & 15));
+    }
+
     public HopType getHopType(int hop) {
         return HOP_TYPES[hopCodes[hop] >> 4];
     }

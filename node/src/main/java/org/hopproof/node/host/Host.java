@@ -1,0 +1,172 @@
+package org.hopproof.node.host;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.hopproof.log.client.LogClient;
+import org.hopproof.log.client.LogMirror;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.log.directory.HostRecord;
+import org.hopproof.net.Address;
+import org.hopproof.net.Clock;
+import org.hopproof.net.Environment;
+import org.hopproof.net.Identity;
+import org.hopproof.net.Transport;
+import org.hopproof.node.budget.BudgetGroup;
+import org.hopproof.node.prover.ProverGroup;
+import org.hopproof.node.transport.AnswerWriter;
+import org.hopproof.node.transport.Question;
+import org.hopproof.node.transport.QuestionServer;
+import org.hopproof.node.transport.Refusal;
+import org.hopproof.node.verifier.VerifierGroup;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the nodes in one data directory. They share threads, connections, the store and the mirror of the log. A
+ * question between two of them goes through a TLS connection to this host like any other. Thread-safe.
+ */
+public final class Host implements Closeable {
+    private static final int CONNECT_POLL_MILLIS = 50;
+
+    /** A host is ready without the hosts that are down, once no connection has opened for this many polls. */
+    private static final int MAX_IDLE_POLL_COUNT = 40;
+
+    private final Identity identity;
+    private final Clock clock;
+    private final Transport transport;
+    private final LogMirror mirror;
+    private final QuestionServer questionServer;
+    private final ProverGroup provers;
+    private final VerifierGroup verifiers;
+    private final List<Node> nodes;
+    private final CompletableFuture<Void> ready = new CompletableFuture<>();
+
+    /** Empty until the constructor has finished, which is after the listener has opened. */
+    private volatile Int2ObjectOpenHashMap<Node> nodesByAsn = new Int2ObjectOpenHashMap<>();
+
+    private Host(HostSettings settings, LogClient logClient, Environment environment, Deque<Runnable> cleanUps) throws IOException {
+        identity = settings.identity();
+        clock = environment.clock();
+        transport = new Transport("host", settings.threadCount(), environment.interceptor());
+        cleanUps.push(transport::close);
+        mirror = LogMirror.start(logClient, clock);
+        cleanUps.push(mirror::close);
+        questionServer = new QuestionServer(transport, settings.peerListen(), identity, () -> mirror.getView().directory(), this::handleQuestion);
+        Address address = settings.peerAddress() != null ? settings.peerAddress() : questionServer.getAddress();
+        provers = ProverGroup.start(settings.dataDirectory(), new HostRecord(address, identity.getFingerprint()), settings.budget(), mirror, clock);
+        verifiers = new VerifierGroup(transport, identity, mirror::getView, clock, settings.verifier());
+        nodes = provers.getProvers().stream().map(prover -> new Node(prover, verifiers.createVerifier(prover.getAsn(), prover::findCommitted))).toList();
+        Int2ObjectOpenHashMap<Node> index = new Int2ObjectOpenHashMap<>(nodes.size(), 0.5f);
+        nodes.forEach(node -> index.put(node.getAsn(), node));
+        nodesByAsn = index;
+        provers.whenReady().whenComplete((unused, failure) -> {
+            if (failure != null) {
+                ready.completeExceptionally(failure);
+            } else {
+                pollConnections(0, 0);
+            }
+        });
+    }
+
+    /** Opens the listener and returns without waiting for the log. Closing the host leaves {@code logClient} open. */
+    public static Host start(HostSettings settings, LogClient logClient, Environment environment) throws IOException {
+        Deque<Runnable> cleanUps = new ArrayDeque<>();
+        try {
+            return new Host(settings, logClient, environment, cleanUps);
+        } catch (IOException | RuntimeException e) {
+            cleanUps.forEach(Runnable::run);
+            throw e;
+        }
+    }
+
+    /** Completes when the provers have started and the connections to the reachable hosts are open. */
+    public CompletableFuture<Void> whenReady() {
+        return ready.copy();
+    }
+
+    public @Nullable Node findNode(int asn) {
+        return nodesByAsn.get(asn);
+    }
+
+    /** Returns the nodes in ascending order of ASN. */
+    public List<Node> getNodes() {
+        return nodes;
+    }
+
+    public Identity getIdentity() {
+        return identity;
+    }
+
+    public Clock getClock() {
+        return clock;
+    }
+
+    public Transport getTransport() {
+        return transport;
+    }
+
+    public LogMirror getMirror() {
+        return mirror;
+    }
+
+    public ProverGroup getProvers() {
+        return provers;
+    }
+
+    /** Returns the budgets, or null before the first log sync. */
+    public @Nullable BudgetGroup findBudgets() {
+        return provers.findBudgets();
+    }
+
+    public Address getPeerAddress() {
+        return questionServer.getAddress();
+    }
+
+    /** Returns the number of hosts, this one included, to which every verifier has a connection. */
+    public int getConnectedHostCount() {
+        return verifiers.getConnectedHostCount();
+    }
+
+    public HostStatistics getStatistics() {
+        return new HostStatistics(verifiers.getStatistics(), nodes.stream().mapToLong(Node::getReceivedQuestionCount).sum());
+    }
+
+    @Override
+    public void close() throws IOException {
+        ready.cancel(false);
+        questionServer.close();
+        transport.close();
+        try (mirror) {
+            provers.close();
+        }
+    }
+
+    private void handleQuestion(Question question, AnswerWriter writer) {
+        Node node = nodesByAsn.get(question.prover);
+        if (node == null) {
+            writer.writeRefusal(question.id, Refusal.UNAVAILABLE);
+        } else {
+            node.receivedQuestionCount.increment();
+            provers.handleQuestion(question, writer);
+        }
+    }
+
+    private void pollConnections(int previousCount, int idlePollCount) {
+        Directory directory = mirror.getView().directory();
+        long hostCount = IntStream.range(0, directory.getHostCount()).filter(hostIndex -> directory.getHostedCount(hostIndex) > 0).count();
+        int connectedCount = getConnectedHostCount();
+        if (connectedCount >= hostCount || idlePollCount >= MAX_IDLE_POLL_COUNT) {
+            ready.complete(null);
+        } else if (!ready.isDone()) {
+            transport.getNextEventLoop().schedule(
+                    () -> pollConnections(Math.max(previousCount, connectedCount), connectedCount > previousCount ? 0 : idlePollCount + 1),
+                    CONNECT_POLL_MILLIS, TimeUnit.MILLISECONDS);
+        }
+    }
+}

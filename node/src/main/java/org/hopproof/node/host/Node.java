@@ -1,0 +1,46 @@
+package org.hopproof.node.host;
+
+import java.util.concurrent.atomic.LongAdder;
+import org.hopproof.node.budget.Budget;
+import org.hopproof.node.prover.Prover;
+import org.hopproof.node.store.Access;
+import org.hopproof.node.verifier.Verifier;
+import org.jspecify.annotations.Nullable;
+
+/** One network's prover and verifier. Thread-safe. */
+public final class Node {
+    final LongAdder receivedQuestionCount = new LongAdder();
+    private final Prover prover;
+    private final Verifier verifier;
+
+    Node(Prover prover, Verifier verifier) {
+        this.prover = prover;
+        this.verifier = verifier;
+    }
+
+    public int getAsn() {
+        return prover.getAsn();
+    }
+
+    public Prover getProver() {
+        return prover;
+    }
+
+    public Verifier getVerifier() {
+        return verifier;
+    }
+
+    public Budget getBudget() {
+        return prover.getBudget();
+    }
+
+    /** Returns what {@code credential} may do on this network, or null when it is not one of this network's. */
+    public @Nullable Access authenticate(String credential) {
+        return prover.authenticate(credential);
+    }
+
+    /** Returns the number of hop questions put to this network since the host started. */
+    public long getReceivedQuestionCount() {
+        return receivedQuestionCount.sum();
+    }
+}

@@ -1,0 +1,273 @@
+package org.hopproof.node.transport;
+
+import static org.hopproof.core.crypto.Sha256.INT;
+import static org.hopproof.core.crypto.Sha256.LONG;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.hopproof.core.verdict.Reason;
+import org.hopproof.log.directory.HostRecord;
+import org.hopproof.net.PinnedTls;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One event loop's pipelined connection to one host, opened again whenever it fails. Confined to that event loop.
+ *
+ * <p>A host that owes a reply and stays silent is marked unresponsive. Its questions then fail at once until it
+ * sends anything, so that a dead host costs the paths that cross it neither time nor memory.
+ */
+public final class HostLink {
+    private static final int SILENCE_TIMEOUT_MILLIS = 250;
+    private static final int QUESTION_TIMEOUT_MILLIS = 1_000;
+    private static final int RECONNECT_TIMEOUT_MILLIS = 3_000;
+    private static final int HANDSHAKE_TIMEOUT_MILLIS = 10_000;
+    private static final int HEARTBEAT_INTERVAL_MILLIS = 10_000;
+    private static final int FIRST_PING_INTERVAL_MILLIS = 150;
+    private static final int MIN_RETRY_MILLIS = 20;
+    private static final int MAX_RETRY_MILLIS = 1_000;
+    private static final Refusal[] REFUSALS = Refusal.values();
+
+    private final HostLinks links;
+    private final HostRecord host;
+    private final OutstandingQuestions outstanding = new OutstandingQuestions();
+
+    /** Questions accepted before the server proved its key. They hold tokens, so they are not written yet. */
+    private final List<Question> unsent = new ArrayList<>();
+
+    private @Nullable Channel channel;
+    private @Nullable Connection connection;
+    private boolean isReady;
+    private boolean isUnresponsive;
+    private boolean isPingOutstanding;
+    private boolean hasAttempted;
+    private int attemptMillis;
+    private int retryDelayMillis;
+    private int pingMillis;
+
+    /** Starts short, because the first round trip of a connection is often slowed by other handshakes. */
+    private int pingIntervalMillis;
+
+    /** The later of the last receipt and the time at which a reply became due. */
+    private int silenceStartMillis;
+
+    private int roundTripMillis = -1;
+
+    HostLink(HostLinks links, HostRecord host) {
+        this.links = links;
+        this.host = host;
+    }
+
+    /** Returns the smallest round trip seen on the current connection, or 0 before the first. */
+    int getRoundTripMillis() {
+        return Math.max(0, roundTripMillis);
+    }
+
+    /** Returns whether this link holds more than its share of a full window, so that new work should be refused. */
+    public boolean isCongested() {
+        return links.isOverShare(outstanding.getSize());
+    }
+
+    /**
+     * Sends {@code question}, which is not retained. Returns {@link Reason#NONE} when the listener will get the
+     * outcome under {@code tag}, and otherwise why the question was not sent.
+     */
+    public Reason ask(Question question, int tag, int nowMillis) {
+        if (isUnresponsive || (channel == null && hasAttempted && nowMillis - attemptMillis < MIN_RETRY_MILLIS)) {
+            return Reason.UNREACHABLE;
+        }
+        if (channel == null) {
+            connect(nowMillis);
+        } else if (isReady && !channel.isWritable()) {
+            return Reason.OVERLOADED;
+        }
+        if (!isReplyDue()) {
+            silenceStartMillis = nowMillis;
+        }
+        links.countQuestion(1, outstanding.getSize() == 0);
+        int id = outstanding.add(tag, nowMillis);
+        if (connection != null) {
+            connection.sendQuestion(id, question);
+        } else {
+            Question copy = question.copy();
+            copy.id = id;
+            unsent.add(copy);
+        }
+        return Reason.NONE;
+    }
+
+    HostRecord getHost() {
+        return host;
+    }
+
+    boolean isReady() {
+        return isReady;
+    }
+
+    boolean isConnecting() {
+        return channel != null && !isReady;
+    }
+
+    boolean isConnectDue(int nowMillis) {
+        return channel == null && (!hasAttempted || nowMillis - attemptMillis >= retryDelayMillis);
+    }
+
+    void connect(int nowMillis) {
+        hasAttempted = true;
+        pingIntervalMillis = FIRST_PING_INTERVAL_MILLIS;
+        attemptMillis = nowMillis;
+        silenceStartMillis = nowMillis;
+        retryDelayMillis = ThreadLocalRandom.current().nextInt(MAX_RETRY_MILLIS / 2, MAX_RETRY_MILLIS);
+        ChannelFuture attempt = links.openChannel(host.address(), Connection::new);
+        Channel opened = attempt.channel();
+        channel = opened;
+        // A separate task, because a close can happen inside a write that the listener's own call made.
+        opened.closeFuture().addListener(ignored -> links.execute(() -> handleClose(opened)));
+    }
+
+    void checkTimeouts(int nowMillis) {
+        Channel current = channel;
+        if (current == null) {
+            return;
+        }
+        int silenceMillis = nowMillis - silenceStartMillis;
+        if (!isReplyDue()) {
+            if (nowMillis - pingMillis >= pingIntervalMillis) {
+ pingIntervalMillis = Math.min(4 * pingIntervalMillis, HEARTBEAT_INTERVAL_MILLIS);
+                sendPing(nowMillis);
+            }
+        } else if (silenceMillis > (!isReady && current.isActive() ? HANDSHAKE_TIMEOUT_MILLIS : RECONNECT_TIMEOUT_MILLIS)) {
+            // A new connection avoids the retransmission backoff that a partition leaves behind.
+            isUnresponsive = true;
+            current.close();
+        } else if (silenceMillis > SILENCE_TIMEOUT_MILLIS + 2 * getRoundTripMillis() && !isUnresponsive && outstanding.getSize() > 0) {
+            isUnresponsive = true;
+            sendPing(nowMillis);
+            failQuestions(Reason.UNREACHABLE);
+        }
+        while (outstanding.getOldestAgeMillis(nowMillis) > QUESTION_TIMEOUT_MILLIS) {
+            failQuestion(outstanding.removeOldest(), Reason.TIMEOUT);
+        }
+    }
+
+    void close() {
+        if (channel != null) {
+            channel.close();
+        }
+    }
+
+    private boolean isReplyDue() {
+        return !isReady || isPingOutstanding || outstanding.getSize() > 0;
+    }
+
+    private void sendPing(int nowMillis) {
+        if (connection != null && !isPingOutstanding) {
+            if (!isReplyDue()) {
+                silenceStartMillis = nowMillis;
+            }
+            isPingOutstanding = true;
+            pingMillis = nowMillis;
+            connection.sendHello();
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private void handleClose(Channel closed) {
+        if (closed == channel) {
+            channel = null;
+            connection = null;
+            isReady = false;
+            isPingOutstanding = false;
+            roundTripMillis = -1;
+            failQuestions(Reason.UNREACHABLE);
+        }
+    }
+
+    private void failQuestions(Reason reason) {
+        unsent.clear();
+        // The listener may ask again, and those questions belong to the next connection.
+        for (int count = outstanding.getSize(); count > 0; count--) {
+            failQuestion(outstanding.removeOldest(), reason);
+        }
+    }
+
+    private void failQuestion(int tag, Reason reason) {
+        links.countQuestion(-1, outstanding.getSize() == 0);
+        links.listener.onFailure(tag, reason);
+    }
+
+    /** The handler of one connection attempt. */
+    final class Connection extends FrameHandler {
+        Connection(Channel channel) {
+            super(channel);
+        }
+
+        void sendQuestion(int id, Question question) {
+            Frames.writeQuestion(startFrame(Frames.QUESTION, Frames.QUESTION_LENGTH), id, question);
+        }
+
+        @Override
+        public void userEventTriggered(ChannelHandlerContext context, Object event) throws SSLPeerUnverifiedException {
+            if (!(event instanceof SslHandshakeCompletionEvent handshake) || !handshake.isSuccess()) {
+                return;
+            }
+            if (!PinnedTls.getPeerFingerprint(channel).equals(host.fingerprint())) {
+                throw new SSLPeerUnverifiedException(host.address() + " does not hold the key " + host.fingerprint());
+            }
+            connection = this;
+            silenceStartMillis = links.getNowMillis();
+            sendPing(silenceStartMillis);
+            unsent.forEach(question -> sendQuestion(question.id, question));
+            unsent.clear();
+        }
+
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object message) {
+            silenceStartMillis = links.getNowMillis();
+            isUnresponsive = false;
+            super.channelRead(context, message);
+        }
+
+        @Override
+        void handleFrame(int type, byte[] bytes, int offset, int length) {
+            if (type == Frames.ANSWER && length > Frames.OPENING_OFFSET) {
+                int tag = outstanding.remove((int) INT.get(bytes, offset));
+                if (tag != OutstandingQuestions.ABSENT) {
+                    links.countQuestion(-1, outstanding.getSize() == 0);
+                    links.listener.onAnswer(tag, (long) LONG.get(bytes, offset + 4), bytes, offset + Frames.PEER_FIELDS_OFFSET, length - Frames.OPENING_OFFSET);
+                }
+            } else if (type == Frames.REFUSAL) {
+                Frames.checkLength(type, length, Frames.REFUSAL_LENGTH);
+                Reason reason = getReason(bytes[offset + 4]);
+                int tag = outstanding.remove((int) INT.get(bytes, offset));
+                if (tag != OutstandingQuestions.ABSENT) {
+                    failQuestion(tag, reason);
+                }
+            } else if (type == Frames.HELLO) {
+                Frames.checkHello(bytes, offset, length);
+                int sampleMillis = silenceStartMillis - pingMillis;
+                roundTripMillis = roundTripMillis < 0 ? sampleMillis : Math.min(roundTripMillis, sampleMillis);
+                isPingOutstanding = false;
+                isReady = true;
+            } else {
+                throw new IllegalArgumentException("unexpected frame of type " + type + " and length " + length);
+            }
+        }
+
+        private static Reason getReason(int refusalCode) {
+            if (refusalCode < 0 || refusalCode >= REFUSALS.length) {
+                throw new IllegalArgumentException("unknown refusal code " + refusalCode);
+            }
+            return switch (REFUSALS[refusalCode]) {
+                case UNAVAILABLE, UNAUTHORIZED -> Reason.UNREACHABLE;
+                case BUDGET_EXCEEDED -> Reason.BUDGET_EXCEEDED;
+                case OVERLOADED -> Reason.OVERLOADED;
+            };
+        }
+    }
+}

@@ -1,0 +1,15 @@
+package org.hopproof.node.verifier;
+
+import org.hopproof.core.verdict.Reason;
+import org.hopproof.core.verdict.Verdict;
+
+/** One event loop's totals. Only that loop writes them; other threads read them without synchronization. */
+final class VerifierCounters {
+    final long[] verdictCounts = new long[Verdict.values().length];
+    final long[] reasonCounts = new long[Reason.values().length];
+    final long[] failedQuestionCounts = new long[Reason.values().length];
+    long sentQuestionCount;
+    long verifiedAnswerCount;
+    long watchedRouteCount;
+    long pushedChangeCount;
+}

@@ -1,0 +1,102 @@
+package org.hopproof.node.verifier;
+
+import io.netty.channel.EventLoop;
+import io.netty.handler.ssl.SslContext;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import org.hopproof.core.Labels;
+import org.hopproof.core.verdict.Reason;
+import org.hopproof.core.verdict.Verdict;
+import org.hopproof.log.client.LogView;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.net.Clock;
+import org.hopproof.net.Identity;
+import org.hopproof.net.Transport;
+import org.hopproof.node.prover.CommittedPolicy;
+import org.hopproof.node.transport.HostLinks;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The verifiers of one host, dealt out to the event loops of its transport in turn. An event loop opens its own
+ * connections once it has a verifier, so a question and its answer never change threads. Thread-safe.
+ */
+public final class VerifierGroup {
+    private static final double ANSWER_HEAP_SHARE = 0.25;
+    private static final double ROUTE_HEAP_SHARE = 0.35;
+
+    private final Transport transport;
+    private final SslContext tls;
+    private final Supplier<LogView> viewSupplier;
+    private final Supplier<Directory> directorySupplier;
+    private final Clock clock;
+    private final VerifierSettings settings;
+    private final List<EventLoop> eventLoops;
+    private final List<VerifierShard> shards = new CopyOnWriteArrayList<>();
+    private final MemoryLimit answerMemory = createLimit(ANSWER_HEAP_SHARE);
+    private final MemoryLimit routeMemory = createLimit(ROUTE_HEAP_SHARE);
+    private int verifierCount;
+
+    public VerifierGroup(Transport transport, Identity identity, Supplier<LogView> viewSupplier, Clock clock, VerifierSettings settings) {
+        this.transport = transport;
+        this.viewSupplier = viewSupplier;
+        this.clock = clock;
+        this.settings = settings;
+        eventLoops = transport.getEventLoops();
+        directorySupplier = () -> viewSupplier.get().directory();
+        tls = HostLinks.createTlsContext(identity, directorySupplier);
+    }
+
+    /** Creates the verifier of {@code asn}. {@code commitmentsByEpoch} gives that network's own commitments. */
+    public synchronized Verifier createVerifier(int asn, IntFunction<@Nullable CommittedPolicy> commitmentsByEpoch) {
+        int shardIndex = verifierCount++ % eventLoops.size();
+        if (shardIndex == shards.size()) {
+            EventLoop eventLoop = eventLoops.get(shardIndex);
+            VerifierShard shard = new VerifierShard(eventLoop, viewSupplier, clock,
+                    listener -> new HostLinks(transport, eventLoop, tls, clock, directorySupplier, listener), settings, routeMemory);
+            shards.add(shard);
+            eventLoop.execute(shard::start);
+        }
+        return new NetworkVerifier(asn, shards.get(shardIndex), new LinkCache(answerMemory), commitmentsByEpoch);
+    }
+
+    /** Returns the number of hosts to which every event loop with a verifier is connected. */
+    public int getConnectedHostCount() {
+        return shards.stream().mapToInt(shard -> shard.scheduler.getLinks().getConnectedCount()).min().orElse(0);
+    }
+
+    public VerifierStatistics getStatistics() {
+        List<Reason> reasons = List.of(Reason.values()).subList(Reason.NONE.ordinal() + 1, Reason.values().length);
+        return new VerifierStatistics(
+                sumByLabel(List.of(Verdict.values()), counters -> counters.verdictCounts),
+                sumByLabel(reasons, counters -> counters.reasonCounts),
+                sumCounter(counters -> counters.sentQuestionCount),
+                sumCounter(counters -> counters.verifiedAnswerCount),
+                sumByLabel(reasons, counters -> counters.failedQuestionCounts),
+                sumCounter(counters -> counters.watchedRouteCount),
+                sumCounter(counters -> counters.pushedChangeCount),
+                answerMemory.getUsedBytes(),
+                routeMemory.getUsedBytes(),
+                getConnectedHostCount());
+    }
+
+    private static MemoryLimit createLimit(double heapShare) {
+        return new MemoryLimit((long) (Runtime.getRuntime().maxMemory() * heapShare));
+    }
+
+    private long sumCounter(ToLongFunction<VerifierCounters> counter) {
+        return shards.stream().map(shard -> shard.counters).mapToLong(counter).sum();
+    }
+
+    private Map<String, Long> sumByLabel(List<? extends Enum<?>> labels, Function<VerifierCounters, long[]> counts) {
+        Map<String, Long> sums = new LinkedHashMap<>();
+        labels.forEach(label -> sums.put(Labels.format(label), sumCounter(counters -> counts.apply(counters)[label.ordinal()])));
+        return sums;
+    }
+}

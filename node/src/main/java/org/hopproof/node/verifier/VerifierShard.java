@@ -1,0 +1,124 @@
+package org.hopproof.node.verifier;
+
+import io.netty.channel.EventLoop;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.hopproof.log.client.LogView;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.net.Clock;
+import org.hopproof.node.transport.AnswerListener;
+import org.hopproof.node.transport.HostLinks;
+
+/** What the verifiers of one event loop share: connections, timers and scratch space, and no answer. Confined to that loop. */
+final class VerifierShard {
+    private static final int TICK_MILLIS = 50;
+
+    /** A slice takes about 0.2 ms, so a refresh leaves most of the event loop to new updates. */
+    private static final int WORK_UNITS_PER_SLICE = 4_096;
+
+    private static final int SLICE_PAUSE_MICROS = 500;
+    private static final int MAX_BACKGROUND_REQUESTS = 4_096;
+
+    /** The usability window, less the time for one more attempt and its push. */
+    private static final int OLD_VERDICT_LIFETIME_MILLIS = 23_000;
+
+    final EventLoop eventLoop;
+    final LogReader log;
+    final RequestScheduler scheduler;
+    final MemoryLimit routeMemory;
+    final boolean refreshesAtOnce;
+    final VerifierCounters counters = new VerifierCounters();
+    final Set<RouteTable> routeTables = new ReferenceLinkedOpenHashSet<>();
+    private final ReferenceLinkedOpenHashSet<RouteTable> scanningTables = new ReferenceLinkedOpenHashSet<>();
+    private final List<Session> unflushedSessions = new ArrayList<>();
+    private final Runnable flushTask = this::flushSessions;
+    private boolean isSliceScheduled;
+
+    VerifierShard(EventLoop eventLoop, Supplier<LogView> viewSupplier, Clock clock, Function<AnswerListener, HostLinks> linksFactory, VerifierSettings settings, MemoryLimit routeMemory) {
+        this.eventLoop = eventLoop;
+        this.routeMemory = routeMemory;
+        refreshesAtOnce = settings.refreshAtOnce();
+        log = new LogReader(viewSupplier, clock, this::handleDirectoryChange);
+        scheduler = new RequestScheduler(eventLoop, log, linksFactory, settings.questioning(), counters);
+    }
+
+    void start() {
+        scheduler.getLinks().start();
+        eventLoop.scheduleWithFixedDelay(this::runTick, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    void removeRouteTable(RouteTable table) {
+        routeTables.remove(table);
+        scanningTables.remove(table);
+    }
+
+    void scheduleFlush(Session session) {
+        if (unflushedSessions.isEmpty()) {
+            eventLoop.execute(flushTask);
+        }
+        unflushedSessions.add(session);
+    }
+
+    private void flushSessions() {
+        // By index: a listener's flush may submit more work, which appends to the list.
+        for (int i = 0; i < unflushedSessions.size(); i++) {
+            unflushedSessions.get(i).flushResults();
+        }
+        unflushedSessions.clear();
+    }
+
+    private void handleDirectoryChange(LogView previous, LogView current) {
+        if (routeTables.isEmpty()) {
+            return;
+        }
+        Directory before = previous.directory();
+        Directory after = current.directory();
+        IntList changedAsns = new IntArrayList();
+        for (int index = 0; index < after.getSize(); index++) {
+            if (index >= before.getSize() || before.getEpoch(index) != after.getEpoch(index) || before.getHostIndex(index) != after.getHostIndex(index)) {
+                changedAsns.add(after.getAsn(index));
+            }
+        }
+        if (!changedAsns.isEmpty()) {
+            int expiryMillis = LogReader.toMillis(previous.syncSendMonotonicNanos()) + OLD_VERDICT_LIFETIME_MILLIS;
+            routeTables.forEach(table -> table.refresher.addChanges(changedAsns, expiryMillis));
+        }
+    }
+
+    private void runTick() {
+        log.refresh();
+        for (RouteTable table : routeTables) {
+            if (table.refresher.startScanIfDue()) {
+                scanningTables.add(table);
+            }
+        }
+        scheduleSlice();
+    }
+
+    private void scheduleSlice() {
+        if (!isSliceScheduled && !scanningTables.isEmpty()) {
+            isSliceScheduled = true;
+            eventLoop.schedule(this::runSlice, SLICE_PAUSE_MICROS, TimeUnit.MICROSECONDS);
+        }
+    }
+
+    private void runSlice() {
+        isSliceScheduled = false;
+        int workUnits = scheduler.getBackgroundCount() < MAX_BACKGROUND_REQUESTS ? WORK_UNITS_PER_SLICE : 0;
+        while (workUnits > 0 && !scanningTables.isEmpty()) {
+            RouteTable table = scanningTables.removeFirst();
+            workUnits = table.refresher.continueScan(workUnits);
+            if (table.refresher.isScanning()) {
+                scanningTables.add(table);
+            }
+        }
+        scheduleSlice();
+    }
+}

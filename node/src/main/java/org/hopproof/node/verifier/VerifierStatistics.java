@@ -1,0 +1,22 @@
+package org.hopproof.node.verifier;
+
+import java.util.Map;
+
+/**
+ * The totals of a host's verifiers since its start. The maps are keyed by the labels of verdicts and reasons.
+ *
+ * @param verdicts first results, by verdict
+ * @param reasons first results that are not Valid, by reason; {@code timeout} counts the missed deadlines
+ * @param watchedRouteBytes an upper bound on the memory of the watched routes
+ */
+public record VerifierStatistics(
+        Map<String, Long> verdicts,
+        Map<String, Long> reasons,
+        long sentQuestions,
+        long verifiedAnswers,
+        Map<String, Long> failedQuestions,
+        long watchedRoutes,
+        long pushedChanges,
+        long answerCacheBytes,
+        long watchedRouteBytes,
+        int connectedHosts) {}

@@ -1,0 +1,214 @@
+package org.hopproof.node.verifier;
+
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntHash;
+import it.unimi.dsi.fastutil.ints.IntOpenCustomHashSet;
+import java.util.Arrays;
+import java.util.concurrent.ThreadLocalRandom;
+import org.hopproof.core.path.NormalizedPath;
+import org.hopproof.core.path.Role;
+
+/**
+ * The distinct paths of one session's watched routes, as variable-length records in one {@code int[]}. A path's id
+ * is the offset of its record, and a freed record is reused by the next path of the same size. Not thread-safe.
+ */
+final class WatchedPaths {
+    /** The id of the first record; 0 is the hash set's null. */
+    static final int FIRST_ID = 1;
+
+    static final int NO_ROUTE = -1;
+
+    /** A request for this path is open. */
+    static final int EVALUATING = 1;
+
+    /** The last result lacked an answer that another attempt might get. */
+    static final int RETRY = 2;
+
+    /** An end of the path's peering has a new epoch, and the refresh waits for its window. */
+    static final int DEFERRED = 4;
+
+    /** The routes were told Valid or Invalid. */
+    static final int DECIDED = 8;
+
+    /** A network on the path has a new epoch; the routes' verdict may stand until the expiry. */
+    static final int EXPIRING = 16;
+
+    /** The routes were told different results. */
+    static final int MIXED = 32;
+
+    static final int FREE = 64;
+
+    private static final int HASH = 0;
+    private static final int FIRST_ROUTE = 1;
+
+    /** Flags (8 bits), the last result's code (8), the peering hop plus one (8). */
+    private static final int STATE = 2;
+
+    private static final int EXPIRY = 3;
+
+    /** Length (8 bits), role (4), whether tokens follow (1). The ASNs and tokens come next. */
+    private static final int SHAPE = 4;
+
+    private static final int ASNS = 5;
+    private static final int HAS_TOKENS = 1 << 12;
+    private static final Role[] ROLES = Role.values();
+
+    /** Secret, so that routes cannot be chosen to collide. */
+    private static final long HASH_MULTIPLIER = ThreadLocalRandom.current().nextLong() | 1;
+
+    private final IntOpenCustomHashSet ids = new IntOpenCustomHashSet(4, 0.75f, new IntHash.Strategy() {
+        @Override
+        public int hashCode(int id) {
+            return records[id + HASH];
+        }
+
+        @Override
+        public boolean equals(int id, int otherId) {
+            if (id == 0 || otherId == 0 || records[id + HASH] != records[otherId + HASH]) {
+                return id == otherId;
+            }
+            boolean isEqual = Arrays.equals(records, id + SHAPE, getNextId(id), records, otherId + SHAPE, getNextId(otherId));
+            if (isEqual) {
+                matchedId = Math.min(id, otherId);
+            }
+            return isEqual;
+        }
+    });
+
+    /** The head of the free list of each record size. */
+    private final Int2IntOpenHashMap freeIds = new Int2IntOpenHashMap(0);
+
+    private int[] records = new int[64];
+    private int endId = FIRST_ID;
+    private int matchedId;
+
+    /** Returns the id of {@code path}, adding it with no route if it is new. */
+    int internPath(NormalizedPath path) {
+        int size = getSize(path.length, path.hasTokens);
+        if (endId + size > records.length) {
+            records = Arrays.copyOf(records, Math.max(endId + size, records.length + records.length / 2));
+        }
+        writeRecord(endId, path, size);
+        int id = freeIds.isEmpty() ? 0 : freeIds.get(size);
+        if (id == 0 ? !ids.add(endId) : ids.contains(endId)) {
+            return matchedId;
+        }
+        if (id == 0) {
+            endId += size;
+            return endId - size;
+        }
+        freeIds.put(size, records[id + FIRST_ROUTE]);
+        System.arraycopy(records, endId, records, id, size);
+        ids.add(id);
+        return id;
+    }
+
+    /** Frees the path if it has no route and no open request. */
+    void freeIfUnused(int id) {
+        if (getFirstRoute(id) == NO_ROUTE && !hasFlag(id, EVALUATING)) {
+            ids.remove(id);
+            records[id + STATE] = FREE;
+            records[id + FIRST_ROUTE] = freeIds.put(getNextId(id) - id, id);
+        }
+    }
+
+    /** Returns whether {@code id} is still the record of the ASNs of {@code path}. */
+    boolean holdsPath(int id, NormalizedPath path) {
+        return !hasFlag(id, FREE) && Arrays.equals(records, id + ASNS, id + ASNS + getLength(id), path.asns, 0, path.length);
+    }
+
+    void loadPath(int id, NormalizedPath path) {
+        int shape = records[id + SHAPE];
+        path.resize(getLength(id));
+        path.role = ROLES[shape >> 8 & 15];
+        path.hasTokens = (shape & HAS_TOKENS) != 0;
+        System.arraycopy(records, id + ASNS, path.asns, 0, path.length);
+        for (int i = 0, offset = id + ASNS + path.length; path.hasTokens && i < 2 * path.getHopCount(); i++, offset += 2) {
+            path.tokens[i] = (long) records[offset] << 32 | Integer.toUnsignedLong(records[offset + 1]);
+        }
+    }
+
+    /** Returns the id after the last record. Ids from {@link #FIRST_ID} to here are reached by {@link #getNextId}. */
+    int getEndId() {
+        return endId;
+    }
+
+    int getNextId(int id) {
+        return id + getSize(getLength(id), (records[id + SHAPE] & HAS_TOKENS) != 0);
+    }
+
+    int getLength(int id) {
+        return records[id + SHAPE] & 0xFF;
+    }
+
+    int getAsn(int id, int position) {
+        return records[id + ASNS + position];
+    }
+
+    int getFirstRoute(int id) {
+        return records[id + FIRST_ROUTE];
+    }
+
+    void setFirstRoute(int id, int route) {
+        records[id + FIRST_ROUTE] = route;
+    }
+
+    boolean hasFlag(int id, int flags) {
+        return (records[id + STATE] & flags) != 0;
+    }
+
+    void setFlags(int id, int flags, boolean isSet) {
+        records[id + STATE] = isSet ? records[id + STATE] | flags : records[id + STATE] & ~flags;
+    }
+
+    int getResultCode(int id) {
+        return records[id + STATE] >> 8 & 0xFF;
+    }
+
+    /** Returns the hop on whose peering a Valid verdict rests, or -1. */
+    int getPeeringHop(int id) {
+        return (records[id + STATE] >> 16) - 1;
+    }
+
+    /** Records the result that all routes were told, and clears the flags. */
+    void setResult(int id, int resultCode, int peeringHop) {
+        records[id + STATE] = (peeringHop + 1) << 16 | resultCode << 8;
+    }
+
+    int getExpiryMillis(int id) {
+        return records[id + EXPIRY];
+    }
+
+    /** Sets the expiry, unless the path already has one. */
+    void startExpiry(int id, int expiryMillis) {
+        if (!hasFlag(id, EXPIRING)) {
+            setFlags(id, EXPIRING, true);
+            records[id + EXPIRY] = expiryMillis;
+        }
+    }
+
+    /** Returns the memory of the records and, at its lowest load, of the hash set. */
+    long getByteCount() {
+        return (long) Integer.BYTES * (records.length + 3L * ids.size());
+    }
+
+    private static int getSize(int length, boolean hasTokens) {
+        return ASNS + length + (hasTokens ? 4 * (length - 1) : 0);
+    }
+
+    private void writeRecord(int id, NormalizedPath path, int size) {
+        records[id + FIRST_ROUTE] = NO_ROUTE;
+        records[id + STATE] = 0;
+        records[id + SHAPE] = (path.hasTokens ? HAS_TOKENS : 0) | path.role.ordinal() << 8 | path.length;
+        System.arraycopy(path.asns, 0, records, id + ASNS, path.length);
+        for (int i = 0, offset = id + ASNS + path.length; offset < id + size; i++, offset += 2) {
+            records[offset] = (int) (path.tokens[i] >> 32);
+            records[offset + 1] = (int) path.tokens[i];
+        }
+        long hash = 0;
+        for (int offset = id + SHAPE; offset < id + size; offset++) {
+            hash = (Long.rotateLeft(hash, 23) ^ records[offset]) * HASH_MULTIPLIER;
+        }
+        records[id + HASH] = (int) (hash >> 32);
+    }
+}
