@@ -50,18 +50,31 @@ public final class Host implements Closeable {
     /** Empty until the constructor has finished, which is after the listener has opened. */
     private volatile Int2ObjectOpenHashMap<Node> nodesByAsn = new Int2ObjectOpenHashMap<>();
 
-    private Host(HostSettings settings, LogClient logClient, Environment environment, Deque<Runnable> cleanUps) throws IOException {
+    private Host(HostSettings settings, LogClient logClient, Environment environment, Deque<Runnable> cleanUps)
+            throws IOException {
         identity = settings.identity();
         clock = environment.clock();
         transport = new Transport("host", settings.threadCount(), environment.interceptor());
         cleanUps.push(transport::close);
         mirror = LogMirror.start(logClient, clock);
         cleanUps.push(mirror::close);
-        questionServer = new QuestionServer(transport, settings.peerListen(), identity, () -> mirror.getView().directory(), this::handleQuestion);
+        questionServer = new QuestionServer(
+                transport,
+                settings.peerListen(),
+                identity,
+                () -> mirror.getView().directory(),
+                this::handleQuestion);
         Address address = settings.peerAddress() != null ? settings.peerAddress() : questionServer.getAddress();
-        provers = ProverGroup.start(settings.dataDirectory(), new HostRecord(address, identity.getFingerprint()), settings.budget(), mirror, clock);
+        provers = ProverGroup.start(
+                settings.dataDirectory(),
+                new HostRecord(address, identity.getFingerprint()),
+                settings.budget(),
+                mirror,
+                clock);
         verifiers = new VerifierGroup(transport, identity, mirror::getView, clock, settings.verifier());
-        nodes = provers.getProvers().stream().map(prover -> new Node(prover, verifiers.createVerifier(prover.getAsn(), prover::findCommitted))).toList();
+        nodes = provers.getProvers().stream()
+                .map(prover -> new Node(prover, verifiers.createVerifier(prover.getAsn(), prover::findCommitted)))
+                .toList();
         Int2ObjectOpenHashMap<Node> index = new Int2ObjectOpenHashMap<>(nodes.size(), 0.5f);
         nodes.forEach(node -> index.put(node.getAsn(), node));
         nodesByAsn = index;
@@ -134,7 +147,9 @@ public final class Host implements Closeable {
     }
 
     public HostStatistics getStatistics() {
-        return new HostStatistics(verifiers.getStatistics(), nodes.stream().mapToLong(Node::getReceivedQuestionCount).sum());
+        return new HostStatistics(
+                verifiers.getStatistics(),
+                nodes.stream().mapToLong(Node::getReceivedQuestionCount).sum());
     }
 
     @Override
@@ -159,14 +174,21 @@ public final class Host implements Closeable {
 
     private void pollConnections(int previousCount, int idlePollCount) {
         Directory directory = mirror.getView().directory();
-        long hostCount = IntStream.range(0, directory.getHostCount()).filter(hostIndex -> directory.getHostedCount(hostIndex) > 0).count();
+        long hostCount = IntStream.range(0, directory.getHostCount())
+                .filter(hostIndex -> directory.getHostedCount(hostIndex) > 0)
+                .count();
         int connectedCount = getConnectedHostCount();
         if (connectedCount >= hostCount || idlePollCount >= MAX_IDLE_POLL_COUNT) {
             ready.complete(null);
         } else if (!ready.isDone()) {
-            transport.getNextEventLoop().schedule(
-                    () -> pollConnections(Math.max(previousCount, connectedCount), connectedCount > previousCount ? 0 : idlePollCount + 1),
-                    CONNECT_POLL_MILLIS, TimeUnit.MILLISECONDS);
+            transport
+                    .getNextEventLoop()
+                    .schedule(
+                            () -> pollConnections(
+                                    Math.max(previousCount, connectedCount),
+                                    connectedCount > previousCount ? 0 : idlePollCount + 1),
+                            CONNECT_POLL_MILLIS,
+                            TimeUnit.MILLISECONDS);
         }
     }
 }

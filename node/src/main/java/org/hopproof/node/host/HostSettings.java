@@ -14,4 +14,11 @@ import org.jspecify.annotations.Nullable;
  * @param peerAddress the address that it publishes in the directory; null for the bound {@code peerListen}
  * @param threadCount the number of event loops
  */
-public record HostSettings(Path dataDirectory, Identity identity, Address peerListen, @Nullable Address peerAddress, int threadCount, BudgetSettings budget, VerifierSettings verifier) {}
+public record HostSettings(
+        Path dataDirectory,
+        Identity identity,
+        Address peerListen,
+        @Nullable Address peerAddress,
+        int threadCount,
+        BudgetSettings budget,
+        VerifierSettings verifier) {}

@@ -1,14 +1,13 @@
 package org.hopproof.node.transport;
 
-import java.io.IOException;
-import io.netty.handler.codec.DecoderException;
-
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.codec.DecoderException;
 import io.netty.util.concurrent.FastThreadLocal;
+import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -110,7 +109,8 @@ abstract class FrameHandler extends ChannelInboundHandlerAdapter {
         while (end - offset >= Frames.HEADER_LENGTH) {
             int length = (bytes[offset] & 0xFF) << 8 | (bytes[offset + 1] & 0xFF);
             if (length > Frames.MAX_BODY_LENGTH) {
-                throw new IllegalArgumentException("frame length " + length + " is over the limit " + Frames.MAX_BODY_LENGTH);
+                throw new IllegalArgumentException(
+                        "frame length " + length + " is over the limit " + Frames.MAX_BODY_LENGTH);
             }
             if (end - offset < Frames.HEADER_LENGTH + length) {
                 break;

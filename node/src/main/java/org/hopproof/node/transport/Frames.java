@@ -57,7 +57,8 @@ final class Frames {
 
     static void checkLength(int type, int length, int expectedLength) {
         if (length != expectedLength) {
-            throw new IllegalArgumentException("frame of type " + type + " has length " + length + ", expected " + expectedLength);
+            throw new IllegalArgumentException(
+                    "frame of type " + type + " has length " + length + ", expected " + expectedLength);
         }
     }
 }

@@ -138,14 +138,17 @@ public final class HostLink {
         int silenceMillis = nowMillis - silenceStartMillis;
         if (!isReplyDue()) {
             if (nowMillis - pingMillis >= pingIntervalMillis) {
- pingIntervalMillis = Math.min(4 * pingIntervalMillis, HEARTBEAT_INTERVAL_MILLIS);
+                pingIntervalMillis = Math.min(4 * pingIntervalMillis, HEARTBEAT_INTERVAL_MILLIS);
                 sendPing(nowMillis);
             }
-        } else if (silenceMillis > (!isReady && current.isActive() ? HANDSHAKE_TIMEOUT_MILLIS : RECONNECT_TIMEOUT_MILLIS)) {
+        } else if (silenceMillis
+                > (!isReady && current.isActive() ? HANDSHAKE_TIMEOUT_MILLIS : RECONNECT_TIMEOUT_MILLIS)) {
             // A new connection avoids the retransmission backoff that a partition leaves behind.
             isUnresponsive = true;
             current.close();
-        } else if (silenceMillis > SILENCE_TIMEOUT_MILLIS + 2 * getRoundTripMillis() && !isUnresponsive && outstanding.getSize() > 0) {
+        } else if (silenceMillis > SILENCE_TIMEOUT_MILLIS + 2 * getRoundTripMillis()
+                && !isUnresponsive
+                && outstanding.getSize() > 0) {
             isUnresponsive = true;
             sendPing(nowMillis);
             failQuestions(Reason.UNREACHABLE);
@@ -239,7 +242,12 @@ public final class HostLink {
                 int tag = outstanding.remove((int) INT.get(bytes, offset));
                 if (tag != OutstandingQuestions.ABSENT) {
                     links.countQuestion(-1, outstanding.getSize() == 0);
-                    links.listener.onAnswer(tag, (long) LONG.get(bytes, offset + 4), bytes, offset + Frames.PEER_FIELDS_OFFSET, length - Frames.OPENING_OFFSET);
+                    links.listener.onAnswer(
+                            tag,
+                            (long) LONG.get(bytes, offset + 4),
+                            bytes,
+                            offset + Frames.PEER_FIELDS_OFFSET,
+                            length - Frames.OPENING_OFFSET);
                 }
             } else if (type == Frames.REFUSAL) {
                 Frames.checkLength(type, length, Frames.REFUSAL_LENGTH);

@@ -1,14 +1,12 @@
 package org.hopproof.node.transport;
 
-import java.util.Objects;
-
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import java.util.Arrays;
-import java.util.concurrent.Future;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -49,7 +47,13 @@ public final class HostLinks {
     private int longestRoundTripMillis;
     private volatile int connectedCount;
 
-    public HostLinks(Transport transport, EventLoop eventLoop, SslContext tls, Clock clock, Supplier<Directory> directorySupplier, AnswerListener listener) {
+    public HostLinks(
+            Transport transport,
+            EventLoop eventLoop,
+            SslContext tls,
+            Clock clock,
+            Supplier<Directory> directorySupplier,
+            AnswerListener listener) {
         this.transport = transport;
         this.eventLoop = eventLoop;
         this.tls = tls;
@@ -60,7 +64,8 @@ public final class HostLinks {
 
     /** Returns a context for all of a host's links. Each link also checks that it reached its own host's key. */
     public static SslContext createTlsContext(Identity identity, Supplier<Directory> directorySupplier) {
-        return PinnedTls.createClientContext(identity, key -> directorySupplier.get().findHostIndex(key) >= 0);
+        return PinnedTls.createClientContext(
+                identity, key -> directorySupplier.get().findHostIndex(key) >= 0);
     }
 
     /** Starts to open links and to enforce their timeouts. */
@@ -91,7 +96,8 @@ public final class HostLinks {
     }
 
     boolean isOverShare(int linkOutstandingCount) {
-        return outstandingCount >= MAX_OUTSTANDING_QUESTIONS && 2L * linkOutstandingCount * busyLinkCount >= MAX_OUTSTANDING_QUESTIONS;
+        return outstandingCount >= MAX_OUTSTANDING_QUESTIONS
+                && 2L * linkOutstandingCount * busyLinkCount >= MAX_OUTSTANDING_QUESTIONS;
     }
 
     void countQuestion(int change, boolean changesBusyState) {
@@ -106,7 +112,10 @@ public final class HostLinks {
     }
 
     ChannelFuture openChannel(Address address, Function<Channel, ChannelHandler> handlerFactory) {
-        return transport.connect(eventLoop, address, channel -> channel.pipeline().addLast(tls.newHandler(channel.alloc()), handlerFactory.apply(channel)));
+        return transport.connect(
+                eventLoop,
+                address,
+                channel -> channel.pipeline().addLast(tls.newHandler(channel.alloc()), handlerFactory.apply(channel)));
     }
 
     private void applyDirectory(Directory current) {

@@ -36,12 +36,24 @@ public final class QuestionServer implements AutoCloseable {
     private final ConcurrentHashMap<Fingerprint, Integer> connectionCounts = new ConcurrentHashMap<>();
     private final Channel serverChannel;
 
-    public QuestionServer(Transport transport, Address address, Identity identity, Supplier<Directory> directorySupplier, QuestionHandler handler) throws IOException {
+    public QuestionServer(
+            Transport transport,
+            Address address,
+            Identity identity,
+            Supplier<Directory> directorySupplier,
+            QuestionHandler handler)
+            throws IOException {
         this.directorySupplier = directorySupplier;
         this.handler = handler;
-        SslContext tls = PinnedTls.createServerContext(identity, key -> directorySupplier.get().findHostIndex(key) >= 0);
-        serverChannel = transport.listen(address, channel -> channel.pipeline()
-                .addLast(new ReadTimeoutHandler(IDLE_TIMEOUT_SECONDS), tls.newHandler(channel.alloc()), new Connection(channel)));
+        SslContext tls = PinnedTls.createServerContext(
+                identity, key -> directorySupplier.get().findHostIndex(key) >= 0);
+        serverChannel = transport.listen(
+                address,
+                channel -> channel.pipeline()
+                        .addLast(
+                                new ReadTimeoutHandler(IDLE_TIMEOUT_SECONDS),
+                                tls.newHandler(channel.alloc()),
+                                new Connection(channel)));
     }
 
     public Address getAddress() {
@@ -68,7 +80,9 @@ public final class QuestionServer implements AutoCloseable {
             if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
                 Fingerprint key = PinnedTls.getPeerFingerprint(channel);
                 peerKey = key;
-                channel.closeFuture().addListener(ignored -> connectionCounts.computeIfPresent(key, (unused, count) -> count == 1 ? null : count - 1));
+                channel.closeFuture()
+                        .addListener(ignored -> connectionCounts.computeIfPresent(
+                                key, (unused, count) -> count == 1 ? null : count - 1));
                 if (connectionCounts.merge(key, 1, Integer::sum) > MAX_CONNECTIONS_PER_HOST) {
                     channel.close();
                 }
@@ -114,7 +128,8 @@ public final class QuestionServer implements AutoCloseable {
         }
 
         @Override
-        public void writeAnswer(int questionId, long answerToken, byte[] peerFields, byte[] opening, int offset, int length) {
+        public void writeAnswer(
+                int questionId, long answerToken, byte[] peerFields, byte[] opening, int offset, int length) {
             startFrame(Frames.ANSWER, Frames.OPENING_OFFSET + length)
                     .writeInt(questionId)
                     .writeLong(answerToken)
@@ -124,7 +139,9 @@ public final class QuestionServer implements AutoCloseable {
 
         @Override
         public void writeRefusal(int questionId, Refusal refusal) {
-            startFrame(Frames.REFUSAL, Frames.REFUSAL_LENGTH).writeInt(questionId).writeByte(refusal.ordinal());
+            startFrame(Frames.REFUSAL, Frames.REFUSAL_LENGTH)
+                    .writeInt(questionId)
+                    .writeByte(refusal.ordinal());
         }
     }
 }

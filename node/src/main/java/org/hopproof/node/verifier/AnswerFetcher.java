@@ -43,7 +43,12 @@ final class AnswerFetcher implements AnswerListener {
     private final LongArrayList readyWaiters = new LongArrayList();
 
     /** {@code waiterListener} gets the handle of a request each time one of its questions ends. */
-    AnswerFetcher(LogReader log, Function<AnswerListener, HostLinks> linksFactory, Executor eventLoop, VerifierCounters counters, LongConsumer waiterListener) {
+    AnswerFetcher(
+            LogReader log,
+            Function<AnswerListener, HostLinks> linksFactory,
+            Executor eventLoop,
+            VerifierCounters counters,
+            LongConsumer waiterListener) {
         this.log = log;
         this.eventLoop = eventLoop;
         this.counters = counters;
@@ -79,7 +84,8 @@ final class AnswerFetcher implements AnswerListener {
         long linkToken = request.path.getToken(hop, isReceiver);
         Reason obstacle = findObstacle(cache, entry, end);
         // The refused question may have come from a route without this token.
-        boolean retriesWithToken = obstacle == Reason.BUDGET_EXCEEDED && linkToken != 0 && request.round < MAX_TOKEN_RETRY_ROUND;
+        boolean retriesWithToken =
+                obstacle == Reason.BUDGET_EXCEEDED && linkToken != 0 && request.round < MAX_TOKEN_RETRY_ROUND;
         if (obstacle != Reason.NONE && !(retriesWithToken && mayAsk)) {
             return obstacle;
         }
@@ -94,7 +100,9 @@ final class AnswerFetcher implements AnswerListener {
         }
         if (!asked.isInFlight) {
             asked.linkToken = linkToken;
-            Reason failure = isRefusedAsOverload(request, cache.getIndex(entry, end)) ? Reason.OVERLOADED : askEnd(query, entry, end);
+            Reason failure = isRefusedAsOverload(request, cache.getIndex(entry, end))
+                    ? Reason.OVERLOADED
+                    : askEnd(query, entry, end);
             if (failure != Reason.NONE) {
                 closeIfIdle(query, entry);
                 return failure;
@@ -121,21 +129,39 @@ final class AnswerFetcher implements AnswerListener {
             finishQuestion(query, entry, end);
             return;
         }
-        if (!openingVerifier.verifyOpening(prover, asked.epoch, subject, query.cache.getIndex(entry, 1 - end),
-                directory.getLeafCount(proverIndex), directory.getRoot(proverIndex), bytes, openingOffset, openingLength)) {
+        if (!openingVerifier.verifyOpening(
+                prover,
+                asked.epoch,
+                subject,
+                query.cache.getIndex(entry, 1 - end),
+                directory.getLeafCount(proverIndex),
+                directory.getRoot(proverIndex),
+                bytes,
+                openingOffset,
+                openingLength)) {
             onFailure(tag, Reason.BAD_PROOF);
             return;
         }
         counters.verifiedAnswerCount++;
         query.cache.setAnswerToken(entry, end, answerToken);
         if (query.evidence != null) {
-            query.evidence.addProof(new Evidence(prover, asked.epoch, subject, Arrays.copyOfRange(bytes, openingOffset, openingOffset + openingLength), null));
+            query.evidence.addProof(new Evidence(
+                    prover,
+                    asked.epoch,
+                    subject,
+                    Arrays.copyOfRange(bytes, openingOffset, openingOffset + openingLength),
+                    null));
         }
         if (OpeningVerifier.isProvider(bytes, openingOffset)) {
             query.cache.setAnswer(entry, end, asked.epoch, Answer.PROVIDER);
         } else {
             System.arraycopy(bytes, offset, asked.claim, 0, PEER_FIELDS_LENGTH);
-            System.arraycopy(bytes, OpeningVerifier.getPeerLockOffset(openingOffset), asked.claim, LinkQuery.End.LOCK_OFFSET, OpeningVerifier.LOCK_LENGTH);
+            System.arraycopy(
+                    bytes,
+                    OpeningVerifier.getPeerLockOffset(openingOffset),
+                    asked.claim,
+                    LinkQuery.End.LOCK_OFFSET,
+                    OpeningVerifier.LOCK_LENGTH);
             storeNotProvider(query, entry, end);
         }
         finishQuestion(query, entry, end);
@@ -160,13 +186,17 @@ final class AnswerFetcher implements AnswerListener {
             return Reason.NO_COMMITMENT;
         }
         Reason failure = cache.getCurrentFailure(entry, end, directory);
-        boolean isRecent = Integer.compareUnsigned(log.getNowMillis() - cache.getFailureMillis(entry), FAILURE_CACHE_MILLIS) < 0;
+        boolean isRecent =
+                Integer.compareUnsigned(log.getNowMillis() - cache.getFailureMillis(entry), FAILURE_CACHE_MILLIS) < 0;
         return isRecent ? failure : Reason.NONE;
     }
 
     /** Only a request's first round is refused, so that work already begun is finished. */
     private boolean isRefusedAsOverload(PathRequest request, int proverIndex) {
-        return request.round == 0 && !request.isBackground && request.verifier.questionsInFlight >= GUARANTEED_QUESTION_COUNT && getLink(proverIndex).isCongested();
+        return request.round == 0
+                && !request.isBackground
+                && request.verifier.questionsInFlight >= GUARANTEED_QUESTION_COUNT
+                && getLink(proverIndex).isCongested();
     }
 
     private HostLink getLink(int proverIndex) {
@@ -223,7 +253,12 @@ final class AnswerFetcher implements AnswerListener {
         int entry = query.cache.find(query.key);
         Arrays.fill(query.getEnd(end).claim, (byte) 0);
         if (query.evidence != null) {
-            query.evidence.addProof(new Evidence(LinkCache.getAsn(query.key, end), query.getEnd(end).epoch, LinkCache.getAsn(query.key, 1 - end), new byte[0], null));
+            query.evidence.addProof(new Evidence(
+                    LinkCache.getAsn(query.key, end),
+                    query.getEnd(end).epoch,
+                    LinkCache.getAsn(query.key, 1 - end),
+                    new byte[0],
+                    null));
         }
         storeNotProvider(query, entry, end);
         finishQuestion(query, entry, end);
@@ -240,7 +275,9 @@ final class AnswerFetcher implements AnswerListener {
             return;
         }
         cache.setAnswer(entry, end, asked.epoch, Answer.NOT_PROVIDER);
-        if (!other.isInFlight && cache.getCurrentAnswer(entry, 1 - end, log.getDirectory()) != Answer.PROVIDER && findObstacle(cache, entry, 1 - end) == Reason.NONE) {
+        if (!other.isInFlight
+                && cache.getCurrentAnswer(entry, 1 - end, log.getDirectory()) != Answer.PROVIDER
+                && findObstacle(cache, entry, 1 - end) == Reason.NONE) {
             askEnd(query, entry, 1 - end);
         }
     }
@@ -248,7 +285,13 @@ final class AnswerFetcher implements AnswerListener {
     private Answer openPeerClaim(LinkQuery query, int end) {
         byte[] claim = query.getEnd(end).claim;
         byte[] otherClaim = query.getEnd(1 - end).claim;
-        if (!openingVerifier.verifyPeerClaim(claim, LinkQuery.End.LOCK_OFFSET, claim, PeerClaims.MASKED_KEY_OFFSET, otherClaim, PeerClaims.PAD_OFFSET)) {
+        if (!openingVerifier.verifyPeerClaim(
+                claim,
+                LinkQuery.End.LOCK_OFFSET,
+                claim,
+                PeerClaims.MASKED_KEY_OFFSET,
+                otherClaim,
+                PeerClaims.PAD_OFFSET)) {
             return Answer.NOT_PROVIDER;
         }
         if (query.evidence != null) {

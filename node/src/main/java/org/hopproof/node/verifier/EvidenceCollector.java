@@ -34,7 +34,9 @@ final class EvidenceCollector {
     }
 
     void addPeerKey(int asn, int subject, byte[] peerKey) {
-        proofs.computeIfPresent(new Citation(asn, subject), (unused, proof) -> new Evidence(asn, proof.epoch(), subject, proof.opening(), peerKey));
+        proofs.computeIfPresent(
+                new Citation(asn, subject),
+                (unused, proof) -> new Evidence(asn, proof.epoch(), subject, proof.opening(), peerKey));
     }
 
     /** Returns the proof of each citation of {@code result}, in hop order. */

@@ -159,7 +159,8 @@ final class LinkCache {
     /** Doubles the table or, at a limit, evicts every second link that has no open query. */
     private void makeRoom() {
         int capacity = table.length / STRIDE;
-        if (capacity >= MAX_CAPACITY || (capacity >= GUARANTEED_CAPACITY && memoryLimit != null && memoryLimit.isExhausted())) {
+        if (capacity >= MAX_CAPACITY
+                || (capacity >= GUARANTEED_CAPACITY && memoryLimit != null && memoryLimit.isExhausted())) {
             rebuildTable(capacity, true);
             if (size < maxSize - maxSize / 8) {
                 return;

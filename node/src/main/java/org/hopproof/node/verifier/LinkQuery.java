@@ -28,7 +28,10 @@ final class LinkQuery {
     final int id;
     NetworkVerifier verifier;
     LinkCache cache;
-    @Nullable EvidenceCollector evidence;
+
+    @Nullable
+    EvidenceCollector evidence;
+
     long key;
     private final End end0 = new End();
     private final End end1 = new End();

@@ -23,7 +23,8 @@ final class NetworkVerifier implements Verifier {
     private final List<LeakListener> leakListeners = new CopyOnWriteArrayList<>();
     private int directoryIndex = -1;
 
-    NetworkVerifier(int asn, VerifierShard shard, LinkCache cache, IntFunction<@Nullable CommittedPolicy> commitmentsByEpoch) {
+    NetworkVerifier(
+            int asn, VerifierShard shard, LinkCache cache, IntFunction<@Nullable CommittedPolicy> commitmentsByEpoch) {
         this.asn = asn;
         this.shard = shard;
         this.cache = cache;
@@ -52,7 +53,9 @@ final class NetworkVerifier implements Verifier {
 
     @Override
     public CompletableFuture<Preview> previewPolicy(Policy proposed, int maxChangeCount) {
-        return CompletableFuture.supplyAsync(() -> new PolicyPreview(this, proposed, maxChangeCount).start(), shard.eventLoop).thenCompose(preview -> preview);
+        return CompletableFuture.supplyAsync(
+                        () -> new PolicyPreview(this, proposed, maxChangeCount).start(), shard.eventLoop)
+                .thenCompose(preview -> preview);
     }
 
     int getEpoch(Directory directory) {
@@ -63,7 +66,8 @@ final class NetworkVerifier implements Verifier {
     }
 
     /** Returns this network's policy of {@code epoch}, or null when the node cannot open that root. */
-    @Nullable Policy findPolicy(int epoch) {
+    @Nullable
+    Policy findPolicy(int epoch) {
         CommittedPolicy committed = epoch == 0 ? null : commitmentsByEpoch.apply(epoch);
         return committed == null ? null : committed.policy();
     }
@@ -74,7 +78,8 @@ final class NetworkVerifier implements Verifier {
         int index = directory.findIndex(neighbor);
         CommittedPolicy committed = commitmentsByEpoch.apply(epoch);
         if (committed != null && index >= 0 && index < directory.getLeafCount(directoryIndex)) {
-            evidence.addProof(new Evidence(asn, epoch, neighbor, committed.createOpening(index), committed.findPeerKey(index)));
+            evidence.addProof(
+                    new Evidence(asn, epoch, neighbor, committed.createOpening(index), committed.findPeerKey(index)));
         } else {
             evidence.addProof(new Evidence(asn, epoch, neighbor, new byte[0], null));
         }

@@ -117,7 +117,13 @@ final class PathEvaluator {
                 int end = LinkCache.getEnd(sender, receiver);
                 Answer senderAnswer = cache.getCurrentAnswer(entry, end, directory);
                 Answer receiverAnswer = cache.getCurrentAnswer(entry, 1 - end, directory);
-                result.setHop(hop, VerdictRules.getHopType(senderAnswer, receiverAnswer), senderAnswer, cache.getEpoch(entry, end), receiverAnswer, cache.getEpoch(entry, 1 - end));
+                result.setHop(
+                        hop,
+                        VerdictRules.getHopType(senderAnswer, receiverAnswer),
+                        senderAnswer,
+                        cache.getEpoch(entry, end),
+                        receiverAnswer,
+                        cache.getEpoch(entry, 1 - end));
             }
         }
     }
@@ -130,7 +136,8 @@ final class PathEvaluator {
             case PEER -> result.setHop(hop, HopType.PEER, Answer.NONE, 0, Answer.PEER, epoch);
             case CUSTOMER, NONE -> {
                 boolean isCustomer = relation == Relation.CUSTOMER || role == Role.CUSTOMER;
-                result.setHop(hop, isCustomer ? HopType.UP : HopType.UNLISTED, Answer.NONE, 0, Answer.NOT_PROVIDER, epoch);
+                result.setHop(
+                        hop, isCustomer ? HopType.UP : HopType.UNLISTED, Answer.NONE, 0, Answer.NOT_PROVIDER, epoch);
             }
         }
     }
@@ -149,7 +156,8 @@ final class PathEvaluator {
         return true;
     }
 
-    private void fetchGap(PathRequest request, Result result, int gapStart, int gapEnd, boolean isDownstream, boolean mayAsk) {
+    private void fetchGap(
+            PathRequest request, Result result, int gapStart, int gapEnd, boolean isDownstream, boolean mayAsk) {
         isOverloaded = false;
         isCauseFromUnprovenHop = false;
         if (mayAsk && request.round == 0 && asksCustomerFirst()) {
@@ -166,11 +174,14 @@ final class PathEvaluator {
     }
 
     private boolean asksCustomerFirst() {
-        return questioning == Questioning.CUSTOMER_FIRST || (questioning == Questioning.ADAPTIVE && fetcher.getLinks().getLongestRoundTripMillis() <= MAX_TWO_ROUND_TRIP_MILLIS);
+        return questioning == Questioning.CUSTOMER_FIRST
+                || (questioning == Questioning.ADAPTIVE
+                        && fetcher.getLinks().getLongestRoundTripMillis() <= MAX_TWO_ROUND_TRIP_MILLIS);
     }
 
     /** In a valley-free path, each hop before an up or peer hop is up, and each hop after a down or peer hop is down. */
-    private void fetchLikelyCustomers(PathRequest request, Result result, int gapStart, int gapEnd, boolean isDownstream) {
+    private void fetchLikelyCustomers(
+            PathRequest request, Result result, int gapStart, int gapEnd, boolean isDownstream) {
         int hopCount = request.path.getHopCount();
         int upEnd = !isDownstream ? gapEnd : hopCount >= 2 ? 1 : 0;
         int downStart = isDownstream && hopCount >= 4 ? hopCount - 1 : hopCount;

@@ -25,10 +25,12 @@ final class PathRequest {
     long requestId;
 
     /** Replaces the verifier's cache when the request asked for proofs. */
-    @Nullable EvidenceCollector evidence;
+    @Nullable
+    EvidenceCollector evidence;
 
     /** Replaces the verifier's own policy in a dry run. */
-    @Nullable Policy proposedPolicy;
+    @Nullable
+    Policy proposedPolicy;
 
     /** Background work limits itself, so it is never refused as overload. */
     boolean isBackground;

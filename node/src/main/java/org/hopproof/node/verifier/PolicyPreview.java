@@ -64,9 +64,12 @@ final class PolicyPreview implements PathRequest.Owner {
 
     private void submitPaths(WatchedPaths paths) {
         Policy current = verifier.findPolicy(verifier.getEpoch(verifier.shard.log.getDirectory()));
-        for (int count = 0; count < PATHS_PER_SLICE && cursor < paths.getEndId(); count++, cursor = paths.getNextId(cursor)) {
+        for (int count = 0;
+                count < PATHS_PER_SLICE && cursor < paths.getEndId();
+                count++, cursor = paths.getNextId(cursor)) {
             int neighbor = paths.getAsn(cursor, paths.getLength(cursor) - 1);
-            if (!paths.hasFlag(cursor, WatchedPaths.FREE) && (current == null || current.getRelation(neighbor) != proposed.getRelation(neighbor))) {
+            if (!paths.hasFlag(cursor, WatchedPaths.FREE)
+                    && (current == null || current.getRelation(neighbor) != proposed.getRelation(neighbor))) {
                 PathRequest request = verifier.shard.scheduler.createRequest(verifier, this);
                 paths.loadPath(cursor, request.path);
                 request.requestId = cursor;
@@ -86,9 +89,13 @@ final class PolicyPreview implements PathRequest.Owner {
         if (!table.paths.holdsPath(pathId, request.path)) {
             return;
         }
-        for (int route = table.paths.getFirstRoute(pathId); route != WatchedPaths.NO_ROUTE; route = table.routes.getNext(route)) {
+        for (int route = table.paths.getFirstRoute(pathId);
+                route != WatchedPaths.NO_ROUTE;
+                route = table.routes.getNext(route)) {
             int code = table.routes.getResultCode(route);
-            if (code != WatchedRoutes.AWAITING && VERDICTS[code >> 4] != result.verdict && changedRouteCount++ < maxChangeCount) {
+            if (code != WatchedRoutes.AWAITING
+                    && VERDICTS[code >> 4] != result.verdict
+                    && changedRouteCount++ < maxChangeCount) {
                 Update update = new Update();
                 table.routes.loadPrefix(route, update);
                 request.path.storeUpdate(update);

@@ -30,7 +30,12 @@ final class RequestScheduler {
     private boolean isExpiryScheduled;
     private int backgroundCount;
 
-    RequestScheduler(EventLoop eventLoop, LogReader log, Function<AnswerListener, HostLinks> linksFactory, Questioning questioning, VerifierCounters counters) {
+    RequestScheduler(
+            EventLoop eventLoop,
+            LogReader log,
+            Function<AnswerListener, HostLinks> linksFactory,
+            Questioning questioning,
+            VerifierCounters counters) {
         this.eventLoop = eventLoop;
         this.log = log;
         fetcher = new AnswerFetcher(log, linksFactory, eventLoop, counters, this::resumeRequest);

@@ -137,7 +137,8 @@ final class RouteRefresher {
             scannedChanges = waitingChanges;
             waitingChanges = null;
         }
-        scannedFlags = (deferredTimer.resetIfDue(nowMillis) ? DEFERRED : 0) | (wasLogUsable && retryTimer.resetIfDue(nowMillis) ? RETRY : 0);
+        scannedFlags = (deferredTimer.resetIfDue(nowMillis) ? DEFERRED : 0)
+                | (wasLogUsable && retryTimer.resetIfDue(nowMillis) ? RETRY : 0);
         if (scannedChanges != null || scannedFlags != 0) {
             cursor = WatchedPaths.FIRST_ID;
         }
@@ -156,7 +157,8 @@ final class RouteRefresher {
             cursor = paths.getNextId(pathId);
             remainingUnits -= SCAN_COST;
             // An open request ends on the newest view, so its path needs nothing.
-            if (!paths.hasFlag(pathId, FREE | EVALUATING) && (markIfChanged(pathId) || paths.hasFlag(pathId, scannedFlags))) {
+            if (!paths.hasFlag(pathId, FREE | EVALUATING)
+                    && (markIfChanged(pathId) || paths.hasFlag(pathId, scannedFlags))) {
                 pathRefresher.accept(pathId);
                 remainingUnits -= EVALUATION_COST;
             }
@@ -199,7 +201,8 @@ final class RouteRefresher {
         if (scannedChanges != null && deferredLinks != null) {
             // A running window is kept, so that a network that changes every second is refreshed once per window.
             if (!deferredTimer.isSet) {
-                deferredTimer.setIfEarlier(shard.log.getNowMillis() + getDelayMillis(deferredLinks.size(), MAX_DEFERRED_WINDOW_MILLIS));
+                deferredTimer.setIfEarlier(
+                        shard.log.getNowMillis() + getDelayMillis(deferredLinks.size(), MAX_DEFERRED_WINDOW_MILLIS));
             }
             deferredTimer.setIfEarlier(scannedChanges.expiryMillis - REFRESH_MARGIN_MILLIS);
         }
@@ -219,8 +222,11 @@ final class RouteRefresher {
     }
 
     private int getDelayMillis(int questionCount, int maxWindowMillis) {
-        long windowMillis = 1_000L * questionCount * shard.log.getDirectory().getMemberCount() / TARGET_QUESTIONS_PER_SECOND;
-        return shard.refreshesAtOnce ? 0 : ThreadLocalRandom.current().nextInt(1 + (int) Math.min(windowMillis, maxWindowMillis));
+        long windowMillis =
+                1_000L * questionCount * shard.log.getDirectory().getMemberCount() / TARGET_QUESTIONS_PER_SECOND;
+        return shard.refreshesAtOnce
+                ? 0
+                : ThreadLocalRandom.current().nextInt(1 + (int) Math.min(windowMillis, maxWindowMillis));
     }
 
     private @Nullable Policy findOwnPolicy() {

@@ -41,13 +41,18 @@ final class RouteTable implements PathRequest.Owner {
     void announceRoute(long routeId, Update update) {
         PathRequest request = shard.scheduler.createRequest(verifier, this);
         String error = request.path.loadUpdate(update);
-        boolean isFull = (routes.getSize() >= MAX_ROUTE_COUNT || shard.routeMemory.isExhausted()) && !routes.containsRoute(routeId);
+        boolean isFull = (routes.getSize() >= MAX_ROUTE_COUNT || shard.routeMemory.isExhausted())
+                && !routes.containsRoute(routeId);
         if (error != null || isFull) {
             shard.scheduler.releaseRequest(request);
             withdrawRoute(routeId);
-            session.sendVerdict(routeId, error != null
-                    ? Result.refuse(Reason.MALFORMED_PATH, error)
-                    : Result.refuse(Reason.OVERLOADED, "the route is not watched: the node holds its limit of watched routes"));
+            session.sendVerdict(
+                    routeId,
+                    error != null
+                            ? Result.refuse(Reason.MALFORMED_PATH, error)
+                            : Result.refuse(
+                                    Reason.OVERLOADED,
+                                    "the route is not watched: the node holds its limit of watched routes"));
             return;
         }
         int pathId = paths.internPath(request.path);
@@ -81,7 +86,8 @@ final class RouteTable implements PathRequest.Owner {
         int pathId = (int) request.requestId;
         int resultCode = result.verdict.ordinal() << 4 | result.reason.ordinal();
         boolean keepsOldResult = keepsOldResult(request, result, pathId);
-        boolean tellsAllRoutes = !keepsOldResult && (resultCode != paths.getResultCode(pathId) || paths.hasFlag(pathId, MIXED));
+        boolean tellsAllRoutes =
+                !keepsOldResult && (resultCode != paths.getResultCode(pathId) || paths.hasFlag(pathId, MIXED));
         for (int route = paths.getFirstRoute(pathId); route != NO_ROUTE; route = routes.getNext(route)) {
             int oldCode = routes.getResultCode(route);
             if (oldCode != WatchedRoutes.AWAITING && !tellsAllRoutes) {

@@ -2,7 +2,6 @@ package org.hopproof.node.verifier;
 
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,7 +42,12 @@ public final class VerifierGroup {
     private final MemoryLimit routeMemory = createLimit(ROUTE_HEAP_SHARE);
     private int verifierCount;
 
-    public VerifierGroup(Transport transport, Identity identity, Supplier<LogView> viewSupplier, Clock clock, VerifierSettings settings) {
+    public VerifierGroup(
+            Transport transport,
+            Identity identity,
+            Supplier<LogView> viewSupplier,
+            Clock clock,
+            VerifierSettings settings) {
         this.transport = transport;
         this.viewSupplier = viewSupplier;
         this.clock = clock;
@@ -58,8 +62,13 @@ public final class VerifierGroup {
         int shardIndex = verifierCount++ % eventLoops.size();
         if (shardIndex == shards.size()) {
             EventLoop eventLoop = eventLoops.get(shardIndex);
-            VerifierShard shard = new VerifierShard(eventLoop, viewSupplier, clock,
-                    listener -> new HostLinks(transport, eventLoop, tls, clock, directorySupplier, listener), settings, routeMemory);
+            VerifierShard shard = new VerifierShard(
+                    eventLoop,
+                    viewSupplier,
+                    clock,
+                    listener -> new HostLinks(transport, eventLoop, tls, clock, directorySupplier, listener),
+                    settings,
+                    routeMemory);
             shards.add(shard);
             eventLoop.execute(shard::start);
         }
@@ -68,7 +77,10 @@ public final class VerifierGroup {
 
     /** Returns the number of hosts to which every event loop with a verifier is connected. */
     public int getConnectedHostCount() {
-        return shards.stream().mapToInt(shard -> shard.scheduler.getLinks().getConnectedCount()).min().orElse(0);
+        return shards.stream()
+                .mapToInt(shard -> shard.scheduler.getLinks().getConnectedCount())
+                .min()
+                .orElse(0);
     }
 
     public VerifierStatistics getStatistics() {
@@ -96,7 +108,8 @@ public final class VerifierGroup {
 
     private Map<String, Long> sumByLabel(List<? extends Enum<?>> labels, Function<VerifierCounters, long[]> counts) {
         Map<String, Long> sums = new LinkedHashMap<>();
-        labels.forEach(label -> sums.put(Labels.format(label), sumCounter(counters -> counts.apply(counters)[label.ordinal()])));
+        labels.forEach(label ->
+                sums.put(Labels.format(label), sumCounter(counters -> counts.apply(counters)[label.ordinal()])));
         return sums;
     }
 }

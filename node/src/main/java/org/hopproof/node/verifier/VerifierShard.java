@@ -41,7 +41,13 @@ final class VerifierShard {
     private final Runnable flushTask = this::flushSessions;
     private boolean isSliceScheduled;
 
-    VerifierShard(EventLoop eventLoop, Supplier<LogView> viewSupplier, Clock clock, Function<AnswerListener, HostLinks> linksFactory, VerifierSettings settings, MemoryLimit routeMemory) {
+    VerifierShard(
+            EventLoop eventLoop,
+            Supplier<LogView> viewSupplier,
+            Clock clock,
+            Function<AnswerListener, HostLinks> linksFactory,
+            VerifierSettings settings,
+            MemoryLimit routeMemory) {
         this.eventLoop = eventLoop;
         this.routeMemory = routeMemory;
         refreshesAtOnce = settings.refreshAtOnce();
@@ -82,7 +88,9 @@ final class VerifierShard {
         Directory after = current.directory();
         IntList changedAsns = new IntArrayList();
         for (int index = 0; index < after.getSize(); index++) {
-            if (index >= before.getSize() || before.getEpoch(index) != after.getEpoch(index) || before.getHostIndex(index) != after.getHostIndex(index)) {
+            if (index >= before.getSize()
+                    || before.getEpoch(index) != after.getEpoch(index)
+                    || before.getHostIndex(index) != after.getHostIndex(index)) {
                 changedAsns.add(after.getAsn(index));
             }
         }

@@ -67,7 +67,8 @@ final class WatchedPaths {
             if (id == 0 || otherId == 0 || records[id + HASH] != records[otherId + HASH]) {
                 return id == otherId;
             }
-            boolean isEqual = Arrays.equals(records, id + SHAPE, getNextId(id), records, otherId + SHAPE, getNextId(otherId));
+            boolean isEqual =
+                    Arrays.equals(records, id + SHAPE, getNextId(id), records, otherId + SHAPE, getNextId(otherId));
             if (isEqual) {
                 matchedId = Math.min(id, otherId);
             }
@@ -114,7 +115,8 @@ final class WatchedPaths {
 
     /** Returns whether {@code id} is still the record of the ASNs of {@code path}. */
     boolean holdsPath(int id, NormalizedPath path) {
-        return !hasFlag(id, FREE) && Arrays.equals(records, id + ASNS, id + ASNS + getLength(id), path.asns, 0, path.length);
+        return !hasFlag(id, FREE)
+                && Arrays.equals(records, id + ASNS, id + ASNS + getLength(id), path.asns, 0, path.length);
     }
 
     void loadPath(int id, NormalizedPath path) {
@@ -123,7 +125,9 @@ final class WatchedPaths {
         path.role = ROLES[shape >> 8 & 15];
         path.hasTokens = (shape & HAS_TOKENS) != 0;
         System.arraycopy(records, id + ASNS, path.asns, 0, path.length);
-        for (int i = 0, offset = id + ASNS + path.length; path.hasTokens && i < 2 * path.getHopCount(); i++, offset += 2) {
+        for (int i = 0, offset = id + ASNS + path.length;
+                path.hasTokens && i < 2 * path.getHopCount();
+                i++, offset += 2) {
             path.tokens[i] = (long) records[offset] << 32 | Integer.toUnsignedLong(records[offset + 1]);
         }
     }

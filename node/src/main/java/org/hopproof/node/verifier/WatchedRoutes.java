@@ -54,7 +54,10 @@ final class WatchedRoutes {
         write(route, ROUTE_ID, routeId);
         write(route, PREFIX_HIGH, update.prefixHigh);
         write(route, PREFIX_LOW, update.prefixLow);
-        write(route, STATE, (long) pathId << 32 | (update.ipVersion & 0xFF) << 16 | (update.prefixLength & 0xFF) << 8 | AWAITING);
+        write(
+                route,
+                STATE,
+                (long) pathId << 32 | (update.ipVersion & 0xFF) << 16 | (update.prefixLength & 0xFF) << 8 | AWAITING);
         setLinks(route, next, NO_ROUTE);
         if (next != NO_ROUTE) {
             setLinks(next, getNext(next), route);
