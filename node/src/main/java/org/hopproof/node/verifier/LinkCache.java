@@ -149,7 +149,7 @@ final class LinkCache {
     private int probe(long key) {
         long[] entries = table;
         long mixed = key * HASH_MULTIPLIER;
-        int entry = (int) ((mixed ^ mixed >>> 32) * HASH_MULTIPLIER >>> hashShift) * STRIDE;
+        int entry = (int) (((mixed ^ (mixed >>> 32)) * HASH_MULTIPLIER) >>> hashShift) * STRIDE;
         while (entries[entry] != key && entries[entry] != 0) {
             entry = entry + STRIDE == entries.length ? 0 : entry + STRIDE;
         }

@@ -22,6 +22,7 @@ final class NetworkVerifier implements Verifier {
     private final IntFunction<@Nullable CommittedPolicy> commitmentsByEpoch;
     private final List<LeakListener> leakListeners = new CopyOnWriteArrayList<>();
     private int directoryIndex = -1;
+    private @Nullable CommittedPolicy checkedCommitment;
 
     NetworkVerifier(
             int asn, VerifierShard shard, LinkCache cache, IntFunction<@Nullable CommittedPolicy> commitmentsByEpoch) {
@@ -65,18 +66,30 @@ final class NetworkVerifier implements Verifier {
         return directoryIndex < 0 ? 0 : directory.getEpoch(directoryIndex);
     }
 
-    /** Returns this network's policy of {@code epoch}, or null when the node cannot open that root. */
+    /** Returns this network's current policy, or null when the node cannot open the root in {@code directory}. */
     @Nullable
-    Policy findPolicy(int epoch) {
-        CommittedPolicy committed = epoch == 0 ? null : commitmentsByEpoch.apply(epoch);
+    Policy findPolicy(Directory directory) {
+        CommittedPolicy committed = findCommitted(directory);
         return committed == null ? null : committed.policy();
+    }
+
+    /** A saved tree may have lost its epoch to another commit, so its root is compared once before it is used. */
+    @SuppressWarnings("ReferenceEquality")
+    private @Nullable CommittedPolicy findCommitted(Directory directory) {
+        int epoch = getEpoch(directory);
+        CommittedPolicy committed = epoch == 0 ? null : commitmentsByEpoch.apply(epoch);
+        if (committed != checkedCommitment) {
+            checkedCommitment =
+                    committed != null && committed.hasRoot(directory.getRoot(directoryIndex)) ? committed : null;
+        }
+        return checkedCommitment;
     }
 
     /** Adds the proof of this network's own answer about {@code neighbor}. */
     void addOwnProof(EvidenceCollector evidence, Directory directory, int neighbor) {
         int epoch = getEpoch(directory);
         int index = directory.findIndex(neighbor);
-        CommittedPolicy committed = commitmentsByEpoch.apply(epoch);
+        CommittedPolicy committed = findCommitted(directory);
         if (committed != null && index >= 0 && index < directory.getLeafCount(directoryIndex)) {
             evidence.addProof(
                     new Evidence(asn, epoch, neighbor, committed.createOpening(index), committed.findPeerKey(index)));

@@ -56,7 +56,7 @@ final class PathEvaluator {
         Relation relation = Relation.NONE;
         if (path.role != Role.OBSERVER) {
             ownEpoch = verifier.getEpoch(directory);
-            Policy policy = request.proposedPolicy != null ? request.proposedPolicy : verifier.findPolicy(ownEpoch);
+            Policy policy = request.proposedPolicy != null ? request.proposedPolicy : verifier.findPolicy(directory);
             if (policy == null) {
                 return setUnproven(request, result, Reason.NO_COMMITMENT);
             }

@@ -63,7 +63,7 @@ final class PolicyPreview implements PathRequest.Owner {
     }
 
     private void submitPaths(WatchedPaths paths) {
-        Policy current = verifier.findPolicy(verifier.getEpoch(verifier.shard.log.getDirectory()));
+        Policy current = verifier.findPolicy(verifier.shard.log.getDirectory());
         for (int count = 0;
                 count < PATHS_PER_SLICE && cursor < paths.getEndId();
                 count++, cursor = paths.getNextId(cursor)) {

@@ -230,6 +230,6 @@ final class RouteRefresher {
     }
 
     private @Nullable Policy findOwnPolicy() {
-        return verifier.findPolicy(verifier.getEpoch(shard.log.getDirectory()));
+        return verifier.findPolicy(shard.log.getDirectory());
     }
 }
