@@ -37,6 +37,11 @@ public record Block(ChainHead head, byte[] operations, byte[] signatures) {
         return new Block(previous.extend(operations, Sha256.hash(signatures)), operations, signatures);
     }
 
+    /** Returns whether this block's hash follows from its content and {@code previous}. */
+    public boolean isSuccessorOf(ChainHead previous) {
+        return head.equals(previous.extend(operations, Sha256.hash(signatures)));
+    }
+
     public Delta toDelta() {
         return new Delta(operations, Sha256.hash(signatures));
     }

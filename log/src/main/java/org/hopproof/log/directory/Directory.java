@@ -2,6 +2,7 @@ package org.hopproof.log.directory;
 
 import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.Arrays;
 import java.util.List;
 import org.hopproof.net.Fingerprint;
 
@@ -123,6 +124,12 @@ public final class Directory {
     /** Returns the public Ed25519 key, which is empty for a non-member. */
     public byte[] getSigningKey(int index) {
         return networks[index].signingKey();
+    }
+
+    /** Returns whether {@code asn} is a member whose public Ed25519 key is {@code key}. */
+    public boolean isCurrentKey(int asn, byte[] key) {
+        int index = findIndex(asn);
+        return index >= 0 && isMember(index) && Arrays.equals(getSigningKey(index), key);
     }
 
     /** Returns the public X25519 key, which is empty for a non-member. */

@@ -2,6 +2,7 @@ package org.hopproof.log.directory;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import org.hopproof.core.BadInputException;
 import org.hopproof.net.DurableFiles;
@@ -34,6 +35,12 @@ public record Federation(int version, byte[] publicKey, List<HostRecord> replica
             throw new BadInputException(file + ": replicas is missing or empty");
         }
         return federation;
+    }
+
+    public void requireKey(SigningKey federationKey) {
+        if (!Arrays.equals(publicKey, federationKey.getPublicKey())) {
+            throw new BadInputException("the private key does not belong to the federation file's public_key");
+        }
     }
 
     public void save(Path file) throws IOException {

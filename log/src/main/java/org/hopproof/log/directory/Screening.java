@@ -35,6 +35,10 @@ public final class Screening {
                         .toList());
     }
 
+    public List<Command> getCommands() {
+        return commands;
+    }
+
     public List<Command> getPassed() {
         return IntStream.range(0, commands.size())
                 .filter(index -> outcomes.get(index).isAccepted())

@@ -1,0 +1,244 @@
+package org.hopproof.log.client;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.hopproof.core.BadInputException;
+import org.hopproof.log.directory.Binary;
+import org.hopproof.log.directory.Block;
+import org.hopproof.log.directory.Command;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.log.directory.Federation;
+import org.hopproof.log.directory.HostRecord;
+import org.hopproof.log.directory.NetworkKeys;
+import org.hopproof.log.directory.Outcome;
+import org.hopproof.log.directory.SigningKey;
+import org.hopproof.log.wire.Method;
+import org.hopproof.log.wire.ReplicaStatus;
+import org.hopproof.log.wire.RpcClient;
+import org.hopproof.log.wire.RpcException;
+import org.hopproof.log.wire.RpcServer;
+import org.hopproof.log.wire.SessionGrant;
+import org.hopproof.log.wire.SyncResponse;
+import org.hopproof.net.Environment;
+import org.hopproof.net.Identity;
+import org.hopproof.net.Transport;
+
+/**
+ * A client of the replicas. It stays with one replica, chosen at random so that the hosts spread over all of them, and
+ * moves to the next on any failure. Any replica serves both syncs and appends. All state is confined to its one thread.
+ */
+public final class RemoteLogClient implements LogClient {
+    /** The most commands in one request, and so in one Raft entry. */
+    public static final int MAX_BATCH_COUNT = 1024;
+
+    private static final int TARGET_BATCH_LENGTH = RpcServer.MAX_CLIENT_PAYLOAD_LENGTH / 4;
+    private static final int MAX_CONCURRENT_COUNT = 16;
+    private static final long READ_TIMEOUT_MILLIS = 6000;
+    private static final long APPEND_TIMEOUT_MILLIS = 15_000;
+    private static final long MAX_RETRY_DELAY_MILLIS = 250;
+
+    private final Identity identity;
+    private final List<Map.Entry<Integer, SigningKey>> signers;
+    private final Transport transport;
+    private final EventLoop eventLoop;
+    private final Map<HostRecord, RpcClient> connections = new HashMap<>();
+    private final Set<Request<?>> pending = ConcurrentHashMap.newKeySet();
+    private volatile Federation federation;
+    private int replicaRevision;
+    private int replicaCursor = ThreadLocalRandom.current().nextInt(1 << 20);
+    private int signerCursor;
+    private int concurrentCount;
+
+    private RemoteLogClient(
+            Federation federation,
+            Identity identity,
+            List<Map.Entry<Integer, SigningKey>> signers,
+            Environment environment) {
+        if (federation.replicas().isEmpty() || signers.isEmpty()) {
+            throw new BadInputException("a log client needs at least one replica and one network key");
+        }
+        this.federation = federation;
+        this.identity = identity;
+        this.signers = signers;
+        transport = new Transport("log-client", 1, environment.interceptor());
+        eventLoop = transport.getNextEventLoop();
+    }
+
+    /** Creates a host's client. It gets access while the host is bound, or any of {@code hostedKeys} is admitted. */
+    public static RemoteLogClient createForHost(
+            Federation federation, Identity identity, Map<Integer, NetworkKeys> hostedKeys, Environment environment) {
+        List<Map.Entry<Integer, SigningKey>> signers = new ArrayList<>();
+        hostedKeys.forEach((asn, keys) -> signers.add(Map.entry(asn, keys.getSigner())));
+        return new RemoteLogClient(federation, identity, signers, environment);
+    }
+
+    public static RemoteLogClient createForOperator(
+            Federation federation, SigningKey federationKey, Environment environment) {
+        return new RemoteLogClient(federation, Identity.generate(), List.of(Map.entry(0, federationKey)), environment);
+    }
+
+    /** Returns the federation with the newest replica list that a sync has shown. */
+    @Override
+    public Federation getFederation() {
+        return federation;
+    }
+
+    @Override
+    public CompletableFuture<List<Outcome>> append(List<Command> commands) {
+        List<Outcome> outcomes = new ArrayList<>(commands.size());
+        CompletableFuture<?> appended = CompletableFuture.completedFuture(null);
+        for (byte[] batch : encodeBatches(commands)) {
+            appended = appended.thenCompose(ignored ->
+                            callAny(Method.APPEND, batch, input -> Binary.readList(input, Outcome::readFrom)))
+                    .thenAccept(outcomes::addAll);
+        }
+        return appended.thenApply(ignored -> outcomes);
+    }
+
+    private static List<byte[]> encodeBatches(List<Command> commands) {
+        List<byte[]> batches = new ArrayList<>();
+        for (var iterator = commands.iterator(); iterator.hasNext(); ) {
+            batches.add(Binary.encode(output -> {
+                int count = 0;
+                output.writeInt(0);
+                while (iterator.hasNext() && count < MAX_BATCH_COUNT && output.writerIndex() < TARGET_BATCH_LENGTH) {
+                    iterator.next().writeTo(output);
+                    count++;
+                }
+                output.setInt(0, count);
+            }));
+        }
+        return batches;
+    }
+
+    @Override
+    public CompletableFuture<Directory> sync(Directory known) {
+        return callAny(Method.SYNC, Binary.encode(known.getHead()::writeTo), SyncResponse::readFrom)
+                .thenComposeAsync(response -> applyResponse(known, response), eventLoop);
+    }
+
+    private CompletableFuture<Directory> applyResponse(Directory known, SyncResponse response) {
+        if (!response.ancestor().equals(known.getHead())) {
+            return CompletableFuture.failedFuture(new ForkException(known.getHead(), response.ancestor()));
+        }
+        Directory directory = response.applyTo(known);
+        if (directory.getReplicaRevision() > replicaRevision) {
+            replicaRevision = directory.getReplicaRevision();
+            federation = directory.getFederation();
+        }
+        return CompletableFuture.completedFuture(directory);
+    }
+
+    /** Returns some of the blocks from {@code height} on, with their signatures. Fails if no replica has that block. */
+    public CompletableFuture<List<Block>> readBlocks(long height) {
+        return callAny(
+                Method.READ_BLOCKS,
+                Binary.encode(output -> output.writeLong(height)),
+                input -> Binary.readList(input, Block::readFrom));
+    }
+
+    /** Asks one replica, without retrying. The operator's client gets an answer even while the log is unavailable. */
+    public CompletableFuture<ReplicaStatus> readStatus(HostRecord replica) {
+        return CompletableFuture.supplyAsync(() -> getConnection(replica), eventLoop)
+                .thenCompose(connection -> connection.call(Method.STATUS, new byte[0], ReplicaStatus::readFrom));
+    }
+
+    private RpcClient getConnection(HostRecord replica) {
+        return connections.computeIfAbsent(
+                replica, ignored -> new RpcClient(transport, identity, replica, this::signGrant));
+    }
+
+    private SessionGrant signGrant() {
+        Map.Entry<Integer, SigningKey> signer = signers.get(signerCursor);
+        return SessionGrant.sign(federation, signer.getKey(), signer.getValue(), identity.getFingerprint());
+    }
+
+    private <T> CompletableFuture<T> callAny(Method method, byte[] payload, Function<ByteBuf, T> reader) {
+        Request<T> request = new Request<>(method, payload, reader);
+        pending.add(request);
+        request.result.whenComplete((value, failure) -> pending.remove(request));
+        try {
+            eventLoop.execute(request::sendAttempt);
+        } catch (RejectedExecutionException e) {
+            request.result.completeExceptionally(new IOException("the log client is closed"));
+        }
+        return request.result;
+    }
+
+    @Override
+    public void close() {
+        transport.close();
+        pending.forEach(request -> request.result.completeExceptionally(new IOException("the log client is closed")));
+    }
+
+    private final class Request<T> {
+        final CompletableFuture<T> result = new CompletableFuture<>();
+        private final Method method;
+        private final byte[] payload;
+        private final Function<ByteBuf, T> reader;
+        private final long startNanos = System.nanoTime();
+        private int failureCount;
+        private int denialCount;
+
+        Request(Method method, byte[] payload, Function<ByteBuf, T> reader) {
+            this.method = method;
+            this.payload = payload;
+            this.reader = reader;
+        }
+
+        void sendAttempt() {
+            if (concurrentCount >= MAX_CONCURRENT_COUNT && method == Method.APPEND) {
+                eventLoop.schedule(this::sendAttempt, 5, TimeUnit.MILLISECONDS);
+                return;
+            }
+            int cursor = replicaCursor;
+            concurrentCount++;
+            getConnection(federation
+                            .replicas()
+                            .get(cursor % federation.replicas().size()))
+                    .call(method, payload, reader)
+                    .whenComplete((value, failure) -> {
+                        concurrentCount--;
+                        if (failure == null) {
+                            result.complete(value);
+                        } else {
+                            handleFailure(cursor, RpcException.from(failure));
+                        }
+                    });
+        }
+
+        private void handleFailure(int cursor, RpcException failure) {
+            failureCount++;
+            if (failure.getCode() == RpcException.Code.UNAVAILABLE && cursor == replicaCursor) {
+                replicaCursor = (cursor + 1) & Integer.MAX_VALUE;
+            } else if (failure.getCode() == RpcException.Code.DENIED) {
+                signerCursor = (signerCursor + 1) % signers.size();
+                denialCount++;
+            }
+            long timeoutMillis = method == Method.APPEND ? APPEND_TIMEOUT_MILLIS : READ_TIMEOUT_MILLIS;
+            boolean isEachReplicaTried = failureCount >= federation.replicas().size();
+            if (failure.getCode() == RpcException.Code.MALFORMED || denialCount >= signers.size()) {
+                result.completeExceptionally(failure);
+            } else if (eventLoop.isShuttingDown()
+                    || (isEachReplicaTried
+                            && System.nanoTime() - startNanos > TimeUnit.MILLISECONDS.toNanos(timeoutMillis))) {
+                result.completeExceptionally(new IOException("the log is unavailable; " + failure.getMessage()));
+            } else {
+                long delayMillis = isEachReplicaTried ? Math.min(MAX_RETRY_DELAY_MILLIS, 10L * failureCount) : 0;
+                eventLoop.schedule(this::sendAttempt, delayMillis, TimeUnit.MILLISECONDS);
+            }
+        }
+    }
+}

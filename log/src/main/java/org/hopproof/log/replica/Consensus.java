@@ -1,0 +1,254 @@
+package org.hopproof.log.replica;
+
+import io.microraft.Ordered;
+import io.microraft.QueryPolicy;
+import io.microraft.RaftEndpoint;
+import io.microraft.RaftNode;
+import io.microraft.RaftNodeStatus;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.model.message.VoteRequest;
+import io.microraft.report.RaftNodeReport;
+import io.microraft.transport.Transport;
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.hopproof.log.directory.Binary;
+import org.hopproof.log.directory.HostRecord;
+import org.hopproof.log.directory.Outcome;
+import org.hopproof.log.storage.Peer;
+import org.hopproof.log.storage.RaftCodec;
+import org.hopproof.log.storage.RaftFile;
+import org.hopproof.log.storage.RaftImage;
+import org.hopproof.log.wire.Method;
+import org.hopproof.log.wire.RpcException;
+import org.hopproof.net.Clock;
+import org.hopproof.net.Fingerprint;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica's Raft node and its message transport. The node does not exist until {@link #activate} is called, so a
+ * recovering replica cannot vote, acknowledge or confirm a leader. Thread-safe.
+ */
+final class Consensus implements Transport, AutoCloseable {
+    private static final int MAX_UNACKNOWLEDGED_MESSAGE_COUNT = 64;
+    private static final long COMMIT_TIMEOUT_SECONDS = 10;
+
+    private record Envelope(long senderToken, long receiverToken, RaftMessage message) {}
+
+    private final Peer self;
+    private final RaftFile file;
+    private final DirectoryStateMachine stateMachine;
+    private final PeerConnections peers;
+    private final CompletableFuture<Void> stopped;
+    private final RaftThread thread;
+    private final VoteFence fence = new VoteFence();
+    private final Map<RaftEndpoint, AtomicInteger> unacknowledgedCounts = new ConcurrentHashMap<>();
+    private volatile @Nullable RaftNode node;
+
+    /** {@code stopped} fails on a fatal error, and completes when this replica is removed from the group. */
+    Consensus(
+            HostRecord self,
+            RaftFile file,
+            DirectoryStateMachine stateMachine,
+            PeerConnections peers,
+            CompletableFuture<Void> stopped) {
+        this.self = new Peer(self);
+        this.file = file;
+        this.stateMachine = stateMachine;
+        this.peers = peers;
+        this.stopped = stopped;
+        thread = new RaftThread(this::reportFailure);
+    }
+
+    /** Stores {@code image} and starts the node from it. */
+    CompletableFuture<?> activate(RaftImage image, int entriesPerSnapshot, Clock clock) {
+        return runOnThread(() -> {
+                    try {
+                        file.replaceImage(image);
+                    } catch (IOException e) {
+                        throw new UncheckedIOException(e);
+                    }
+                    RaftNode created = RaftNode.newBuilder()
+                            .setGroupId(RaftCodec.GROUP_ID)
+                            .setRestoredState(image.toRestoredState(self))
+                            .setConfig(RaftThread.createConfig(entriesPerSnapshot))
+                            .setClock(RaftThread.createScaledClock(clock))
+                            .setExecutor(thread)
+                            .setTransport(this)
+                            .setStore(file)
+                            .setStateMachine(stateMachine)
+                            .setRaftNodeReportListener(this::handleReport)
+                            .build();
+                    node = created;
+                    return created.start();
+                })
+                .thenCompose(Function.identity());
+    }
+
+    private void handleReport(RaftNodeReport report) {
+        if (report.getReason() == RaftNodeReport.RaftNodeReportReason.FATAL_FAILURE) {
+            reportFailure(new IOException("the Raft node failed"));
+        } else if (report.getStatus() == RaftNodeStatus.TERMINATED) {
+            stopped.complete(null);
+        }
+    }
+
+    private void reportFailure(Throwable failure) {
+        stopped.completeExceptionally(file.getFailure() == null ? failure : file.getFailure());
+    }
+
+    private <T> CompletableFuture<T> runOnThread(Supplier<T> task) {
+        return CompletableFuture.supplyAsync(task, thread::execute);
+    }
+
+    /** Returns the node, or null while recovering and after stopping. */
+    @Nullable
+    RaftNode findNode() {
+        return stopped.isDone() ? null : node;
+    }
+
+    @Nullable
+    HostRecord findLeader() {
+        RaftNode active = findNode();
+        RaftEndpoint leader = active == null ? null : active.getTerm().getLeaderEndpoint();
+        return leader == null ? null : Peer.toRecord(leader);
+    }
+
+    boolean isLeader() {
+        HostRecord leader = findLeader();
+        return leader != null && self.equals(new Peer(leader));
+    }
+
+    CompletableFuture<RaftImage> readImage() {
+        return runOnThread(file::getImage);
+    }
+
+    CompletableFuture<Probe> readProbe() {
+        return runOnThread(() -> {
+            RaftImage image = file.getImage();
+            return Probe.of(getCondition(image), image);
+        });
+    }
+
+    private Probe.Condition getCondition(RaftImage image) {
+        if (image.isForced()) {
+            return Probe.Condition.FORCED;
+        }
+        if (findNode() != null) {
+            return isLeader() ? Probe.Condition.LEADER : Probe.Condition.ACTIVE;
+        }
+        return file.isIntact() ? Probe.Condition.RESTARTED : Probe.Condition.LOST;
+    }
+
+    /** Reads the state in a later task than the fence, because a vote request that has passed it may still be queued. */
+    CompletableFuture<Probe> answerProbe(Fingerprint prober, long incarnation) {
+        return CompletableFuture.runAsync(() -> fence.recordProbe(prober, incarnation), thread::execute)
+                .thenCompose(ignored -> readProbe());
+    }
+
+    /** Queues a message for the node, and returns this replica's vote token. */
+    long receiveMessage(HostRecord sender, byte[] payload) {
+        Envelope envelope = Binary.decode(
+                payload,
+                input -> new Envelope(
+                        input.readLong(), input.readLong(), RaftCodec.readMessage(input, new Peer(sender))));
+        thread.execute(() -> {
+            fence.setPeerToken(sender.fingerprint(), envelope.senderToken());
+            RaftNode active = findNode();
+            boolean isFenced =
+                    envelope.message() instanceof VoteRequest && envelope.receiverToken() != fence.getToken();
+            if (active != null && !isFenced) {
+                active.handle(envelope.message());
+            }
+        });
+        return fence.getToken();
+    }
+
+    /** Drops the message if the peer is far behind in reading; Raft sends it again. */
+    @Override
+    public void send(RaftEndpoint target, RaftMessage message) {
+        AtomicInteger unacknowledgedCount =
+                unacknowledgedCounts.computeIfAbsent(target, ignored -> new AtomicInteger());
+        if (stopped.isDone() || unacknowledgedCount.get() >= MAX_UNACKNOWLEDGED_MESSAGE_COUNT) {
+            return;
+        }
+        HostRecord peer = Peer.toRecord(target);
+        byte[] payload = Binary.encode(output -> RaftCodec.writeMessage(
+                output.writeLong(fence.getToken()).writeLong(fence.getPeerToken(peer.fingerprint())), message));
+        // A large message fills the window, so that Raft's retransmissions do not queue up behind it.
+        int weight = 1 + Math.min(MAX_UNACKNOWLEDGED_MESSAGE_COUNT, payload.length >> 15);
+        unacknowledgedCount.addAndGet(weight);
+        peers.getConnection(peer)
+                .call(Method.RAFT, payload, ByteBuf::readLong)
+                .whenComplete((token, failure) -> unacknowledgedCount.addAndGet(-weight))
+                .thenAcceptAsync(token -> fence.setPeerToken(peer.fingerprint(), token), thread::execute);
+    }
+
+    @Override
+    public boolean isReachable(RaftEndpoint endpoint) {
+        return true;
+    }
+
+    /** Replicates encoded, verified commands. Fails unless this replica is the leader. */
+    CompletableFuture<List<Outcome>> replicateCommands(byte[] commands) {
+        return callNode(active -> active.<List<Outcome>>replicate(commands))
+                .orTimeout(COMMIT_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    }
+
+    /** Returns the height after a majority has confirmed that this replica is the leader. */
+    CompletableFuture<Long> queryHeight() {
+        return callNode(active -> active.<Long>query(
+                DirectoryStateMachine.Query.HEIGHT, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty()));
+    }
+
+    /** Like {@link #replicateCommands}, but through the leader, wherever it is. */
+    CompletableFuture<List<Outcome>> proposeCommands(byte[] commands) {
+        return isLeader()
+                ? replicateCommands(commands)
+                : callLeader(Method.PROPOSE, commands, input -> Binary.readList(input, Outcome::readFrom));
+    }
+
+    /** Like {@link #queryHeight}, but through the leader, wherever it is. */
+    CompletableFuture<Long> readLeaderHeight() {
+        return isLeader() ? queryHeight() : callLeader(Method.READ_HEIGHT, new byte[0], ByteBuf::readLong);
+    }
+
+    private <T> CompletableFuture<T> callNode(Function<RaftNode, CompletableFuture<Ordered<T>>> call) {
+        RaftNode active = findNode();
+        if (active == null) {
+            return CompletableFuture.failedFuture(RpcException.createUnavailable("it is recovering"));
+        }
+        return call.apply(active)
+                .handle((ordered, failure) -> ordered)
+                .thenCompose(ordered -> ordered == null
+                        ? CompletableFuture.failedFuture(
+                                RpcException.createUnavailable("no leader has a majority with room for the request"))
+                        : CompletableFuture.completedFuture(ordered.getResult()));
+    }
+
+    private <T> CompletableFuture<T> callLeader(Method method, byte[] payload, Function<ByteBuf, T> reader) {
+        HostRecord leader = findLeader();
+        if (leader == null) {
+            return CompletableFuture.failedFuture(
+                    RpcException.createUnavailable(findNode() == null ? "it is recovering" : "it knows no leader"));
+        }
+        return peers.getConnection(leader)
+                .call(method, payload, reader)
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(RpcException.createUnavailable(
+                        "its leader: " + RpcException.from(failure).getMessage())));
+    }
+
+    @Override
+    public void close() {
+        thread.close();
+    }
+}

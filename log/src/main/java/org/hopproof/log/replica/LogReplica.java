@@ -1,0 +1,265 @@
+package org.hopproof.log.replica;
+
+import io.microraft.RaftNode;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.hopproof.core.BadInputException;
+import org.hopproof.log.directory.Binary;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.log.directory.Federation;
+import org.hopproof.log.directory.HostRecord;
+import org.hopproof.log.storage.HistoryFile;
+import org.hopproof.log.storage.Peer;
+import org.hopproof.log.storage.RaftFile;
+import org.hopproof.log.storage.RaftImage;
+import org.hopproof.log.wire.ReplicaStatus;
+import org.hopproof.log.wire.ReplicaStatus.State;
+import org.hopproof.log.wire.RpcServer;
+import org.hopproof.net.Environment;
+import org.hopproof.net.Fingerprint;
+import org.hopproof.net.Identity;
+import org.hopproof.net.Transport;
+import org.jspecify.annotations.Nullable;
+
+/** One replica of the log. After every start it recovers (see {@link RecoveryRule}) before it serves. Thread-safe. */
+public final class LogReplica implements AutoCloseable {
+    private static final long MAINTENANCE_INTERVAL_MILLIS = 200;
+
+    /** The parts that tests replace. */
+    record Internals(int entriesPerSnapshot, RecoveryRule recoveryRule, RaftFile.Syncer syncer) {
+        static final Internals DEFAULT = new Internals(8192, RecoveryRule::decideSafely, RaftFile.Syncer.FDATASYNC);
+    }
+
+    final Consensus consensus;
+    final ClientService clients;
+    final HistoryFile history;
+    final ExecutorService reader = Executors.newFixedThreadPool(2, new DefaultThreadFactory("log-reader", true));
+
+    private final ExecutorService verifier =
+            Executors.newFixedThreadPool(2, new DefaultThreadFactory("log-verifier", true));
+    private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+    private final Fingerprint self;
+    private final DataDirectory data;
+    private final Transport transport;
+    private final DirectoryFeed feed;
+    private final DirectoryStateMachine stateMachine;
+    private final Recovery recovery;
+    private final Maintenance maintenance;
+    private final Thread backgroundThread;
+
+    private LogReplica(ReplicaConfig config, Environment environment, Internals internals, Identity identity)
+            throws IOException {
+        Federation federation = Federation.load(config.federationFile());
+        self = identity.getFingerprint();
+        data = DataDirectory.open(config.dataDirectory(), federation, internals.syncer());
+        history = data.history();
+        transport = new Transport(
+                "log-io", Math.min(4, 1 + Runtime.getRuntime().availableProcessors()), environment.interceptor());
+        PeerConnections peers = new PeerConnections(transport, identity);
+        feed = new DirectoryFeed(Directory.createEmpty(federation), history);
+        stateMachine = new DirectoryStateMachine(feed, history, stopped::completeExceptionally);
+        HostRecord record = federation.replicas().stream()
+                .filter(replica -> replica.fingerprint().equals(self))
+                .findFirst()
+                .orElse(new HostRecord(config.listen(), self));
+        consensus = new Consensus(record, data.raftFile(), stateMachine, peers, stopped);
+        clients = new ClientService(consensus, feed, reader, verifier, environment.clock());
+        recovery = new Recovery(self, federation.replicas(), consensus, peers, internals.recoveryRule());
+        maintenance = new Maintenance(self, peers, history);
+        backgroundThread = new DefaultThreadFactory("log-maintenance", true)
+                .newThread(() -> runInBackground(environment, internals));
+    }
+
+    /**
+     * Creates the data directory of a new federation's replica. Never use it on a lost disk: an empty replica recovers
+     * by itself, and the others must know that it is empty.
+     */
+    public static void bootstrap(ReplicaConfig config) throws IOException {
+        Federation federation = Federation.load(config.federationFile());
+        requireListed(config, federation, Identity.load(config.identityFile()));
+        try (DataDirectory data = DataDirectory.open(config.dataDirectory(), federation, RaftFile.Syncer.FDATASYNC)) {
+            if (Files.exists(config.dataDirectory().resolve(RaftFile.FILE_NAME))
+                    || data.history().getHeight() > 0) {
+                throw new BadInputException(config.dataDirectory() + " already holds a log");
+            }
+            data.raftFile().replaceImage(RaftImage.createInitial(federation.replicas()));
+        }
+    }
+
+    static void requireListed(ReplicaConfig config, Federation federation, Identity identity) {
+        if (federation.replicas().stream()
+                .noneMatch(replica -> replica.fingerprint().equals(identity.getFingerprint()))) {
+            throw new BadInputException(
+                    config.federationFile() + " does not list this replica's key " + identity.getFingerprint());
+        }
+    }
+
+    /** Returns once the replica listens. It recovers in the background; see {@link #isReady()}. */
+    public static LogReplica start(ReplicaConfig config, Environment environment) throws IOException {
+        return start(config, environment, Internals.DEFAULT);
+    }
+
+    static LogReplica start(ReplicaConfig config, Environment environment, Internals internals) throws IOException {
+        Identity identity = Identity.load(config.identityFile());
+        LogReplica replica = new LogReplica(config, environment, internals, identity);
+        try {
+            RpcServer.listen(replica.transport, config.listen(), identity, key -> new ReplicaSession(replica, key));
+        } catch (IOException | RuntimeException e) {
+            replica.close();
+            throw e;
+        }
+        replica.backgroundThread.start();
+        return replica;
+    }
+
+    /** This thread is never interrupted, because that would close the history's file channels. */
+    private void runInBackground(Environment environment, Internals internals) {
+        try {
+            RaftImage image = recovery.recoverImage(stopped);
+            if (image == null) {
+                return;
+            }
+            if (image.snapshot().getIndex() > 0) {
+                maintenance.repairHistory(
+                        Binary.decode(image.getSnapshotBytes(), Directory::readFrom)
+                                .getHeight(),
+                        image.getVoters());
+            }
+            consensus
+                    .activate(image, internals.entriesPerSnapshot(), environment.clock())
+                    .get();
+            for (RaftNode node; (node = consensus.findNode()) != null; ) {
+                maintainOnce(node);
+                TimeUnit.MILLISECONDS.sleep(MAINTENANCE_INTERVAL_MILLIS);
+            }
+        } catch (ExecutionException e) {
+            stopped.completeExceptionally(e.getCause());
+        } catch (IOException | InterruptedException | RuntimeException e) {
+            stopped.completeExceptionally(e);
+        }
+    }
+
+    private void maintainOnce(RaftNode node) throws IOException, InterruptedException {
+        maintenance.repairHistory(feed.getDirectory().getHeight(), getVoters());
+        if (stateMachine.isSnapshotDue()) {
+            node.takeSnapshot();
+        }
+        if (consensus.isLeader()) {
+            maintenance.reconcileVoters(node, feed.getDirectory());
+        }
+    }
+
+    private List<HostRecord> getVoters() {
+        RaftNode node = consensus.findNode();
+        return node == null
+                ? List.of()
+                : Peer.toRecords(node.getEffectiveMembers().getVotingMembers());
+    }
+
+    /** Returns the replica with this TLS key, or null if that key may not speak as a replica. */
+    @Nullable
+    HostRecord findReplica(Fingerprint key) {
+        RaftNode node = consensus.findNode();
+        Directory directory = feed.getDirectory();
+        List<HostRecord> replicas = new ArrayList<>(getVoters());
+        if (node != null) {
+            replicas.addAll(Peer.toRecords(node.getCommittedMembers().getMembers()));
+        }
+        if (directory.getReplicaRevision() > 0) {
+            replicas.addAll(directory.getFederation().replicas());
+        }
+        if (consensus.findLeader() == null) {
+            replicas.addAll(recovery.getKnownReplicas());
+        }
+        return replicas.stream()
+                .filter(replica -> replica.fingerprint().equals(key))
+                .findFirst()
+                .orElse(null);
+    }
+
+    boolean isStopped() {
+        return stopped.isDone();
+    }
+
+    public State getState() {
+        if (consensus.findNode() == null) {
+            return isStopped() ? State.STOPPED : State.RECOVERING;
+        }
+        if (getVoters().stream().noneMatch(voter -> voter.fingerprint().equals(self))) {
+            return State.JOINING;
+        }
+        if (consensus.findLeader() == null) {
+            return State.ELECTING;
+        }
+        return isLeader() ? State.LEADER : State.FOLLOWER;
+    }
+
+    /** Returns whether the replica has recovered, votes and knows a leader. */
+    public boolean isReady() {
+        State state = getState();
+        return state == State.LEADER || state == State.FOLLOWER;
+    }
+
+    public boolean isLeader() {
+        return consensus.isLeader();
+    }
+
+    /** Returns the Raft term, or 0 while recovering. */
+    public int getTerm() {
+        RaftNode node = consensus.findNode();
+        return node == null ? 0 : node.getTerm().getTerm();
+    }
+
+    /** Waits for the Raft thread's current task. Not available after {@link #close()}. */
+    public ReplicaStatus getStatus() {
+        return readStatus().join();
+    }
+
+    CompletableFuture<ReplicaStatus> readStatus() {
+        return consensus.readProbe().thenApply(probe -> {
+            State state = getState();
+            return new ReplicaStatus(
+                    state,
+                    probe.term(),
+                    probe.lastLogTerm(),
+                    probe.lastLogIndex(),
+                    feed.getDirectory().getHeight(),
+                    history.getHeight(),
+                    probe.voters(),
+                    state == State.RECOVERING ? recovery.getWaitCause() : "");
+        });
+    }
+
+    /**
+     * Returns a future that completes when the replica is closed or removed from the group, and fails on a fatal error
+     * such as a failed write. From then on it takes no part in the log; the process should close it and exit.
+     */
+    public CompletableFuture<Void> whenStopped() {
+        return stopped.copy();
+    }
+
+    @Override
+    public void close() {
+        stopped.complete(null);
+        transport.close();
+        consensus.close();
+        reader.shutdown();
+        verifier.shutdown();
+        try (data) {
+            backgroundThread.join(TimeUnit.SECONDS.toMillis(5));
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

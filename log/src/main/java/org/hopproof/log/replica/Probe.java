@@ -1,0 +1,55 @@
+package org.hopproof.log.replica;
+
+import io.netty.buffer.ByteBuf;
+import java.util.Comparator;
+import java.util.List;
+import org.hopproof.log.directory.Binary;
+import org.hopproof.log.directory.HostRecord;
+import org.hopproof.log.storage.RaftImage;
+
+/** What a replica tells a recovering one about its Raft state. */
+record Probe(Condition condition, int term, int lastLogTerm, long lastLogIndex, List<HostRecord> voters) {
+    static final Comparator<Probe> LOG_ORDER =
+            Comparator.comparingInt(Probe::lastLogTerm).thenComparingLong(Probe::lastLogIndex);
+
+    enum Condition {
+        /** Recovering, with an empty or visibly corrupt disk. */
+        LOST,
+        /** Recovering, with a readable disk that may be an old copy. */
+        RESTARTED,
+        /** Holds the state that an operator chose by forced recovery. */
+        FORCED,
+        ACTIVE,
+        LEADER
+    }
+
+    static Probe of(Condition condition, RaftImage image) {
+        return new Probe(
+                condition,
+                image.term(),
+                image.getLastEntry().getTerm(),
+                image.getLastEntry().getIndex(),
+                image.getVoters());
+    }
+
+    boolean isActive() {
+        return condition == Condition.ACTIVE || condition == Condition.LEADER;
+    }
+
+    void writeTo(ByteBuf output) {
+        output.writeByte(condition.ordinal())
+                .writeInt(term)
+                .writeInt(lastLogTerm)
+                .writeLong(lastLogIndex);
+        Binary.writeList(output, voters, HostRecord::writeTo);
+    }
+
+    static Probe readFrom(ByteBuf input) {
+        return new Probe(
+                Binary.readEnum(input, Condition.class),
+                input.readInt(),
+                input.readInt(),
+                input.readLong(),
+                Binary.readList(input, HostRecord::readFrom));
+    }
+}

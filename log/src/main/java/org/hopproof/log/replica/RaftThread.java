@@ -1,0 +1,97 @@
+package org.hopproof.log.replica;
+
+import io.microraft.RaftConfig;
+import io.microraft.executor.RaftNodeExecutor;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.time.ZoneOffset;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.hopproof.net.Clock;
+
+/**
+ * The one thread that runs a replica's Raft node, with its timers and its clock.
+ *
+ * <p>MicroRaft configures heartbeats in whole seconds, so its clock and timers run {@link #TIME_SCALE} times faster
+ * than real time. The clock is monotonic, and no safety property depends on it.
+ */
+final class RaftThread implements RaftNodeExecutor, AutoCloseable {
+    private static final int TIME_SCALE = 4;
+    private static final long HEARTBEAT_PERIOD_MILLIS = 250;
+    private static final long HEARTBEAT_TIMEOUT_MILLIS = 1500;
+    private static final long ELECTION_TIMEOUT_MILLIS = 750;
+    private static final int MAX_UNCOMMITTED_ENTRY_COUNT = 256;
+    private static final int ENTRIES_PER_MESSAGE = 32;
+
+    private final ScheduledThreadPoolExecutor executor =
+            new ScheduledThreadPoolExecutor(1, new DefaultThreadFactory("log-raft", true));
+    private final Consumer<Throwable> failureHandler;
+
+    RaftThread(Consumer<Throwable> failureHandler) {
+        this.failureHandler = failureHandler;
+        executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+    }
+
+    static RaftConfig createConfig(int entriesPerSnapshot) {
+        return RaftConfig.newBuilder()
+                .setLeaderHeartbeatPeriodSecs(HEARTBEAT_PERIOD_MILLIS * TIME_SCALE / 1000)
+                .setLeaderHeartbeatTimeoutSecs(HEARTBEAT_TIMEOUT_MILLIS * TIME_SCALE / 1000)
+                .setLeaderElectionTimeoutMillis(ELECTION_TIMEOUT_MILLIS * TIME_SCALE)
+                .setMaxPendingLogEntryCount(MAX_UNCOMMITTED_ENTRY_COUNT)
+                .setAppendEntriesRequestBatchSize(ENTRIES_PER_MESSAGE)
+                .setCommitCountToTakeSnapshot(entriesPerSnapshot)
+                .setTransferSnapshotsFromFollowersEnabled(false)
+                .setRaftNodeReportPublishPeriodSecs(Integer.MAX_VALUE)
+                .build();
+    }
+
+    /** Returns a clock that starts far from zero, which MicroRaft uses as the time of a heartbeat never received. */
+    static java.time.Clock createScaledClock(Clock clock) {
+        long originNanos = clock.getMonotonicNanos() - TimeUnit.DAYS.toNanos(1);
+        InstantSource source = () -> Instant.EPOCH.plusNanos((clock.getMonotonicNanos() - originNanos) * TIME_SCALE);
+        return source.withZone(ZoneOffset.UTC);
+    }
+
+    /** Runs tasks in the order of submission, never inline. */
+    @Override
+    public void execute(Runnable task) {
+        executor.execute(() -> runTask(task));
+    }
+
+    @Override
+    public void submit(Runnable task) {
+        execute(task);
+    }
+
+    /** Adds up to half of the delay at random, so that replicas do not start elections together. */
+    @Override
+    public void schedule(Runnable task, long delay, TimeUnit unit) {
+        double nanos = (double) unit.toNanos(delay)
+                / TIME_SCALE
+                * ThreadLocalRandom.current().nextDouble(1, 1.5);
+        if (!executor.isShutdown()) {
+            executor.schedule(() -> runTask(task), (long) nanos, TimeUnit.NANOSECONDS);
+        }
+    }
+
+    private void runTask(Runnable task) {
+        try {
+            task.run();
+        } catch (RuntimeException | Error e) {
+            failureHandler.accept(e);
+        }
+    }
+
+    @Override
+    public void close() {
+        executor.shutdown();
+        try {
+            executor.awaitTermination(1, TimeUnit.MINUTES);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+}

@@ -1,0 +1,60 @@
+package org.hopproof.log.replica;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes reads of the local directory linearizable. One round is in flight at a time: it asks the leader for its
+ * confirmed height and waits until this replica has applied that. All readers that arrive during a round share the
+ * next one, so the leader's load does not grow with the number of hosts. Thread-safe.
+ */
+final class ReadBarrier {
+    private static final long TIMEOUT_MILLIS = 2000;
+
+    private final Consensus consensus;
+    private final DirectoryFeed feed;
+    private final Executor executor;
+    private @Nullable CompletableFuture<Void> nextRound;
+    private boolean isRunning;
+
+    ReadBarrier(Consensus consensus, DirectoryFeed feed, Executor executor) {
+        this.consensus = consensus;
+        this.feed = feed;
+        this.executor = executor;
+    }
+
+    /** Completes on the executor when the feed holds everything acknowledged before this call. */
+    synchronized CompletableFuture<Void> waitUntilCurrent() {
+        CompletableFuture<Void> round = nextRound == null ? new CompletableFuture<>() : nextRound;
+        nextRound = round;
+        if (!isRunning) {
+            startNextRound();
+        }
+        return round;
+    }
+
+    private synchronized void startNextRound() {
+        CompletableFuture<Void> round = nextRound;
+        nextRound = null;
+        isRunning = round != null;
+        if (round == null) {
+            return;
+        }
+        consensus
+                .readLeaderHeight()
+                .thenCompose(feed::waitForHeight)
+                .orTimeout(TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                .whenCompleteAsync(
+                        (ignored, failure) -> {
+                            startNextRound();
+                            if (failure == null) {
+                                round.complete(null);
+                            } else {
+                                round.completeExceptionally(failure);
+                            }
+                        },
+                        executor);
+    }
+}

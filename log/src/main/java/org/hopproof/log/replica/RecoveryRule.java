@@ -1,0 +1,93 @@
+package org.hopproof.log.replica;
+
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.hopproof.log.directory.HostRecord;
+import org.hopproof.net.Fingerprint;
+
+/**
+ * Decides whose log a restarted replica adopts before it takes part in Raft. It cannot tell an old disk from a current
+ * one, so it must assume that it has forgotten entries that it acknowledged and votes that it cast.
+ *
+ * <ol>
+ *   <li>If a majority of the voters, not counting itself, is active and includes the leader of their highest term, it
+ *       adopts that leader's log. The majority rules out a deposed leader, and the leader's log holds every entry that
+ *       a forgotten acknowledgement can still help to commit.
+ *   <li>Otherwise it waits until all voters answer and adopts the newest log by (term, index), provided that too few
+ *       have lost their disks to have held the only copies of an entry.
+ * </ol>
+ *
+ * <p>{@link VoteFence} keeps a forgotten vote from counting.
+ */
+@FunctionalInterface
+interface RecoveryRule {
+    sealed interface Decision {}
+
+    /** Adopt the log of {@code source}, and abstain in {@code term}. */
+    record Adopt(Fingerprint source, int term) implements Decision {}
+
+    record Wait(String cause) implements Decision {}
+
+    /** {@code probes} holds this replica's own state, and the answers that others gave since it started. */
+    Decision decideRecovery(Fingerprint self, Map<Fingerprint, Probe> probes);
+
+    static Decision decideSafely(Fingerprint self, Map<Fingerprint, Probe> probes) {
+        int term = probes.values().stream().mapToInt(Probe::term).max().orElse(0);
+        for (Map.Entry<Fingerprint, Probe> candidate : probes.entrySet()) {
+            if (isConfirmedLeader(candidate.getValue(), probes)) {
+                return new Adopt(
+                        candidate.getKey(),
+                        Math.max(
+                                candidate.getValue().term(),
+                                Objects.requireNonNull(probes.get(self)).term()));
+            }
+        }
+        Map.Entry<Fingerprint, Probe> newest = Collections.max(
+                probes.entrySet(),
+                Map.Entry.<Fingerprint, Probe>comparingByValue(Probe.LOG_ORDER)
+                        .thenComparing(entry -> !entry.getValue().voters().isEmpty())
+                        .thenComparing(entry -> entry.getValue().condition() == Probe.Condition.FORCED)
+                        .thenComparing(
+                                Comparator.comparing(entry -> entry.getKey().equals(self))));
+        List<HostRecord> voters = newest.getValue().voters();
+        if (voters.isEmpty()) {
+            return new Wait(
+                    "no reachable replica has data; for a new federation, stop each replica and run 'log bootstrap'");
+        }
+        List<HostRecord> missing = voters.stream()
+                .filter(voter -> !probes.containsKey(voter.fingerprint()))
+                .toList();
+        if (!missing.isEmpty()) {
+            return new Wait("no majority of the other replicas is active under one leader; waiting for "
+                    + missing.stream().map(HostRecord::address).toList());
+        }
+        long lostCount = findProbes(voters, probes).stream()
+                .filter(probe -> probe.condition() == Probe.Condition.LOST)
+                .count();
+        if (2 * lostCount >= voters.size() && newest.getValue().condition() != Probe.Condition.FORCED) {
+            return new Wait(
+                    lostCount + " of " + voters.size()
+                            + " replicas have empty or corrupt disks, so acknowledged entries may be lost; restore them or run 'log force-recovery'");
+        }
+        return new Adopt(newest.getKey(), term);
+    }
+
+    private static boolean isConfirmedLeader(Probe leader, Map<Fingerprint, Probe> probes) {
+        List<Probe> active = findProbes(leader.voters(), probes).stream()
+                .filter(Probe::isActive)
+                .toList();
+        return leader.condition() == Probe.Condition.LEADER
+                && 2 * active.size() > leader.voters().size()
+                && active.stream().allMatch(probe -> probe.term() <= leader.term());
+    }
+
+    private static List<Probe> findProbes(List<HostRecord> voters, Map<Fingerprint, Probe> probes) {
+        return voters.stream()
+                .map(voter -> probes.get(voter.fingerprint()))
+                .filter(Objects::nonNull)
+                .toList();
+    }
+}

@@ -1,0 +1,124 @@
+package org.hopproof.log.replica;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.BiConsumer;
+import org.hopproof.log.directory.Binary;
+import org.hopproof.log.directory.Block;
+import org.hopproof.log.directory.HostRecord;
+import org.hopproof.log.directory.Outcome;
+import org.hopproof.log.storage.RaftImage;
+import org.hopproof.log.wire.Method;
+import org.hopproof.log.wire.ReplicaStatus;
+import org.hopproof.log.wire.RpcException;
+import org.hopproof.log.wire.RpcServer;
+import org.hopproof.net.Fingerprint;
+import org.jspecify.annotations.Nullable;
+
+/** Decides what one inbound connection may do, and dispatches its requests. Access is checked for each request. */
+final class ReplicaSession implements RpcServer.Session {
+    private final LogReplica replica;
+    private final Fingerprint key;
+    private volatile ClientService.@Nullable Client client;
+
+    ReplicaSession(LogReplica replica, Fingerprint key) {
+        this.replica = replica;
+        this.key = key;
+    }
+
+    @Override
+    public RpcServer.Access getAccess() {
+        if (client != null) {
+            return RpcServer.Access.CLIENT;
+        }
+        return replica.findReplica(key) == null ? RpcServer.Access.NONE : RpcServer.Access.REPLICA;
+    }
+
+    @Override
+    public CompletableFuture<ByteBuf> handleRequest(Method method, byte[] payload) throws IOException {
+        if (replica.isStopped()) {
+            throw RpcException.createUnavailable("it has stopped");
+        }
+        ClientService.Client opened = client;
+        if (opened != null) {
+            return handleClientRequest(opened, method, payload);
+        }
+        if (method == Method.HELLO) {
+            return replica.clients.openSession(key, payload).thenApply(authorized -> {
+                client = authorized;
+                return Unpooled.EMPTY_BUFFER;
+            });
+        }
+        HostRecord peer = replica.findReplica(key);
+        if (peer == null) {
+            throw new RpcException(RpcException.Code.DENIED, "key " + key + " is not a replica's, and sent no grant");
+        }
+        return handlePeerRequest(peer, method, payload);
+    }
+
+    private CompletableFuture<ByteBuf> handleClientRequest(ClientService.Client opened, Method method, byte[] payload)
+            throws IOException {
+        ClientService clients = replica.clients;
+        return switch (method) {
+            case SYNC -> clients.syncClient(opened, payload);
+            case APPEND -> encodeResponse(clients.appendCommands(opened, payload), ReplicaSession::writeOutcomes);
+            case READ_BLOCKS -> clients.authorizeClient(opened).thenCompose(ignored -> readBlocks(payload));
+            case STATUS -> clients.authorizeClient(opened).thenCompose(ignored -> readStatus());
+            default -> throw new RpcException(RpcException.Code.DENIED, "a client may not send " + method);
+        };
+    }
+
+    private CompletableFuture<ByteBuf> handlePeerRequest(HostRecord peer, Method method, byte[] payload)
+            throws IOException {
+        Consensus consensus = replica.consensus;
+        return switch (method) {
+            case RAFT -> CompletableFuture.completedFuture(Unpooled.copyLong(consensus.receiveMessage(peer, payload)));
+            case PROPOSE -> encodeResponse(consensus.replicateCommands(payload), ReplicaSession::writeOutcomes);
+            case READ_HEIGHT -> consensus.queryHeight().thenApply(Unpooled::copyLong);
+            case PROBE ->
+                encodeResponse(consensus.answerProbe(key, Binary.decode(payload, ByteBuf::readLong)), Probe::writeTo);
+            case READ_IMAGE -> encodeResponse(consensus.readImage(), RaftImage::writeTo);
+            case READ_BLOCKS -> readBlocks(payload);
+            case STATUS -> readStatus();
+            default -> throw new RpcException(RpcException.Code.DENIED, "a replica may not send " + method);
+        };
+    }
+
+    private CompletableFuture<ByteBuf> readStatus() {
+        return encodeResponse(replica.readStatus(), ReplicaStatus::writeTo);
+    }
+
+    private CompletableFuture<ByteBuf> readBlocks(byte[] payload) {
+        long height = Binary.decode(payload, ByteBuf::readLong);
+        return encodeResponse(
+                CompletableFuture.supplyAsync(() -> readStoredBlocks(height), replica.reader),
+                (blocks, output) -> Binary.writeList(output, blocks, Block::writeTo));
+    }
+
+    private List<Block> readStoredBlocks(long height) {
+        try {
+            List<Block> blocks = replica.history.readBlocks(height);
+            if (blocks.isEmpty()) {
+                throw RpcException.createUnavailable("its history has no block " + height);
+            }
+            return blocks;
+        } catch (IOException e) {
+            throw new CompletionException(e);
+        }
+    }
+
+    private static void writeOutcomes(List<Outcome> outcomes, ByteBuf output) {
+        Binary.writeList(output, outcomes, Outcome::writeTo);
+    }
+
+    /** Encodes on the reader's thread, because the Raft thread completes most of these futures. */
+    private <T> CompletableFuture<ByteBuf> encodeResponse(
+            CompletableFuture<T> response, BiConsumer<T, ByteBuf> writer) {
+        return response.thenApplyAsync(
+                value -> Unpooled.wrappedBuffer(Binary.encode(output -> writer.accept(value, output))), replica.reader);
+    }
+}

@@ -1,0 +1,216 @@
+package org.hopproof.log.storage;
+
+import io.microraft.model.log.LogEntry;
+import io.microraft.model.log.RaftGroupMembersView;
+import io.microraft.model.log.SnapshotChunk;
+import io.microraft.model.persistence.RaftEndpointPersistentState;
+import io.microraft.model.persistence.RaftTermPersistentState;
+import io.microraft.persistence.RaftStore;
+import io.netty.buffer.ByteBuf;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import org.hopproof.log.directory.Binary;
+import org.hopproof.net.DurableFiles;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The write-ahead log {@code raft.wal}: a {@link RaftImage}, then one record for each flush (term, first changed index,
+ * entries). A snapshot replaces the file atomically. Confined to the Raft thread.
+ *
+ * <p>Loading stops at the first bad record. The readable prefix is an older state of this replica, which recovery
+ * handles like any old disk. After one failed write every later write fails, since a repeated fsync proves nothing.
+ */
+public final class RaftFile implements RaftStore, Closeable {
+    public static final String FILE_NAME = "raft.wal";
+    private static final int FORMAT_VERSION = 1;
+
+    /** Makes appended records durable. */
+    @FunctionalInterface
+    public interface Syncer {
+        Syncer FDATASYNC = channel -> channel.force(false);
+
+        void syncFile(FileChannel channel) throws IOException;
+    }
+
+    private interface Write {
+        void run() throws IOException;
+    }
+
+    private final Path path;
+    private final Syncer syncer;
+    private final List<LogEntry> entries = new ArrayList<>();
+    private SnapshotChunk snapshot = RaftImage.EMPTY.snapshot();
+    private int term;
+    private boolean isForced;
+    private boolean isIntact;
+    private boolean isDirty;
+    private long flushedIndex;
+    private @Nullable FileChannel channel;
+    private @Nullable IOException failure;
+
+    /** Reads the file, if there is one, without changing it. Nothing can be appended before {@link #replaceImage}. */
+    public RaftFile(Path dataDirectory, Syncer syncer) throws IOException {
+        this.path = dataDirectory.resolve(FILE_NAME);
+        this.syncer = syncer;
+        if (!Files.exists(path)) {
+            return;
+        }
+        try (FileChannel file = FileChannel.open(path, StandardOpenOption.READ)) {
+            long offset = 0;
+            for (byte[] record; (record = Records.readRecord(file, offset)) != null; ) {
+                Binary.decode(record, offset == 0 ? this::readImage : this::readFlush);
+                offset += Records.HEADER_LENGTH + record.length;
+            }
+            isIntact = offset > 0 && !Records.isFollowedByData(file, offset);
+        }
+    }
+
+    private RaftFile readImage(ByteBuf input) {
+        Binary.requireVersion(path.toString(), input.readByte(), FORMAT_VERSION);
+        setImage(RaftImage.readFrom(input));
+        return this;
+    }
+
+    private RaftFile readFlush(ByteBuf input) {
+        term = input.readInt();
+        truncateLogEntriesFrom(input.readLong());
+        persistLogEntries(Binary.readList(input, RaftCodec::readEntry));
+        return this;
+    }
+
+    private void setImage(RaftImage image) {
+        term = image.term();
+        snapshot = image.snapshot();
+        isForced = image.isForced();
+        entries.clear();
+        entries.addAll(image.entries());
+    }
+
+    /** Returns false if the file is missing or visibly corrupt. An old copy cannot be told from a current one. */
+    public boolean isIntact() {
+        return isIntact;
+    }
+
+    public @Nullable IOException getFailure() {
+        return failure;
+    }
+
+    /** Returns the state, including entries that are not yet flushed. */
+    public RaftImage getImage() {
+        return new RaftImage(term, snapshot, List.copyOf(entries), isForced && entries.isEmpty());
+    }
+
+    /** Replaces the whole state durably. A corrupt file is kept beside it as {@code raft.wal.corrupt}. */
+    public void replaceImage(RaftImage image) throws IOException {
+        writeOrFail(() -> {
+            close();
+            if (!isIntact && Files.exists(path)) {
+                Files.copy(path, path.resolveSibling(FILE_NAME + ".corrupt"), StandardCopyOption.REPLACE_EXISTING);
+            }
+            DurableFiles.writeSecret(
+                    path,
+                    Records.encodeRecord(Binary.encode(output -> image.writeTo(output.writeByte(FORMAT_VERSION)))));
+            channel = FileChannel.open(path, StandardOpenOption.WRITE);
+            setImage(image);
+            isIntact = true;
+        });
+    }
+
+    @Override
+    public void flush() throws IOException {
+        if (!isDirty && failure == null) {
+            return;
+        }
+        writeOrFail(() -> {
+            if (channel == null) {
+                throw new IOException("the file is closed");
+            }
+            byte[] record = Binary.encode(output -> Binary.writeList(
+                    output.writeInt(term).writeLong(flushedIndex + 1),
+                    getEntriesFrom(flushedIndex + 1),
+                    RaftCodec::writeEntry));
+            Records.writeBytes(channel, channel.size(), Records.encodeRecord(record));
+            syncer.syncFile(channel);
+        });
+    }
+
+    private void writeOrFail(Write write) throws IOException {
+        if (failure != null) {
+            throw failure;
+        }
+        try {
+            write.run();
+        } catch (IOException e) {
+            failure = new IOException("cannot write " + path + ": " + e.getMessage(), e);
+            throw failure;
+        }
+        flushedIndex = snapshot.getIndex() + entries.size();
+        isDirty = false;
+    }
+
+    private List<LogEntry> getEntriesFrom(long index) {
+        long position = Math.max(0, Math.min(entries.size(), index - snapshot.getIndex() - 1));
+        return entries.subList((int) position, entries.size());
+    }
+
+    @Override
+    public void persistAndFlushTerm(RaftTermPersistentState state) throws IOException {
+        if (state.getTerm() != term) {
+            term = state.getTerm();
+            isDirty = true;
+        }
+        flush();
+    }
+
+    @Override
+    public void persistLogEntries(List<LogEntry> appended) {
+        entries.addAll(appended);
+        isDirty = true;
+    }
+
+    @Override
+    public void truncateLogEntriesFrom(long index) {
+        getEntriesFrom(index).clear();
+        flushedIndex = Math.min(flushedIndex, snapshot.getIndex() + entries.size());
+        isDirty = true;
+    }
+
+    /** Keeps the later entries only if the log agrees with the snapshot at its index. */
+    @Override
+    public void persistSnapshotChunk(SnapshotChunk chunk) throws IOException {
+        List<LogEntry> tail = getEntriesFrom(chunk.getIndex());
+        boolean isMatching = !tail.isEmpty() && tail.get(0).getTerm() == chunk.getTerm();
+        replaceImage(
+                new RaftImage(term, chunk, isMatching ? List.copyOf(tail.subList(1, tail.size())) : List.of(), false));
+    }
+
+    /** Does nothing: {@link #persistSnapshotChunk} has dropped these entries. */
+    @Override
+    public void truncateLogEntriesUntil(long index) {}
+
+    /** Does nothing: a snapshot has one chunk, so none is ever incomplete. */
+    @Override
+    public void deleteSnapshotChunks(long index, int chunkCount) {}
+
+    /** Does nothing: {@link RaftImage#toRestoredState} derives it from the voters. */
+    @Override
+    public void persistAndFlushLocalEndpoint(RaftEndpointPersistentState state) {}
+
+    /** Does nothing: the image holds them. */
+    @Override
+    public void persistAndFlushInitialGroupMembers(RaftGroupMembersView members) {}
+
+    @Override
+    public void close() throws IOException {
+        if (channel != null) {
+            channel.close();
+        }
+    }
+}

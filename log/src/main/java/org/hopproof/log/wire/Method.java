@@ -1,0 +1,26 @@
+package org.hopproof.log.wire;
+
+/** The requests of the log protocol. The ordinal is the code on the wire. */
+public enum Method {
+    /** Opens a client's session with a {@link SessionGrant}. */
+    HELLO,
+    /** A chain head; the response is a {@link SyncResponse}. */
+    SYNC,
+    /** A list of commands; the response is a list of outcomes. */
+    APPEND,
+    /** A height; the response is a list of the stored blocks from that height on, which may stop early. */
+    READ_BLOCKS,
+    /** The response is a {@link ReplicaStatus}. */
+    STATUS,
+    // The remaining methods are for replicas only.
+    /** A Raft message; the response is the receiver's vote token. */
+    RAFT,
+    /** Verified commands for the leader to replicate; the response is a list of outcomes. */
+    PROPOSE,
+    /** The response is the leader's height, read linearizably. */
+    READ_HEIGHT,
+    /** The incarnation of a recovering replica; the response is the receiver's term and log position. */
+    PROBE,
+    /** The response is the receiver's whole Raft state. */
+    READ_IMAGE
+}

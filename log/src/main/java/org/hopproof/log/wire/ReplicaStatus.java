@@ -1,0 +1,54 @@
+package org.hopproof.log.wire;
+
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+import org.hopproof.log.directory.Binary;
+import org.hopproof.log.directory.HostRecord;
+
+/**
+ * A replica's view of itself.
+ *
+ * @param lastLogTerm with {@code lastLogIndex}, the position by which logs are compared
+ * @param height the number of blocks applied
+ * @param historyHeight the number of blocks in its history file
+ * @param detail what a recovering replica is waiting for, or empty
+ */
+public record ReplicaStatus(
+        State state,
+        int term,
+        int lastLogTerm,
+        long lastLogIndex,
+        long height,
+        long historyHeight,
+        List<HostRecord> voters,
+        String detail) {
+    public enum State {
+        /** It neither votes, acknowledges nor serves reads. */
+        RECOVERING,
+        /** It has recovered, but is not a voter. */
+        JOINING,
+        /** It votes, but knows no leader. */
+        ELECTING,
+        FOLLOWER,
+        LEADER,
+        STOPPED
+    }
+
+    public void writeTo(ByteBuf output) {
+        output.writeByte(state.ordinal()).writeInt(term).writeInt(lastLogTerm).writeLong(lastLogIndex);
+        Binary.writeList(output.writeLong(height).writeLong(historyHeight), voters, HostRecord::writeTo);
+        Binary.writeString(output, detail);
+    }
+
+    public static ReplicaStatus readFrom(ByteBuf input) {
+        return new ReplicaStatus(
+                Binary.readEnum(input, State.class),
+                input.readInt(),
+                input.readInt(),
+                input.readLong(),
+                input.readLong(),
+                input.readLong(),
+                Binary.readList(input, HostRecord::readFrom),
+                Binary.readString(input));
+    }
+}

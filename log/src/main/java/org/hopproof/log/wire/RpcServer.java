@@ -1,0 +1,187 @@
+package org.hopproof.log.wire;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.hopproof.log.directory.Binary;
+import org.hopproof.net.Address;
+import org.hopproof.net.Fingerprint;
+import org.hopproof.net.Identity;
+import org.hopproof.net.PinnedTls;
+import org.hopproof.net.Transport;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A replica's side of the connections. TLS accepts any client key, because a host that is not yet bound is not in the
+ * directory; until its session is authorized, a connection may send only small frames and is closed after a timeout.
+ */
+public final class RpcServer extends FrameHandler {
+    /** The limit on a host's request. */
+    public static final int MAX_CLIENT_PAYLOAD_LENGTH = 1 << 20;
+
+    public enum Access {
+        NONE,
+        CLIENT,
+        REPLICA
+    }
+
+    /** Serves one connection. Called on its event loop. */
+    public interface Session {
+        Access getAccess();
+
+        /** Returns the response's payload as a heap buffer. */
+        CompletableFuture<ByteBuf> handleRequest(Method method, byte[] payload) throws IOException;
+    }
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(RpcServer.class);
+    private static final int MAX_UNAUTHORIZED_PAYLOAD_LENGTH = 256;
+    private static final int MAX_UNAUTHORIZED_COUNT = 4096;
+    private static final int MAX_CLIENT_PENDING_COUNT = 32;
+    private static final long AUTHORIZATION_TIMEOUT_SECONDS = 20;
+    private static final long PROGRESS_INTERVAL_MILLIS = 300;
+
+    private final Function<Fingerprint, Session> sessions;
+    private final AtomicInteger unauthorizedCount;
+    private @Nullable Session session;
+    private boolean isCountedAsUnauthorized = true;
+    private int pendingCount;
+    private boolean isProgressScheduled;
+
+    private RpcServer(Channel channel, Function<Fingerprint, Session> sessions, AtomicInteger unauthorizedCount) {
+        super(channel);
+        this.sessions = sessions;
+        this.unauthorizedCount = unauthorizedCount;
+    }
+
+    public static Channel listen(
+            Transport transport, Address address, Identity identity, Function<Fingerprint, Session> sessions)
+            throws IOException {
+        SslContext tls = PinnedTls.createServerContext(identity, fingerprint -> true);
+        AtomicInteger unauthorizedCount = new AtomicInteger();
+        return transport.listen(
+                address, channel -> new RpcServer(channel, sessions, unauthorizedCount).acceptConnection(tls));
+    }
+
+    private void acceptConnection(SslContext tls) {
+        channel.closeFuture().addListener(ignored -> releaseUnauthorizedCount());
+        if (unauthorizedCount.incrementAndGet() > MAX_UNAUTHORIZED_COUNT) {
+            channel.close();
+            return;
+        }
+        install(tls);
+        var timeout = channel.eventLoop()
+                .schedule(this::closeIfUnauthorized, AUTHORIZATION_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        channel.closeFuture().addListener(ignored -> timeout.cancel(false));
+    }
+
+    private void closeIfUnauthorized() {
+        if (isCountedAsUnauthorized) {
+            channel.close();
+        }
+    }
+
+    private void releaseUnauthorizedCount() {
+        if (isCountedAsUnauthorized) {
+            isCountedAsUnauthorized = false;
+            unauthorizedCount.decrementAndGet();
+        }
+    }
+
+    private Session getSession() {
+        if (session == null) {
+            try {
+                session = sessions.apply(PinnedTls.getPeerFingerprint(channel));
+            } catch (SSLPeerUnverifiedException e) {
+                throw new IllegalStateException("the client presented no key", e);
+            }
+        }
+        return session;
+    }
+
+    @Override
+    int getMaxPayloadLength() {
+        return switch (getSession().getAccess()) {
+            case NONE -> MAX_UNAUTHORIZED_PAYLOAD_LENGTH;
+            case CLIENT -> MAX_CLIENT_PAYLOAD_LENGTH;
+            case REPLICA -> MAX_PAYLOAD_LENGTH;
+        };
+    }
+
+    @Override
+    void handlePartialFrame() {
+        scheduleProgress();
+    }
+
+    @Override
+    void handleFrame(int requestId, ByteBuf body) {
+        if (++pendingCount > MAX_CLIENT_PENDING_COUNT && getSession().getAccess() != Access.REPLICA) {
+            channel.close();
+            return;
+        }
+        CompletableFuture<ByteBuf> response;
+        try {
+            Method method = Binary.readEnum(body, Method.class);
+            response = getSession().handleRequest(method, Binary.readFixed(body, body.readableBytes()));
+        } catch (IOException | RuntimeException e) {
+            response = CompletableFuture.failedFuture(e);
+        }
+        if (!response.isDone()) {
+            scheduleProgress();
+        }
+        response.whenCompleteAsync(
+                (payload, failure) -> writeResponse(requestId, payload, failure), channel.eventLoop());
+    }
+
+    private void writeResponse(int requestId, ByteBuf payload, @Nullable Throwable failure) {
+        if (getSession().getAccess() != Access.NONE) {
+            releaseUnauthorizedCount();
+        }
+        if (failure == null) {
+            writeFrame(requestId, RpcException.Code.OK, payload).addListener(ignored -> pendingCount--);
+            return;
+        }
+        RpcException refusal = RpcException.from(failure);
+        writeFrame(requestId, refusal.getCode(), Unpooled.copiedBuffer(String.valueOf(refusal.getMessage()), UTF_8))
+                .addListener(ignored -> {
+                    pendingCount--;
+                    if (refusal.getCode() == RpcException.Code.DENIED) {
+                        channel.close();
+                    }
+                });
+    }
+
+    private void scheduleProgress() {
+        if (!isProgressScheduled) {
+            isProgressScheduled = true;
+            channel.eventLoop().schedule(this::writeProgress, PROGRESS_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private void writeProgress() {
+        isProgressScheduled = false;
+        if (channel.isWritable() && (pendingCount > 0 || actualReadableBytes() > 0)) {
+            writeFrame(0, RpcException.Code.PROGRESS, Unpooled.EMPTY_BUFFER);
+        }
+        if (channel.isActive() && pendingCount > 0) {
+            scheduleProgress();
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        LOGGER.debug("closing the connection from {}: {}", channel.remoteAddress(), cause.toString());
+        channel.close();
+    }
+}

@@ -1,0 +1,259 @@
+package org.hopproof.log.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.channel.Channel;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.hopproof.log.client.RemoteLogClient;
+import org.hopproof.log.directory.Command;
+import org.hopproof.log.directory.Commands;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.log.directory.Federation;
+import org.hopproof.log.directory.HostRecord;
+import org.hopproof.log.directory.SigningKey;
+import org.hopproof.log.wire.ReplicaStatus;
+import org.hopproof.net.Address;
+import org.hopproof.net.Clock;
+import org.hopproof.net.Environment;
+import org.hopproof.net.Identity;
+
+/** Replicas in this process on loopback ports, with links between them that can be cut and disks that can be swapped. */
+final class TestGroup implements AutoCloseable {
+    private record Link(int from, Address to) {}
+
+    final SigningKey federationKey = SigningKey.generate();
+    final List<HostRecord> records = new ArrayList<>();
+    final Federation federation;
+
+    private final Path root;
+    private final LogReplica.Internals internals;
+    private final Map<Integer, LogReplica> running = new HashMap<>();
+    private final List<RemoteLogClient> clients = new ArrayList<>();
+    private final Set<Link> cutLinks = ConcurrentHashMap.newKeySet();
+    private final Map<Channel, Link> channels = new ConcurrentHashMap<>();
+    private RemoteLogClient operator;
+
+    TestGroup(Path root, int replicaCount) throws IOException {
+        this(root, replicaCount, LogReplica.Internals.DEFAULT);
+    }
+
+    TestGroup(Path root, int replicaCount, LogReplica.Internals internals) throws IOException {
+        this.root = root;
+        this.internals = internals;
+        for (int index = 0; index < replicaCount; index++) {
+            createReplica();
+        }
+        federation = Federation.of(federationKey.getPublicKey(), records);
+        federation.save(root.resolve("federation.toml"));
+        for (int index = 0; index < replicaCount; index++) {
+            LogReplica.bootstrap(getConfig(index));
+            start(index);
+        }
+        waitUntilReady();
+    }
+
+    int createReplica() throws IOException {
+        Identity identity = Identity.generate();
+        identity.save(root.resolve(records.size() + ".pem"));
+        records.add(new HostRecord(findFreeAddress(), identity.getFingerprint()));
+        return records.size() - 1;
+    }
+
+    /** Picks a port below the ephemeral range, so that no outbound socket takes it while its replica is stopped. */
+    private static Address findFreeAddress() throws IOException {
+        for (int attempt = 0; ; attempt++) {
+            int port = ThreadLocalRandom.current().nextInt(10_000, 20_000);
+            try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+                return new Address("127.0.0.1", socket.getLocalPort());
+            } catch (IOException e) {
+                if (attempt == 100) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    ReplicaConfig getConfig(int index) {
+        return new ReplicaConfig(
+                records.get(index).address(),
+                root.resolve("federation.toml"),
+                root.resolve(index + ".pem"),
+                root.resolve("data-" + index));
+    }
+
+    LogReplica getReplica(int index) {
+        return running.get(index);
+    }
+
+    void start(int... indices) throws IOException {
+        for (int index : indices) {
+            start(index, internals);
+        }
+    }
+
+    void start(int index, LogReplica.Internals replaced) throws IOException {
+        Environment environment = new Environment(Clock.SYSTEM, (target, pipeline) -> {
+            Channel channel = pipeline.channel();
+            channels.put(channel, new Link(index, target));
+            channel.closeFuture().addListener(ignored -> channels.remove(channel));
+            if (cutLinks.contains(new Link(index, target))) {
+                channel.close();
+            }
+        });
+        running.put(index, LogReplica.start(getConfig(index), environment, replaced));
+    }
+
+    void stop(int... indices) {
+        for (int index : indices) {
+            running.remove(index).close();
+        }
+    }
+
+    void cutLinks(int replica, int... others) {
+        for (int other : others) {
+            cutLinks.add(new Link(replica, records.get(other).address()));
+            cutLinks.add(new Link(other, records.get(replica).address()));
+        }
+        channels.forEach((channel, link) -> {
+            if (cutLinks.contains(link)) {
+                channel.close().awaitUninterruptibly();
+            }
+        });
+    }
+
+    void healLinks() {
+        cutLinks.clear();
+    }
+
+    void saveDisk(int index) throws IOException {
+        copyFiles(getConfig(index).dataDirectory(), root.resolve("saved-" + index));
+    }
+
+    void restoreDisk(int index) throws IOException {
+        copyFiles(root.resolve("saved-" + index), getConfig(index).dataDirectory());
+    }
+
+    void eraseDisk(int index) throws IOException {
+        deleteTree(getConfig(index).dataDirectory());
+    }
+
+    private static void copyFiles(Path from, Path to) throws IOException {
+        deleteTree(to);
+        Files.createDirectories(to);
+        for (String name : List.of("raft.wal", "history.log", "history.index")) {
+            Files.copy(from.resolve(name), to.resolve(name));
+        }
+    }
+
+    private static void deleteTree(Path path) throws IOException {
+        if (Files.exists(path)) {
+            try (Stream<Path> paths = Files.walk(path)) {
+                for (Path file : paths.sorted(Comparator.reverseOrder()).toList()) {
+                    Files.delete(file);
+                }
+            }
+        }
+    }
+
+    /** Returns an operator's client that knows only the given replicas. */
+    RemoteLogClient connectOperator(int... indices) {
+        List<HostRecord> known = IntStream.of(indices).mapToObj(records::get).toList();
+        return registerClient(RemoteLogClient.createForOperator(
+                Federation.of(federation.publicKey(), known), federationKey, Environment.SYSTEM));
+    }
+
+    RemoteLogClient getOperator() {
+        if (operator == null) {
+            operator = registerClient(RemoteLogClient.createForOperator(federation, federationKey, Environment.SYSTEM));
+        }
+        return operator;
+    }
+
+    RemoteLogClient registerClient(RemoteLogClient client) {
+        clients.add(client);
+        return client;
+    }
+
+    List<Command> createListing(int asn) {
+        return Commands.listAsns(Directory.createEmpty(federation), federationKey, asn);
+    }
+
+    /** Appends one entry for each ASN in the inclusive range. */
+    void listAsns(int first, int last) {
+        for (int asn = first; asn <= last; asn++) {
+            getOperator().appendAll(createListing(asn)).join();
+        }
+    }
+
+    /** Returns the directory as one replica serves it, retrying until it does. */
+    Directory readFrom(int index) {
+        RemoteLogClient client = connectOperator(index);
+        Directory[] directory = new Directory[1];
+        waitUntil(
+                "replica " + index + " serves a read",
+                () -> (directory[0] =
+                                client.sync().exceptionally(failure -> null).join())
+                        != null);
+        return directory[0];
+    }
+
+    int waitForLeader(int... candidates) {
+        int[] leader = new int[1];
+        waitUntil(
+                "a leader is elected",
+                () -> (leader[0] = IntStream.of(candidates)
+                                .filter(index -> running.get(index).isLeader())
+                                .findFirst()
+                                .orElse(-1))
+                        >= 0);
+        return leader[0];
+    }
+
+    void waitUntilReady() {
+        waitUntil(
+                "all running replicas are ready",
+                () -> running.values().stream().allMatch(LogReplica::isReady));
+    }
+
+    /** Checks that the replica's recovery rule tells it to wait, with {@code cause}, and that it keeps waiting. */
+    void assertKeepsRecovering(int index, String cause) throws InterruptedException {
+        waitUntil(
+                "replica " + index + " waits with '" + cause + "'",
+                () -> running.get(index).getStatus().detail().contains(cause));
+        TimeUnit.MILLISECONDS.sleep(500);
+        assertThat(running.get(index).getState()).isEqualTo(ReplicaStatus.State.RECOVERING);
+    }
+
+    static void waitUntil(String description, BooleanSupplier condition) {
+        long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(90);
+        while (!condition.getAsBoolean()) {
+            assertThat(System.nanoTime() - deadline)
+                    .as("timeout until " + description)
+                    .isNegative();
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
+        }
+    }
+
+    @Override
+    public void close() {
+        clients.forEach(RemoteLogClient::close);
+        running.values().forEach(LogReplica::close);
+    }
+}
