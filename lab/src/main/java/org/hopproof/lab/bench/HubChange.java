@@ -23,6 +23,7 @@ final class HubChange {
     private static final int WATCHED_ROUTE_COUNT = 5_000_000;
     private static final int WATCHING_ROUTER_COUNT = 1_000;
     private static final int LOADING_RATE = 250_000;
+    private static final int MIN_LOADING_RATE = 10_000;
 
     /** Longer than an epoch stays usable, so a refresh that every change postpones would show. */
     private static final int REPEATED_CHANGE_COUNT = 31;
@@ -104,7 +105,7 @@ final class HubChange {
                 .toArray();
         int routeCount = run.scaleToTopology(WATCHED_ROUTE_COUNT);
         UpdatePlan plan = run.patterns.planRoutesVia(run.keepLocal(routers), 1 + routeCount / routers.length, hub);
-        double seconds = (double) routeCount / run.scaleToTopology(LOADING_RATE);
+        double seconds = (double) routeCount / Math.max(MIN_LOADING_RATE, run.scaleToTopology(LOADING_RATE));
         return new Traffic("watched routes", plan, Operation.ANNOUNCE, 0, seconds, false);
     }
 
