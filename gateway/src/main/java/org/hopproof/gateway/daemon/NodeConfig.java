@@ -10,6 +10,7 @@ import org.hopproof.net.Address;
 import org.hopproof.net.DurableFiles;
 import org.hopproof.net.Json;
 import org.hopproof.node.budget.BudgetSettings;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A host's configuration file (TOML). It holds no secret: keys, credentials and policies are in the data directory.
@@ -34,6 +35,9 @@ public final class NodeConfig {
 
     /** Where other hosts send questions. They find the public address in the directory. */
     public Address peerListen = new Address("127.0.0.1", DEFAULT_PEER_PORT);
+
+    /** The address that the host publishes in the directory; null for {@link #peerListen}. */
+    public @Nullable Address peerAddress;
 
     public Address streamListen = new Address("127.0.0.1", DEFAULT_STREAM_PORT);
 

@@ -171,10 +171,10 @@ final class Committer {
     }
 
     private void finishOperations(List<NetworkState> moved, List<NetworkState> rotated) throws IOException {
-        for (NetworkState network : moved) {
-            store.setMoveRequested(network.getProver().getAsn(), false);
-            LOGGER.info(
-                    "{} is bound to this host", Asn.format(network.getProver().getAsn()));
+        if (!moved.isEmpty()) {
+            store.setMoveRequested(
+                    moved.stream().map(network -> network.getProver().getAsn()).toList(), false);
+            LOGGER.info("{} networks moved to this host", moved.size());
         }
         for (NetworkState network : rotated) {
             store.finishKeyRotation(network.getProver().getAsn());

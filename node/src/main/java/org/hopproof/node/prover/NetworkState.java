@@ -161,12 +161,10 @@ final class NetworkState {
             rotationSeenNanos = Objects.requireNonNullElse(rotationSeenNanos, round.nowNanos());
             epochAtRotation = round.directory().getLastEpoch(index);
         } else {
-            boolean needsNewEpoch =
-                    epochs.getCurrent() != null && epochs.getCurrent().getEpoch() <= epochAtRotation;
-            if (!needsNewEpoch) {
-                return Step.FINISH_ROTATION;
-            }
-            return Step.PREPARE_CHANGE;
+            CommittedPolicy current = epochs.getCurrent();
+            return current != null && current.getEpoch() <= epochAtRotation
+                    ? Step.PREPARE_CHANGE
+                    : Step.FINISH_ROTATION;
         }
         if (!requests.isEmpty() || prover.getStatus().state() == State.STARTING) {
             return Step.PREPARE_CHANGE;

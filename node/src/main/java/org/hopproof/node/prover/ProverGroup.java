@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import org.hopproof.core.path.Asn;
 import org.hopproof.log.client.LogMirror;
@@ -28,6 +29,7 @@ import org.hopproof.node.budget.BudgetSettings;
 import org.hopproof.node.budget.BudgetSpec;
 import org.hopproof.node.budget.BudgetState;
 import org.hopproof.node.prover.ProverStatus.State;
+import org.hopproof.node.store.DataDirectoryLock;
 import org.hopproof.node.store.NodeStore;
 import org.hopproof.node.transport.AnswerWriter;
 import org.hopproof.node.transport.Question;
@@ -52,6 +54,7 @@ public final class ProverGroup implements QuestionHandler, Closeable {
     private final LogMirror mirror;
     private final Clock clock;
     private final NodeStore store;
+    private final DataDirectoryLock lock;
     private final List<Prover> provers;
     private final Int2ObjectOpenHashMap<Prover> proverByAsn = new Int2ObjectOpenHashMap<>(16, 0.5f);
     private final Committer committer;
@@ -85,6 +88,7 @@ public final class ProverGroup implements QuestionHandler, Closeable {
                 .toList();
         provers.forEach(prover -> proverByAsn.put(prover.getAsn(), prover));
         committer = new Committer(provers, store, dataVersion, mirror, host, clock);
+        lock = DataDirectoryLock.acquire(dataDirectory);
     }
 
     /**
@@ -215,7 +219,9 @@ public final class ProverGroup implements QuestionHandler, Closeable {
         String lastFailure = "";
         while (!isStopped) {
             wakeups.drainPermits();
-            drainRequests();
+            if (drainRequests()) {
+                refreshDirectory();
+            }
             try {
                 boolean hasMoreWork = committer.runRound();
                 lastFailure = "";
@@ -234,9 +240,22 @@ public final class ProverGroup implements QuestionHandler, Closeable {
         }
     }
 
-    private void drainRequests() {
+    /** Returns whether there was a request. */
+    private boolean drainRequests() {
+        boolean hasRequest = false;
         for (PolicyRequest request = requests.poll(); request != null; request = requests.poll()) {
             committer.addRequest(request);
+            hasRequest = true;
+        }
+        return hasRequest;
+    }
+
+    /** Lets a change name an ASN that was listed a moment ago. Without the log, the older directory is used. */
+    private void refreshDirectory() throws InterruptedException {
+        try {
+            mirror.syncNow().get(POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        } catch (ExecutionException | TimeoutException e) {
+            LOGGER.debug("no log sync before a policy change: {}", e.toString());
         }
     }
 
@@ -282,7 +301,8 @@ public final class ProverGroup implements QuestionHandler, Closeable {
             Thread.currentThread().interrupt();
         }
         responder.close();
-        try (store) {
+        try (lock;
+                store) {
             BudgetGroup opened = budgets;
             if (opened != null) {
                 opened.close();

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
@@ -22,7 +23,7 @@ public final class NodeStore implements Closeable {
     public static final String FILE_NAME = "node.db";
 
     private static final int FORMAT_VERSION = 1;
-    private static final String RESTORE_ACTION = "; stop the node and run 'hopproof restore' with a backup";
+    private static final String RESTORE_ACTION = "; stop the node and run 'hopproof restore --replace' with a backup";
     private static final List<String> SCHEMA = List.of("""
             CREATE TABLE networks (
                 asn INTEGER PRIMARY KEY, keys BLOB NOT NULL, next_keys BLOB,
@@ -80,6 +81,15 @@ public final class NodeStore implements Closeable {
                 database.close();
             }
             throw new IOException(e.getMessage() + RESTORE_ACTION, e);
+        }
+    }
+
+    /** Moves the files of a closed store, which may be missing or corrupt, to {@code targetDirectory}. */
+    public static void moveFiles(Path dataDirectory, Path targetDirectory) throws IOException {
+        for (String name : List.of(FILE_NAME + "-journal", FILE_NAME)) {
+            if (Files.exists(dataDirectory.resolve(name))) {
+                Files.move(dataDirectory.resolve(name), targetDirectory.resolve(name));
+            }
         }
     }
 
@@ -200,8 +210,23 @@ public final class NodeStore implements Closeable {
         updateNetwork(asn, "keys = coalesce(next_keys, keys), next_keys = ?", null);
     }
 
-    public void setMoveRequested(int asn, boolean isMoveRequested) throws IOException {
-        updateNetwork(asn, "is_move_requested = ?", isMoveRequested);
+    public void setMoveRequested(List<Integer> asns, boolean isMoveRequested) throws IOException {
+        database.runTransaction(() -> {
+            for (int asn : asns) {
+                updateNetwork(asn, "is_move_requested = ?", isMoveRequested);
+            }
+        });
+    }
+
+    /** Reads both tables in one transaction. */
+    public Backup createBackup(byte[] hostKey) throws IOException {
+        List<StoredNetwork> networks = new ArrayList<>();
+        List<StoredCommitment> commitments = new ArrayList<>();
+        database.runTransaction(() -> {
+            networks.addAll(loadNetworks());
+            commitments.addAll(loadCommitments());
+        });
+        return new Backup(hostKey, networks, commitments);
     }
 
     private void updateNetwork(int asn, String assignments, @Nullable Object value) throws IOException {

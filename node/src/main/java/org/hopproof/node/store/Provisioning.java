@@ -8,12 +8,17 @@ import org.hopproof.core.path.Asn;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.log.directory.Admission;
 import org.hopproof.log.directory.NetworkKeys;
+import org.jspecify.annotations.Nullable;
 
 /** Creates the store of a host with many networks. */
 public final class Provisioning {
     /** One network's new secrets. The store keeps only hashes of the credentials. */
     public record ProvisionedNetwork(
             int asn, NetworkKeys keys, Admission admission, String routerCredential, String operatorCredential) {
+        public StoredNetwork toStored(@Nullable Policy initialPolicy) {
+            return StoredNetwork.create(asn, keys, routerCredential, operatorCredential, initialPolicy);
+        }
+
         /** Omits the credentials. */
         @Override
         public String toString() {
@@ -34,15 +39,7 @@ public final class Provisioning {
                 .toList();
         List<StoredNetwork> rows = IntStream.range(0, networks.size())
                 .parallel()
-                .mapToObj(i -> {
-                    ProvisionedNetwork network = networks.get(i);
-                    return StoredNetwork.create(
-                            network.asn(),
-                            network.keys(),
-                            network.routerCredential(),
-                            network.operatorCredential(),
-                            initialPolicies.get(i));
-                })
+                .mapToObj(i -> networks.get(i).toStored(initialPolicies.get(i)))
                 .toList();
         try (NodeStore store = NodeStore.create(dataDirectory)) {
             store.addNetworks(rows, List.of());

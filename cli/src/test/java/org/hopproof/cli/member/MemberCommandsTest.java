@@ -1,0 +1,271 @@
+package org.hopproof.cli.member;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.hopproof.core.BadInputException;
+import org.hopproof.core.policy.Policy;
+import org.hopproof.gateway.stream.ClientProfile;
+import org.hopproof.log.client.InMemoryLog;
+import org.hopproof.log.client.LogMirror;
+import org.hopproof.log.directory.Admission;
+import org.hopproof.log.directory.Federation;
+import org.hopproof.log.directory.HostRecord;
+import org.hopproof.net.Address;
+import org.hopproof.net.Clock;
+import org.hopproof.net.Fingerprint;
+import org.hopproof.net.Identity;
+import org.hopproof.node.budget.BudgetSettings;
+import org.hopproof.node.prover.Prover;
+import org.hopproof.node.prover.ProverGroup;
+import org.hopproof.node.prover.ProverStatus.State;
+import org.hopproof.node.store.Access;
+import org.hopproof.node.store.Backup;
+import org.hopproof.node.store.NodeStore;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+class MemberCommandsTest {
+    private static final int ASN = (int) 4_200_000_000L;
+    private static final Policy POLICY = new Policy(ASN, new int[] {64501}, new int[] {64502}, new int[0]);
+
+    /** Runs 100 times as fast as real time, which shortens the wait after a key rotation. */
+    private static final Clock FAST_CLOCK = new Clock() {
+        @Override
+        public long getMonotonicNanos() {
+            return System.nanoTime() * 100;
+        }
+
+        @Override
+        public long getWallMillis() {
+            return System.currentTimeMillis();
+        }
+    };
+
+    private final InMemoryLog log = new InMemoryLog();
+    private final List<Closeable> running = new ArrayList<>();
+
+    @TempDir
+    private Path root;
+
+    private Path home;
+    private Path backupFile;
+
+    @BeforeEach
+    void initializeMember() throws IOException {
+        home = root.resolve("member ?#%41");
+        backupFile = root.resolve("node.backup");
+        HostRecord replica = new HostRecord(new Address("127.0.0.1", 1), new Fingerprint("0".repeat(64)));
+        Federation.of(log.getFederation().publicKey(), List.of(replica)).save(root.resolve("federation.toml"));
+        runInit("--as", "AS4200000000", "--directory", home);
+        log.listAsns(64501, 64502);
+        log.admit(List.of(Admission.load(home.resolve("admission.json"))));
+    }
+
+    @AfterEach
+    void stopNodes() throws IOException {
+        for (Closeable node : running) {
+            node.close();
+        }
+        running.clear();
+    }
+
+    /** Returns the standard output, or rethrows the command's exception. */
+    private static String runCommand(Object command, Object... arguments) {
+        StringWriter output = new StringWriter();
+        List<Exception> failures = new ArrayList<>();
+        int status = new CommandLine(command)
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setOut(new PrintWriter(output))
+                .setExecutionExceptionHandler((failure, commandLine, parsed) -> failures.add(failure) ? 1 : 0)
+                .execute(Stream.of(arguments).map(Object::toString).toArray(String[]::new));
+        if (!failures.isEmpty()) {
+            throw failures.get(0) instanceof BadInputException badInput
+                    ? badInput
+                    : new IllegalStateException(failures.get(0));
+        }
+        assertThat(status).isZero();
+        return output.toString();
+    }
+
+    private void runInit(Object... arguments) {
+        runCommand(
+                new InitCommand(),
+                Stream.concat(Stream.of("--federation", root.resolve("federation.toml")), Stream.of(arguments))
+                        .toArray());
+    }
+
+    private static Path getConfig(Path directory) {
+        return directory.resolve("node.toml");
+    }
+
+    private Prover startNode(Path directory) throws IOException {
+        NodeFiles files = NodeFiles.load(getConfig(directory));
+        HostRecord host = new HostRecord(
+                files.config().peerListen, Identity.load(files.getHostKeyFile()).getFingerprint());
+        LogMirror mirror = LogMirror.start(log, FAST_CLOCK);
+        ProverGroup group =
+                ProverGroup.start(files.getDataDirectory(), host, BudgetSettings.DEFAULT, mirror, FAST_CLOCK);
+        running.add(group);
+        running.add(mirror::close);
+        group.whenReady().orTimeout(60, TimeUnit.SECONDS).join();
+        return group.findProver(ASN);
+    }
+
+    private Path restoreOnAnotherMachine() throws IOException {
+        Path target = Files.createDirectory(root.resolve("replacement"));
+        for (String name : List.of("node.toml", "router.toml")) {
+            Files.copy(home.resolve(name), target.resolve(name));
+        }
+        runCommand(new RestoreCommand(), "--config", getConfig(target), "--input", backupFile);
+        return target;
+    }
+
+    private void saveBackup() {
+        runCommand(new BackupCommand(), "--config", getConfig(home), "--output", backupFile);
+    }
+
+    @Test
+    void initCreatesWorkingCredentialsAndKeepsSecretsPrivate() throws IOException {
+        Prover prover = startNode(home);
+        assertThat(prover.getStatus().state()).isEqualTo(State.NO_POLICY);
+        assertThat(prover.setPolicy(POLICY).join()).isEqualTo(1);
+        String credential = ClientProfile.load(home.resolve("operator.toml")).credential();
+        assertThat(prover.authenticate(credential)).isEqualTo(Access.OPERATOR);
+        assertThat(prover.authenticate(
+                        ClientProfile.load(home.resolve("router.toml")).credential()))
+                .isEqualTo(Access.ROUTER);
+        assertThat(Files.readString(home.resolve("data/node.db"), ISO_8859_1)).doesNotContain(credential);
+        saveBackup();
+        for (Path file : List.of(
+                backupFile,
+                home.resolve("router.toml"),
+                home.resolve("operator.toml"),
+                home.resolve("data/host.pem"),
+                home.resolve("data/node.db"),
+                home.resolve("data/node.db-journal"))) {
+            assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+                    .as("%s", file)
+                    .isEqualTo("rw-------");
+        }
+    }
+
+    @Test
+    void initOverwritesNothingAndWritesNothingForBadInput() throws IOException {
+        byte[] store = Files.readAllBytes(home.resolve("data/node.db"));
+        assertThatThrownBy(() -> runInit("--as", "1", "--directory", home)).hasMessageContaining("already exists");
+        assertThat(home.resolve("data/node.db")).hasBinaryContent(store);
+
+        Path other = root.resolve("other");
+        assertThatThrownBy(() -> runInit("--as", "0", "--directory", other)).isInstanceOf(BadInputException.class);
+        assertThatThrownBy(() -> runInit("--as", "1", "--directory", other, "--peer-listen", "0.0.0.0:8472"))
+                .hasMessageContaining("--peer-address");
+        assertThat(other).doesNotExist();
+    }
+
+    @Test
+    void restoresABackupOfARunningNodeWithItsEpochAndHostKey() throws IOException {
+        startNode(home).setPolicy(POLICY).join();
+        saveBackup();
+        stopNodes();
+        Prover restored = startNode(restoreOnAnotherMachine());
+        assertThat(restored.getPolicy()).isEqualTo(POLICY);
+        assertThat(restored.getStatus().epoch()).isEqualTo(1);
+        assertThat(log.getDirectory().getHostCount()).isEqualTo(1);
+    }
+
+    @Test
+    void restoreNeedsAStoppedNodeAndKeepsWhatItReplaces() throws IOException {
+        Prover prover = startNode(home);
+        saveBackup();
+        assertThatThrownBy(this::saveBackup).hasMessageContaining("already exists");
+        prover.setPolicy(POLICY).join();
+        Object[] arguments = {"--config", getConfig(home), "--input", backupFile, "--replace"};
+        assertThatThrownBy(() -> runCommand(new RestoreCommand(), arguments)).hasMessageContaining("a node is running");
+        stopNodes();
+        assertThatThrownBy(() -> runCommand(new RestoreCommand(), Arrays.copyOf(arguments, 4)))
+                .hasMessageContaining("give --replace");
+
+        runCommand(new RestoreCommand(), arguments);
+        assertThat(startNode(home).getStatus().state()).isEqualTo(State.COMMITMENT_LOST);
+        try (Stream<Path> files = Files.list(home.resolve("data"));
+                NodeStore replaced =
+                        NodeStore.open(files.filter(file -> file.toString().contains("replaced-"))
+                                .findFirst()
+                                .orElseThrow())) {
+            assertThat(replaced.loadCommitments().get(0).policy()).isEqualTo(POLICY);
+        }
+    }
+
+    @Test
+    void rejectsEveryMutatedOrTruncatedBackup() throws IOException {
+        saveBackup();
+        byte[] intact = Files.readAllBytes(backupFile);
+        Random random = new Random(1);
+        for (int i = 0; i < 400; i++) {
+            int position = i < 100 ? i / 2 : random.nextInt(intact.length);
+            byte[] mutated = intact.clone();
+            mutated[position] ^= (byte) (1 + random.nextInt(255));
+            Files.write(backupFile, i % 2 == 0 ? mutated : Arrays.copyOf(intact, position));
+            assertThatThrownBy(() -> Backup.load(backupFile)).isInstanceOf(BadInputException.class);
+        }
+    }
+
+    @Test
+    void movesUnderANewHostKeyAndUpdatesTheProfile() throws IOException {
+        startNode(home).setPolicy(POLICY).join();
+        saveBackup();
+        Path target = restoreOnAnotherMachine();
+        runCommand(new MoveCommand(), "--config", getConfig(target));
+
+        Prover moved = startNode(target);
+        ClientProfile profile = ClientProfile.load(target.resolve("router.toml"));
+        assertThat(moved.getStatus().epoch()).isEqualTo(1);
+        assertThat(moved.authenticate(profile.credential())).isEqualTo(Access.ROUTER);
+        assertThat(log.getDirectory().getHostIndex(log.getDirectory().findIndex(ASN)))
+                .isEqualTo(1)
+                .isEqualTo(log.getDirectory().findHostIndex(profile.hostFingerprint()));
+    }
+
+    @Test
+    void rotatesKeysThroughTheRunningNode() throws IOException {
+        Prover prover = startNode(home);
+        prover.setPolicy(POLICY).join();
+        assertThat(runCommand(new RotateCommand(), "keys", "--config", getConfig(home), "--json"))
+                .contains("{\"asn\":4200000000,\"is_finished\":true}");
+        assertThat(log.getDirectory().getSigningKey(log.getDirectory().findIndex(ASN)))
+                .isNotEqualTo(Admission.load(home.resolve("admission.json")).signingKey());
+        assertThat(prover.getStatus().epoch()).isEqualTo(2);
+    }
+
+    @Test
+    void rotatesOneCredentialAndKeepsTheOther() throws IOException {
+        String oldCredential = ClientProfile.load(home.resolve("router.toml")).credential();
+        runCommand(new RotateCommand(), "credential", "router", "--config", getConfig(home));
+        Prover prover = startNode(home);
+        assertThat(prover.authenticate(oldCredential)).isNull();
+        assertThat(prover.authenticate(
+                        ClientProfile.load(home.resolve("router.toml")).credential()))
+                .isEqualTo(Access.ROUTER);
+        assertThat(prover.authenticate(
+                        ClientProfile.load(home.resolve("operator.toml")).credential()))
+                .isEqualTo(Access.OPERATOR);
+    }
+}

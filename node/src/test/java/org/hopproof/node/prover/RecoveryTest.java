@@ -1,0 +1,289 @@
+package org.hopproof.node.prover;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.hopproof.node.prover.ProverFixture.NONE;
+import static org.hopproof.node.prover.ProverFixture.QUERIER;
+import static org.hopproof.node.prover.ProverFixture.asns;
+import static org.hopproof.node.prover.ProverFixture.waitUntil;
+import static org.hopproof.node.prover.ProverFixture.withProviders;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.hopproof.core.policy.Policy;
+import org.hopproof.log.directory.Commands;
+import org.hopproof.log.directory.HostRecord;
+import org.hopproof.log.directory.NetworkKeys;
+import org.hopproof.net.Address;
+import org.hopproof.node.prover.ProverFixture.TestHost;
+import org.hopproof.node.prover.ProverStatus.State;
+import org.hopproof.node.store.DataDirectoryLock;
+import org.hopproof.node.store.NodeStore;
+import org.hopproof.node.transport.Refusal;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RecoveryTest {
+    private ProverFixture fixture;
+
+    @BeforeEach
+    void createFixture(@TempDir Path directory) {
+        fixture = new ProverFixture(directory);
+    }
+
+    @AfterEach
+    void closeFixture() throws IOException {
+        fixture.close();
+    }
+
+    private static final Policy OLD_POLICY = withProviders(1, 2);
+    private static final Policy NEW_POLICY = withProviders(1, 3);
+
+    enum CrashPoint {
+        BEFORE_SAVE,
+        BEFORE_APPEND,
+        AFTER_APPEND,
+        AFTER_ACKNOWLEDGEMENT
+    }
+
+    private void assertProves(TestHost host, int epoch, Policy policy) {
+        assertThat(fixture.getLoggedEpoch(1)).isEqualTo(epoch);
+        assertThat(host.getProver(1).getPolicy()).isEqualTo(policy);
+        assertThat(fixture.verifyReply(host.ask(1, policy.providers()[0]))).isTrue();
+    }
+
+    private static void executeSql(TestHost host, String sql) throws SQLException {
+        try (Connection connection =
+                        DriverManager.getConnection("jdbc:sqlite:" + host.dataDirectory.resolve(NodeStore.FILE_NAME));
+                Statement statement = connection.createStatement()) {
+            statement.execute(sql);
+        }
+    }
+
+    /** Makes the next append hang, and returns the store's file at that moment. */
+    private CompletableFuture<byte[]> suspendAppend(TestHost host, boolean reachesLog) {
+        CompletableFuture<byte[]> storeFile = new CompletableFuture<>();
+        host.appender = commands -> {
+            byte[] content = host.readStoreFile();
+            if (reachesLog) {
+                fixture.log.append(commands);
+            }
+            storeFile.complete(content);
+            return new CompletableFuture<>();
+        };
+        return storeFile;
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void provesTheLogsRootAfterACrashAtAnyStepOfACommit(CrashPoint point) throws IOException {
+        TestHost host = fixture.startHost(OLD_POLICY);
+        byte[] storeFile = switch (point) {
+            case BEFORE_SAVE -> host.readStoreFile();
+            case BEFORE_APPEND, AFTER_APPEND -> {
+                CompletableFuture<byte[]> snapshot = suspendAppend(host, point == CrashPoint.AFTER_APPEND);
+                host.getProver(1).setPolicy(NEW_POLICY);
+                yield snapshot.join();
+            }
+            case AFTER_ACKNOWLEDGEMENT -> {
+                host.getProver(1).setPolicy(NEW_POLICY).join();
+                yield host.readStoreFile();
+            }
+        };
+        host.restartFrom(storeFile);
+
+        int epoch = point == CrashPoint.BEFORE_SAVE ? 1 : 2;
+        waitUntil(() -> host.getProver(1).getStatus().epoch() == epoch);
+        assertProves(host, epoch, epoch == 1 ? OLD_POLICY : NEW_POLICY);
+        assertThat(host.getProver(1).setPolicy(withProviders(1, 4)).join()).isEqualTo(epoch + 1);
+    }
+
+    @Test
+    void answersANewEpochThatOnlyVerifiersCanSee() throws IOException {
+        TestHost host = fixture.startHost(OLD_POLICY);
+        CompletableFuture<byte[]> appended = suspendAppend(host, true);
+        CompletableFuture<Integer> result = host.getProver(1).setPolicy(NEW_POLICY);
+        appended.join();
+
+        assertThat(fixture.getLoggedEpoch(1)).isEqualTo(2);
+        assertThat(fixture.verifyReply(host.ask(1, 3))).isTrue();
+        assertThat(result).isNotDone();
+        host.stop();
+        assertThatThrownBy(result::join)
+                .hasCauseInstanceOf(ProverUnavailableException.class)
+                .hasMessageContaining("may still take effect");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void resolvesAnIndeterminateAppendToExactlyOneEpoch(boolean reachesLog) throws IOException {
+        TestHost host = fixture.startHost(OLD_POLICY);
+        AtomicInteger attemptCount = new AtomicInteger();
+        host.isSyncBlocked = true;
+        host.appender = commands -> {
+            if (reachesLog) {
+                fixture.log.append(commands);
+            }
+            attemptCount.incrementAndGet();
+            return CompletableFuture.failedFuture(new IOException("append timeout"));
+        };
+        CompletableFuture<Integer> first = host.getProver(1).setPolicy(NEW_POLICY);
+        CompletableFuture<Integer> second = host.getProver(1).setPolicy(withProviders(1, 4));
+        waitUntil(() -> attemptCount.get() >= 2);
+        assertThat(first).isNotDone();
+
+        host.appender = fixture.log::append;
+        host.isSyncBlocked = false;
+        assertThat(first.join()).isEqualTo(2);
+        assertThat(second.join()).isEqualTo(3);
+        assertProves(host, 3, withProviders(1, 4));
+    }
+
+    @Test
+    void neitherAcknowledgesNorAppendsNorAnswersAChangeWhoseWriteFails() throws IOException, SQLException {
+        TestHost host = fixture.startHost(OLD_POLICY);
+        executeSql(
+                host, "CREATE TRIGGER full BEFORE INSERT ON commitments BEGIN SELECT RAISE(FAIL, 'disk is full'); END");
+        for (Policy policy : List.of(NEW_POLICY, new Policy(1, asns(2), NONE, asns(9)))) {
+            assertThatThrownBy(host.getProver(1).setPolicy(policy)::join)
+                    .hasCauseInstanceOf(ProverUnavailableException.class)
+                    .hasMessageContaining("disk is full");
+        }
+        assertThat(host.ask(QUERIER, 1, 2, 3, 0).refusal()).isEqualTo(Refusal.UNAVAILABLE);
+        assertProves(host, 1, OLD_POLICY);
+        host.restartFrom(host.readStoreFile());
+        assertProves(host, 1, OLD_POLICY);
+
+        executeSql(host, "DROP TRIGGER full");
+        assertThat(host.getProver(1).setPolicy(NEW_POLICY).join()).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void answersNothingFromAnOldDiskUntilTheOperatorSetsThePolicy(boolean isBeforeFirstCommit) throws IOException {
+        TestHost host = fixture.provisionHost(OLD_POLICY);
+        byte[] provisioned = host.readStoreFile();
+        fixture.admitNetworks(1);
+        host.start();
+        byte[] committed = host.readStoreFile();
+        host.getProver(1).setPolicy(NEW_POLICY).join();
+        host.restartFrom(isBeforeFirstCommit ? provisioned : committed);
+
+        Prover prover = host.getProver(1);
+        assertThat(prover.getStatus().state()).isEqualTo(State.COMMITMENT_LOST);
+        assertThat(host.ask(QUERIER, 1, 1, 2, 0).refusal()).isEqualTo(Refusal.UNAVAILABLE);
+        assertThat(host.ask(QUERIER, 1, 2, 3, 0).refusal()).isEqualTo(Refusal.UNAVAILABLE);
+        assertThatThrownBy(prover.updatePolicy(policy -> policy)::join).hasMessageContaining("hopproof policy set");
+        assertThat(fixture.getLoggedEpoch(1)).isEqualTo(2);
+
+        assertThat(prover.setPolicy(NEW_POLICY).join()).isEqualTo(3);
+        assertProves(host, 3, NEW_POLICY);
+    }
+
+    @Test
+    void discardsASavedTreeWhoseEpochTheLogGaveToAnotherRoot() throws IOException {
+        TestHost host = fixture.startHost(OLD_POLICY);
+        byte[] committed = host.readStoreFile();
+        CompletableFuture<byte[]> neverAppended = suspendAppend(host, false);
+        host.getProver(1).setPolicy(NEW_POLICY);
+        neverAppended.join();
+        host.restartFrom(committed);
+        host.getProver(1).setPolicy(withProviders(1, 4)).join();
+
+        host.restartFrom(neverAppended.join());
+        assertThat(host.getProver(1).getStatus().state()).isEqualTo(State.COMMITMENT_LOST);
+        assertThat(host.getProver(1).findCommitted(2)).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "seed = randomblob(32)",
+                "seed = x'00'",
+                "leaf_count = 599",
+                "leaf_count = 9999",
+                "policy = zeroblob(12)"
+            })
+    void answersNothingFromACorruptRow(String assignment) throws IOException, SQLException {
+        TestHost host = fixture.startHost(OLD_POLICY);
+        host.stop();
+        executeSql(host, "UPDATE commitments SET " + assignment);
+        host.start();
+        assertThat(host.getProver(1).getStatus().state()).isEqualTo(State.COMMITMENT_LOST);
+    }
+
+    @Test
+    void namesTheRestoreCommandWhenTheStoreIsMissingEmptyOrCorrupt() throws IOException {
+        TestHost host = fixture.startHost(OLD_POLICY);
+        host.stop();
+        byte[] intact = host.readStoreFile();
+        for (byte[] content :
+                List.of(new byte[0], "not a database".repeat(99).getBytes(UTF_8), Arrays.copyOf(intact, 5000))) {
+            assertThatThrownBy(() -> host.restartFrom(content)).hasMessageContaining("hopproof restore");
+        }
+        host.stop();
+        Files.delete(host.dataDirectory.resolve(NodeStore.FILE_NAME));
+        assertThatThrownBy(host::start).hasMessageContaining("hopproof restore");
+    }
+
+    @Test
+    void answersNothingWithKeysThatTheDirectoryReplaced() throws IOException {
+        TestHost host = fixture.startHost(OLD_POLICY);
+        fixture.log
+                .appendAll(List.of(Commands.rotateKeys(
+                        fixture.log.getDirectory(), 1, fixture.networks.get(1).keys(), NetworkKeys.generate())))
+                .join();
+        host.waitForState(1, State.KEYS_LOST);
+        assertThat(host.ask(1, 2).refusal()).isEqualTo(Refusal.UNAVAILABLE);
+    }
+
+    @Test
+    void movesToAnotherHostOnlyOnRequestAndWithoutANewEpochOrBudget() throws IOException {
+        TestHost source = fixture.startHost(OLD_POLICY);
+        TestHost target = fixture.createHost();
+        target.restartFrom(source.readStoreFile());
+        assertThat(target.getProver(1).getStatus().state()).isEqualTo(State.MOVED);
+
+        try (NodeStore store = NodeStore.open(target.dataDirectory)) {
+            store.setMoveRequested(List.of(1), true);
+        }
+        target.waitForState(1, State.READY);
+        source.waitForState(1, State.MOVED);
+        waitUntil(() -> !target.getProver(1).getNetwork().isMoveRequested());
+        assertThat(source.ask(1, 2).refusal()).isEqualTo(Refusal.UNAVAILABLE);
+        assertThat(target.ask(1, 2).refusal()).isEqualTo(Refusal.BUDGET_EXCEEDED);
+
+        target.getProver(1).getBudget().reset().join();
+        assertProves(target, 1, OLD_POLICY);
+    }
+
+    @Test
+    void publishesItsNewAddressAfterARestart() throws IOException {
+        TestHost host = fixture.startHost(OLD_POLICY);
+        host.record = new HostRecord(new Address("127.0.0.1", 2000), host.record.fingerprint());
+        host.restartFrom(host.readStoreFile());
+        waitUntil(() -> fixture.log.getDirectory().getHost(0).equals(host.record));
+    }
+
+    @Test
+    void refusesASecondNodeOnTheSameDataDirectory() throws IOException {
+        TestHost host = fixture.startHost(OLD_POLICY);
+        assertThatThrownBy(() -> DataDirectoryLock.acquire(host.dataDirectory))
+                .hasMessageContaining("a node is running");
+    }
+}
