@@ -9,6 +9,7 @@ import java.util.concurrent.ExecutionException;
 import org.hopproof.cli.operator.BudgetCommand;
 import org.hopproof.cli.operator.EventsCommand;
 import org.hopproof.cli.operator.PolicyCommand;
+import org.hopproof.cli.operator.StatusCommand;
 import org.hopproof.cli.operator.TokensCommand;
 import org.hopproof.core.BadInputException;
 import picocli.CommandLine;
@@ -27,6 +28,7 @@ import picocli.CommandLine.ScopeType;
             PolicyCommand.class,
             BudgetCommand.class,
             TokensCommand.class,
+            StatusCommand.class,
             EventsCommand.class,
             org.hopproof.cli.member.InitCommand.class,
             org.hopproof.cli.member.BackupCommand.class,

@@ -1,7 +1,11 @@
 package org.hopproof.gateway.format;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.util.TokenBuffer;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.stream.IntStream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
@@ -11,7 +15,25 @@ import org.hopproof.net.Json;
 public final class JsonValues {
     private static final int MAX_QUOTED_LENGTH = 60;
 
+    /** Writes fields into an open object. */
+    @FunctionalInterface
+    public interface FieldWriter {
+        void writeFields(JsonGenerator generator) throws IOException;
+    }
+
     private JsonValues() {}
+
+    /** Returns the tree of the object whose fields a streaming codec writes. */
+    public static JsonNode buildObject(FieldWriter fields) {
+        try (TokenBuffer tokens = new TokenBuffer(Json.MAPPER, false)) {
+            tokens.writeStartObject();
+            fields.writeFields(tokens);
+            tokens.writeEndObject();
+            return Json.MAPPER.readTree(tokens.asParser());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
 
     /** Reads one ASN; {@code field} names the value in the error. */
     public static int readAsn(String field, JsonNode value) {

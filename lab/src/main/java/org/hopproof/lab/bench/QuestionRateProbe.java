@@ -29,7 +29,7 @@ final class QuestionRateProbe implements AutoCloseable {
     }
 
     private static long readCount(ApiClient client) throws IOException {
-        return ResourceMeter.readCounter(client.getNetworkStatus(), "questions_received");
+        return client.getNetworkStatus().receivedQuestions();
     }
 
     private synchronized void takeSample() {

@@ -1,6 +1,5 @@
 package org.hopproof.lab.bench;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
@@ -11,6 +10,7 @@ import java.util.stream.Collectors;
 import org.hopproof.gateway.http.ApiClient;
 import org.hopproof.lab.cluster.ProcessKind;
 import org.hopproof.lab.cluster.ProcessStatus;
+import org.hopproof.node.verifier.VerifierStatistics;
 
 /** Measures the processes of this machine over an interval. Not thread-safe. */
 final class ResourceMeter {
@@ -76,19 +76,11 @@ final class ResourceMeter {
         long sentCount = 0;
         long verifiedCount = 0;
         for (ApiClient client : hostClients) {
-            JsonNode status = client.getHostStatus();
-            sentCount += readCounter(status, "sent_questions");
-            verifiedCount += readCounter(status, "verified_answers");
+            VerifierStatistics statistics = client.getHostStatus().statistics().verifier();
+            sentCount += statistics.sentQuestions();
+            verifiedCount += statistics.verifiedAnswers();
         }
         return new QuestionCounts(sentCount, verifiedCount);
-    }
-
-    static long readCounter(JsonNode status, String field) throws IOException {
-        JsonNode value = status.findPath(field);
-        if (!value.isIntegralNumber()) {
-            throw new IOException("the node's status has no counter '" + field + "'");
-        }
-        return value.longValue();
     }
 
     private static long readOwnCpuMillis() {

@@ -1,0 +1,111 @@
+package org.hopproof.cli.operator;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import org.hopproof.cli.TargetOptions;
+import org.hopproof.gateway.http.ApiClient;
+import org.hopproof.gateway.http.HostStatus;
+import org.hopproof.gateway.http.NetworkStatus;
+import org.hopproof.gateway.stream.ClientProfile;
+import org.hopproof.net.Json;
+import org.hopproof.node.verifier.VerifierStatistics;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The {@code status} command. */
+@Command(name = "status", description = "Shows a node's state, counters and web page. Exits with 1 unless it is ready.")
+public final class StatusCommand implements Callable<Integer> {
+    private static final long POLL_MILLIS = 200;
+
+    @Spec
+    private CommandSpec spec;
+
+    @Mixin
+    private TargetOptions target;
+
+    @Option(names = "--wait", paramLabel = "SECONDS", description = "Waits up to this long for the node to be ready.")
+    private int waitSeconds;
+
+    @Option(names = "--show-credential", description = "Also prints the credential, for the web page or curl.")
+    private boolean isCredentialShown;
+
+    @Option(names = "--json", description = "Prints JSON.")
+    private boolean isJson;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        ApiClient client = target.createClient();
+        HostStatus host = waitUntilReady(client);
+        NetworkStatus network = client.getNetworkStatus();
+        ClientProfile profile = client.getProfile();
+        String url = (host.tlsOnly() ? "https://" : "http://") + profile.httpAddress();
+        PrintWriter output = spec.commandLine().getOut();
+        if (isJson) {
+            ObjectNode object = Json.MAPPER.valueToTree(network);
+            object.put("url", url).set("host", Json.MAPPER.valueToTree(host));
+            output.println(isCredentialShown ? object.put("credential", profile.credential()) : object);
+        } else {
+            printStatus(host, network, output);
+            output.println("web page:   " + url + "/#as=" + network.asn());
+            if (isCredentialShown) {
+                output.println("credential: " + profile.credential());
+            }
+        }
+        return host.ready() ? ExitCode.OK : ExitCode.SOFTWARE;
+    }
+
+    private HostStatus waitUntilReady(ApiClient client) throws IOException, InterruptedException {
+        long deadlineNanos = System.nanoTime() + waitSeconds * 1_000_000_000L;
+        while (true) {
+            boolean isLastAttempt = System.nanoTime() - deadlineNanos >= 0;
+            try {
+                HostStatus status = client.getHostStatus();
+                if (status.ready() || isLastAttempt) {
+                    return status;
+                }
+            } catch (IOException e) {
+                if (isLastAttempt) {
+                    throw e;
+                }
+            }
+            Thread.sleep(POLL_MILLIS);
+        }
+    }
+
+    private static void printStatus(HostStatus host, NetworkStatus network, PrintWriter output) {
+        HostStatus.Log log = host.log();
+        VerifierStatistics verifier = host.statistics().verifier();
+        output.println(
+                "AS" + network.asn() + ": " + (host.ready() ? "ready" : "not ready") + ", epoch " + network.epoch());
+        host.problems().forEach(problem -> output.println("problem:    " + problem));
+        output.println("log:        height %d, %d members, %d listed ASNs, %s"
+                .formatted(
+                        log.height(),
+                        log.memberCount(),
+                        log.listedAsnCount(),
+                        log.syncAgeMs() == null ? "never synced" : "synced " + log.syncAgeMs() + " ms ago"));
+        output.println("network:    " + network.receivedQuestions() + " questions received, " + network.leakCount()
+                + " leaks found");
+        output.println("host:       %d networks, %d of %d hosts connected, %d watched routes"
+                .formatted(host.networkCount(), verifier.connectedHosts(), log.hostCount(), verifier.watchedRoutes()));
+        output.println("verdicts:   " + formatCounts(verifier.verdicts()));
+        output.println("reasons:    " + formatCounts(verifier.reasons()));
+        output.println("budgets:    " + formatCounts(host.budgetStates()));
+    }
+
+    private static String formatCounts(Map<String, ? extends Number> counts) {
+        String text = counts.entrySet().stream()
+                .filter(entry -> entry.getValue().longValue() > 0)
+                .map(entry -> entry.getValue() + " " + entry.getKey())
+                .collect(Collectors.joining(", "));
+        return text.isEmpty() ? "none" : text;
+    }
+}

@@ -1,0 +1,165 @@
+package org.hopproof.gateway.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.hopproof.gateway.http.LineSplitter.LineGroup;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Streams update lines in and result lines out, in input order and in bounded memory.
+ *
+ * <p>A full socket stops the pipeline, and a full pipeline stops reading. That alone would deadlock with a client
+ * that reads nothing until it has sent everything, as most HTTP libraries do. So while the output is stalled the
+ * input is read on, into a temporary file. A failure closes the connection without the final chunk, which every
+ * client reports as a truncated response.
+ */
+final class BatchExchange implements Exchange {
+    private static final Logger LOG = LoggerFactory.getLogger(BatchExchange.class);
+    private static final int MAX_PENDING_GROUP_COUNT = 8;
+    private static final int READ_AHEAD_LENGTH = 512 << 10;
+    private static final int MAX_MEMORY_LENGTH = 2 << 20;
+    private static final long MAX_SPOOL_LENGTH = 1L << 30;
+    private static final int TICK_MILLIS = 100;
+    private static final int STALL_TIMEOUT_MILLIS = 120_000;
+
+    private final HttpConnection connection;
+    private final Channel channel;
+    private final BatchPipeline pipeline;
+    private final Runnable releasePermit;
+    private final InputSpool spool = new InputSpool(MAX_MEMORY_LENGTH);
+    private final LineSplitter splitter = new LineSplitter(spool);
+    private final Queue<CompletableFuture<ByteBuf>> pendingGroups = new ArrayDeque<>();
+    private final Future<?> ticker;
+    private int ticksSinceInput;
+    private int ticksSinceOutput;
+    private boolean isInputComplete;
+    private boolean isAdvanceScheduled;
+    private boolean isFinished;
+
+    BatchExchange(HttpConnection connection, BatchPipeline pipeline, Runnable releasePermit) {
+        this.connection = connection;
+        this.pipeline = pipeline;
+        this.releasePermit = releasePermit;
+        channel = connection.getChannel();
+        ticker = channel.eventLoop()
+                .scheduleWithFixedDelay(this::onTick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+        connection.startStream();
+    }
+
+    @Override
+    public void onContent(ByteBuf content) {
+        ticksSinceInput = 0;
+        try {
+            if (!isFinished) {
+                spool.append(content);
+                scheduleAdvance();
+            }
+        } catch (IOException e) {
+            failBatch(e);
+        }
+    }
+
+    @Override
+    public void onRequestEnd() {
+        isInputComplete = true;
+        scheduleAdvance();
+    }
+
+    @Override
+    public void onWritable() {
+        advanceBatch();
+    }
+
+    private void onTick() {
+        if (Math.min(++ticksSinceInput, ++ticksSinceOutput) > STALL_TIMEOUT_MILLIS / TICK_MILLIS) {
+            channel.close();
+        } else {
+            advanceBatch();
+        }
+    }
+
+    /** Runs after the current burst of reads, whose lines then form whole groups. */
+    private void scheduleAdvance() {
+        if (!isAdvanceScheduled) {
+            isAdvanceScheduled = true;
+            channel.eventLoop().execute(() -> {
+                isAdvanceScheduled = false;
+                advanceBatch();
+            });
+        }
+    }
+
+    private void advanceBatch() {
+        if (isFinished) {
+            return;
+        }
+        try {
+            sendCompletedGroups();
+            submitGroups();
+        } catch (IOException | CompletionException e) {
+            failBatch(e);
+            return;
+        }
+        if (isInputComplete && pendingGroups.isEmpty()) {
+            releaseResources();
+            channel.config().setAutoRead(true);
+            connection.endStream();
+        } else {
+            boolean isOutputStalled = ticksSinceOutput >= 2 && !channel.isWritable();
+            channel.config().setAutoRead(spool.getLength() < (isOutputStalled ? MAX_SPOOL_LENGTH : READ_AHEAD_LENGTH));
+        }
+    }
+
+    private void sendCompletedGroups() {
+        while (!pendingGroups.isEmpty() && pendingGroups.element().isDone() && channel.isWritable()) {
+            connection.sendLines(pendingGroups.remove().join());
+            ticksSinceOutput = 0;
+        }
+    }
+
+    private void submitGroups() throws IOException {
+        while (pendingGroups.size() < MAX_PENDING_GROUP_COUNT) {
+            LineGroup group = splitter.pollGroup(isInputComplete);
+            if (group == null) {
+                return;
+            }
+            CompletableFuture<ByteBuf> lines = pipeline.processGroup(group);
+            pendingGroups.add(lines);
+            lines.whenCompleteAsync((ignored, failure) -> advanceBatch(), channel.eventLoop());
+        }
+    }
+
+    private void failBatch(Exception cause) {
+        LOG.warn("Aborting the HTTP batch from {}", channel.remoteAddress(), cause);
+        releaseResources();
+        channel.close();
+    }
+
+    @Override
+    public void onAbort() {
+        releaseResources();
+    }
+
+    private void releaseResources() {
+        if (isFinished) {
+            return;
+        }
+        isFinished = true;
+        ticker.cancel(false);
+        releasePermit.run();
+        pendingGroups.forEach(lines -> lines.thenAccept(ByteBuf::release));
+        try {
+            spool.close();
+        } catch (IOException e) {
+            LOG.warn("Cannot close the spool file of an HTTP batch", e);
+        }
+    }
+}

@@ -1,0 +1,81 @@
+package org.hopproof.gateway.http;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.hopproof.core.BadInputException;
+import org.hopproof.core.path.Update;
+import org.hopproof.core.verdict.Reason;
+import org.hopproof.core.verdict.Result;
+import org.hopproof.gateway.format.JsonLines;
+import org.hopproof.gateway.format.ResultJson;
+import org.hopproof.gateway.http.LineSplitter.LineGroup;
+import org.hopproof.node.verifier.Verifier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns a group of update lines into result lines. Parsing and formatting cost several times what a cached verdict
+ * does, so they run on worker threads and the verifier's event loop only verifies. Thread-safe.
+ */
+record BatchPipeline(Verifier verifier, UpdateDefaults defaults, Executor workers, ByteBufAllocator allocator) {
+    private static final int TYPICAL_RESULT_LENGTH = 640;
+
+    /** Returns one result line for each line that is not blank. The caller releases the buffer. */
+    CompletableFuture<ByteBuf> processGroup(LineGroup group) {
+        Result[] results = new Result[group.ends().length];
+        return CompletableFuture.supplyAsync(() -> parseLines(group, results), workers)
+                .thenCompose(updates -> Verification.verifyAll(verifier, updates, results, defaults.withEvidence()))
+                .thenApplyAsync(ignored -> formatResults(results), workers);
+    }
+
+    /** Returns the update of each line. A bad line has none, and gets its refusal in {@code results}. */
+    private @Nullable Update[] parseLines(LineGroup group, Result[] results) {
+        @Nullable Update[] updates = new Update[results.length];
+        for (int index = 0; index < updates.length; index++) {
+            int start = index == 0 ? 0 : group.ends()[index - 1];
+            int end = group.ends()[index];
+            try {
+                if (end - start > LineSplitter.MAX_LINE_LENGTH) {
+                    throw new BadInputException("longer than the limit of " + LineSplitter.MAX_LINE_LENGTH + " bytes");
+                }
+                if (!isBlank(group.bytes(), start, end)) {
+                    updates[index] = defaults.parseUpdate(group.bytes(), start, end - start);
+                }
+            } catch (BadInputException e) {
+                results[index] = Result.refuse(
+                        Reason.MALFORMED_PATH, "line " + (group.firstLineNumber() + index) + ": " + e.getMessage());
+            }
+        }
+        return updates;
+    }
+
+    private static boolean isBlank(byte[] bytes, int start, int end) {
+        for (int offset = start; offset < end; offset++) {
+            if (!Character.isWhitespace(bytes[offset])) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private ByteBuf formatResults(Result[] results) {
+        ByteBuf lines = allocator.buffer(TYPICAL_RESULT_LENGTH * results.length);
+        try (JsonGenerator generator = JsonLines.createGenerator(new ByteBufOutputStream(lines))) {
+            for (Result result : results) {
+                if (result != null) {
+                    ResultJson.write(generator, result);
+                    JsonLines.endLine(generator);
+                }
+            }
+        } catch (IOException e) {
+            lines.release();
+            throw new UncheckedIOException(e);
+        }
+        return lines;
+    }
+}

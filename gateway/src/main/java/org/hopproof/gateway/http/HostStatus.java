@@ -1,0 +1,105 @@
+package org.hopproof.gateway.http;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.hopproof.core.Labels;
+import org.hopproof.core.path.Asn;
+import org.hopproof.log.client.LogView;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.net.Fingerprint;
+import org.hopproof.node.budget.BudgetGroup;
+import org.hopproof.node.budget.BudgetReport;
+import org.hopproof.node.host.Host;
+import org.hopproof.node.host.HostStatistics;
+import org.hopproof.node.host.Node;
+import org.hopproof.node.prover.ProverStatus;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The body of {@code GET /status}. It needs no credential, so it holds only totals and what the log publishes.
+ *
+ * @param problems why the host is not ready
+ * @param tlsOnly whether the HTTP listener refuses plain HTTP
+ * @param networkStates the number of networks in each prover state
+ * @param budgetStates the number of networks in each budget state
+ */
+public record HostStatus(
+        boolean ready,
+        List<String> problems,
+        Fingerprint hostFingerprint,
+        boolean tlsOnly,
+        int networkCount,
+        Log log,
+        Map<String, Integer> networkStates,
+        Map<String, Integer> budgetStates,
+        HostStatistics statistics) {
+    private static final int MAX_PROBLEM_COUNT = 10;
+
+    /** The host's mirror of the log. {@code syncAgeMs} is null before the first sync. */
+    public record Log(
+            boolean usable,
+            @Nullable Long syncAgeMs,
+            long height,
+            int listedAsnCount,
+            int memberCount,
+            int hostCount) {}
+
+    static HostStatus read(Host host, boolean tlsOnly) {
+        LogView view = host.getMirror().getView();
+        Directory directory = view.directory();
+        Log log = new Log(
+                view.isUsable(host.getClock()),
+                view.isSynced() ? view.getAgeMillis(host.getClock()) : null,
+                directory.getHeight(),
+                directory.getSize(),
+                directory.getMemberCount(),
+                directory.getHostCount());
+        List<String> problems = findProblems(host);
+        BudgetGroup budgets = host.findBudgets();
+        return new HostStatus(
+                problems.isEmpty(),
+                problems,
+                host.getIdentity().getFingerprint(),
+                tlsOnly,
+                host.getNodes().size(),
+                log,
+                labelCounts(ProverStatus.State.values(), host.getProvers().countByState()),
+                labelCounts(BudgetReport.Status.values(), budgets == null ? Map.of() : budgets.countByStatus()),
+                host.getStatistics());
+    }
+
+    /** Returns why the host cannot both verify routes and answer for all its networks; empty when it is ready. */
+    static List<String> findProblems(Host host) {
+        LogView view = host.getMirror().getView();
+        if (!view.isSynced()) {
+            return List.of("no sync with the log yet; check the replicas that the federation file names");
+        }
+        List<String> problems = new ArrayList<>();
+        if (!view.isUsable(host.getClock())) {
+            problems.add("the last sync with the log was " + view.getAgeMillis(host.getClock()) / 1000
+                    + " s ago; verdicts are unknown (stale_log)");
+        }
+        for (Node node : host.getNodes()) {
+            ProverStatus status = node.getProver().getStatus();
+            if (status.state() != ProverStatus.State.READY && problems.size() < MAX_PROBLEM_COUNT) {
+                problems.add(Asn.format(node.getAsn()) + ": "
+                        + (status.operatorAction() == null ? "starting" : status.operatorAction()));
+            }
+        }
+        CompletableFuture<Void> started = host.whenReady();
+        if (problems.isEmpty() && (!started.isDone() || started.isCompletedExceptionally())) {
+            problems.add(started.isDone() ? "the host failed to start" : "connecting to the other hosts");
+        }
+        return problems;
+    }
+
+    private static <E extends Enum<E>> Map<String, Integer> labelCounts(E[] states, Map<E, Integer> counts) {
+        Map<String, Integer> labelled = new LinkedHashMap<>();
+        Arrays.stream(states).forEach(state -> labelled.put(Labels.format(state), counts.getOrDefault(state, 0)));
+        return labelled;
+    }
+}

@@ -1,0 +1,113 @@
+package org.hopproof.gateway.http;
+
+import io.netty.channel.Channel;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import org.hopproof.net.Address;
+import org.hopproof.net.Transport;
+import org.hopproof.node.host.Host;
+
+/**
+ * A host's HTTP API and web page. It has its own threads, so that TLS, JSON and slow clients take no time from the
+ * event loops that issue verdicts. Thread-safe.
+ */
+public final class HttpServer implements AutoCloseable {
+    private static final int MAX_CONNECTION_COUNT = 1024;
+    private static final int MAX_HEAD_LINE_LENGTH = 8 << 10;
+    private static final int MAX_CONTENT_PART_LENGTH = 64 << 10;
+    private static final WriteBufferWaterMark WRITE_BUFFER = new WriteBufferWaterMark(512 << 10, 1 << 20);
+
+    private final Semaphore connectionPermits = new Semaphore(MAX_CONNECTION_COUNT);
+    private final ListenerSecurity security;
+    private final Transport transport;
+    private final ExecutorService handlerWorkers = createWorkers("http-handler", 4);
+    private final ExecutorService batchWorkers =
+            createWorkers("http-batch", Math.min(4, Runtime.getRuntime().availableProcessors()));
+    private final VerdictEndpoints verdicts;
+    private final Dispatcher dispatcher;
+    private final Address address;
+
+    private HttpServer(HttpSettings settings, Host host) throws IOException {
+        security = new ListenerSecurity(settings, host.getIdentity());
+        verdicts = new VerdictEndpoints(host, batchWorkers);
+        dispatcher = new Dispatcher(host, new OriginGuard(settings), handlerWorkers);
+        verdicts.addTo(dispatcher);
+        new StatusEndpoints(host, verdicts, security.isTlsOnly()).addTo(dispatcher);
+        PolicyEndpoints.createEndpoints().forEach(dispatcher::addEndpoint);
+        addResource("/", "index.html", "text/html");
+        addResource("/page.css", "page.css", "text/css");
+        addResource("/page.js", "page.js", "text/javascript");
+        addResource("/ramps.js", "ramps.js", "text/javascript");
+        addResource("/icon.svg", "icon.svg", "image/svg+xml");
+        addResource("/openapi.yaml", "openapi.yaml", "application/yaml");
+        transport = new Transport("http", 2, Transport.Interceptor.NONE);
+        try {
+            Channel listener = transport.listen(settings.listen(), this::acceptConnection);
+            address = new Address(settings.listen().host(), ((InetSocketAddress) listener.localAddress()).getPort());
+        } catch (IOException e) {
+            close();
+            throw e;
+        }
+    }
+
+    /** Listens on {@code settings.listen()}. The host need not be ready; {@code /health} says when it is. */
+    public static HttpServer start(HttpSettings settings, Host host) throws IOException {
+        return new HttpServer(settings, host);
+    }
+
+    private static ExecutorService createWorkers(String name, int threadCount) {
+        return Executors.newFixedThreadPool(threadCount, new DefaultThreadFactory(name, true));
+    }
+
+    private void addResource(String path, String fileName, String mediaType) throws IOException {
+        try (InputStream input = Objects.requireNonNull(HttpServer.class.getResourceAsStream(fileName), fileName)) {
+            ApiResponse response =
+                    new ApiResponse(HttpResponseStatus.OK, mediaType + "; charset=utf-8", input.readAllBytes());
+            dispatcher.addPublicPath(path, query -> response);
+        }
+    }
+
+    private void acceptConnection(Channel channel) {
+        if (!connectionPermits.tryAcquire()) {
+            channel.close();
+            return;
+        }
+        channel.closeFuture().addListener(ignored -> connectionPermits.release());
+        channel.config().setWriteBufferWaterMark(WRITE_BUFFER);
+        HttpDecoderConfig limits = new HttpDecoderConfig()
+                .setMaxInitialLineLength(MAX_HEAD_LINE_LENGTH)
+                .setMaxHeaderSize(MAX_HEAD_LINE_LENGTH)
+                .setMaxChunkSize(MAX_CONTENT_PART_LENGTH);
+        channel.pipeline()
+                .addLast(
+                        security.createHandler(), new HttpServerCodec(limits), new HttpConnection(channel, dispatcher));
+    }
+
+    /** Returns the listening address, with the assigned port if the settings gave 0. */
+    public Address getAddress() {
+        return address;
+    }
+
+    List<String> listOperations() {
+        return dispatcher.listOperations();
+    }
+
+    @Override
+    public void close() {
+        transport.close();
+        verdicts.close();
+        handlerWorkers.shutdown();
+        batchWorkers.shutdown();
+    }
+}

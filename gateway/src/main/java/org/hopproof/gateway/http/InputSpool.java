@@ -1,0 +1,86 @@
+package org.hopproof.gateway.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/** A FIFO of request bytes: in memory up to a limit, and past it in an unlinked temporary file. Not thread-safe. */
+final class InputSpool implements Closeable {
+    private static final int BLOCK_LENGTH = 64 << 10;
+
+    private final int maxMemoryLength;
+    private final Queue<byte[]> blocks = new ArrayDeque<>();
+    private int memoryLength;
+    private @Nullable FileChannel file;
+    private long readOffset;
+    private long writeOffset;
+
+    InputSpool(int maxMemoryLength) {
+        this.maxMemoryLength = maxMemoryLength;
+    }
+
+    /** Returns the space in use: the bytes in memory, and the whole file until it has been read to its end. */
+    long getLength() {
+        return memoryLength + writeOffset;
+    }
+
+    void append(ByteBuf content) throws IOException {
+        int length = content.readableBytes();
+        if (writeOffset == 0 && memoryLength + length <= maxMemoryLength) {
+            if (length > 0) {
+                blocks.add(ByteBufUtil.getBytes(content));
+                memoryLength += length;
+            }
+            return;
+        }
+        if (file == null) {
+            file = FileChannel.open(
+                    Files.createTempFile("hopproof-batch", null),
+                    StandardOpenOption.READ,
+                    StandardOpenOption.WRITE,
+                    StandardOpenOption.DELETE_ON_CLOSE);
+        }
+        while (content.isReadable()) {
+            writeOffset += content.readBytes(file, writeOffset, content.readableBytes());
+        }
+    }
+
+    /** Removes and returns the next bytes, or null when there are none. */
+    byte @Nullable [] pollBlock() throws IOException {
+        byte[] block = blocks.poll();
+        if (block != null) {
+            memoryLength -= block.length;
+            return block;
+        }
+        if (file == null || writeOffset == 0) {
+            return null;
+        }
+        ByteBuffer target = ByteBuffer.allocate((int) Math.min(BLOCK_LENGTH, writeOffset - readOffset));
+        while (target.hasRemaining()) {
+            if (file.read(target, readOffset + target.position()) < 0) {
+                throw new IOException("the spool file ends before offset " + writeOffset);
+            }
+        }
+        readOffset += target.capacity();
+        if (readOffset == writeOffset) {
+            readOffset = 0;
+            writeOffset = 0;
+        }
+        return target.array();
+    }
+
+    @Override
+    public void close() throws IOException {
+        if (file != null) {
+            file.close();
+        }
+    }
+}

@@ -1,0 +1,133 @@
+package org.hopproof.gateway.http;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.netty.handler.codec.http.HttpMethod;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import org.hopproof.core.BadInputException;
+import org.hopproof.core.Labels;
+import org.hopproof.core.path.Asn;
+import org.hopproof.core.policy.Policy;
+import org.hopproof.gateway.format.JsonValues;
+import org.hopproof.gateway.format.PolicyChange;
+import org.hopproof.gateway.format.PolicyJson;
+import org.hopproof.gateway.format.PolicyList;
+import org.hopproof.gateway.format.UpdateJson;
+import org.hopproof.net.Json;
+import org.hopproof.node.host.Node;
+import org.hopproof.node.prover.CommittedPolicy;
+import org.hopproof.node.prover.Prover;
+import org.hopproof.node.prover.ProverStatus;
+import org.hopproof.node.store.Access;
+import org.hopproof.node.verifier.Verifier;
+
+/** Reads and changes a network's policy. */
+final class PolicyEndpoints {
+    private static final int DEFAULT_PREVIEW_COUNT = 100;
+    private static final int MAX_PREVIEW_COUNT = 10_000;
+
+    private PolicyEndpoints() {}
+
+    static List<Endpoint> createEndpoints() {
+        return List.of(
+                new Endpoint(HttpMethod.GET, "policy", Access.OPERATOR, PolicyEndpoints::getPolicy),
+                new Endpoint(HttpMethod.PUT, "policy", Access.OPERATOR, request -> changePolicy(request, true)),
+                new Endpoint(HttpMethod.PATCH, "policy", Access.OPERATOR, request -> changePolicy(request, false)));
+    }
+
+    private static JsonNode getPolicy(ApiRequest request) {
+        CommittedPolicy committed = request.getNode().getProver().getCurrent();
+        return PolicyJson.toJson(committed.policy()).put("epoch", committed.getEpoch());
+    }
+
+    private static CompletableFuture<ObjectNode> changePolicy(ApiRequest request, boolean isReplacement)
+            throws IOException {
+        Query query = request.getQuery();
+        query.checkNames("dry_run", "limit");
+        Node node = request.getNode();
+        PolicyChange change = PolicyChange.read(request.readBody(JsonNode.class), node.getAsn());
+        if (isReplacement && !isComplete(change)) {
+            throw new BadInputException("PUT needs providers, peers and customers; PATCH keeps the lists it omits");
+        }
+        if (query.getFlag("dry_run")) {
+            return previewChange(node, change, query.getCount("limit", DEFAULT_PREVIEW_COUNT, MAX_PREVIEW_COUNT));
+        }
+        Prover prover = node.getProver();
+        AtomicReference<Policy> base = new AtomicReference<>(findBasePolicy(prover, change));
+        CompletableFuture<Integer> epoch = prover.getStatus().epoch() == 0
+                ? prover.setPolicy(change.apply(requireNonNull(base.get())))
+                : prover.updatePolicy(current -> {
+                    base.set(current);
+                    return change.apply(current);
+                });
+        return epoch.thenApplyAsync(
+                acknowledged -> createReport(requireNonNull(base.get()), change, acknowledged, false));
+    }
+
+    private static boolean isComplete(PolicyChange change) {
+        return Arrays.stream(PolicyList.values()).allMatch(change::isReplaced);
+    }
+
+    /**
+     * Returns the policy to which {@code change} applies. A node that cannot read its policy takes only a change that
+     * gives every list, unless it never had one: the omitted lists would be erased.
+     */
+    private static Policy findBasePolicy(Prover prover, PolicyChange change) {
+        ProverStatus status = prover.getStatus();
+        boolean isFirstPolicy =
+                status.state() == ProverStatus.State.NO_POLICY && change.isReplaced(PolicyList.PROVIDERS);
+        if (status.epoch() == 0 && (isFirstPolicy || isComplete(change))) {
+            return new Policy(prover.getAsn(), new int[0], new int[0], new int[0]);
+        }
+        if (status.state() == ProverStatus.State.COMMITMENT_LOST
+                || status.state() == ProverStatus.State.INITIAL_POLICY_REJECTED) {
+            throw new BadInputException(Asn.format(prover.getAsn())
+                    + " has no readable policy to edit; set providers, peers and customers together");
+        }
+        return prover.getPolicy();
+    }
+
+    private static CompletableFuture<ObjectNode> previewChange(Node node, PolicyChange change, int maxRouteCount) {
+        int epoch = node.getProver().getStatus().epoch();
+        Policy base = findBasePolicy(node.getProver(), change);
+        return node.getVerifier()
+                .previewPolicy(change.apply(base), maxRouteCount)
+                .thenApplyAsync(preview -> addPreview(createReport(base, change, epoch, true), preview));
+    }
+
+    private static ObjectNode createReport(Policy base, PolicyChange change, int epoch, boolean isDryRun) {
+        Policy changed = change.apply(base);
+        ObjectNode report = Json.MAPPER
+                .createObjectNode()
+                .put("asn", Asn.toLong(base.asn()))
+                .put("epoch", epoch)
+                .put("dry_run", isDryRun);
+        report.set("changes", PolicyChange.compare(base, changed).toJson());
+        ObjectNode counts = report.putObject("counts");
+        for (PolicyList list : PolicyList.values()) {
+            counts.put(list.getFieldName(), list.getAsns(changed).length);
+        }
+        return report;
+    }
+
+    private static ObjectNode addPreview(ObjectNode report, Verifier.Preview preview) {
+        ArrayNode routes = report.put("watched_route_count", preview.watchedRouteCount())
+                .put("changed_route_count", preview.changedRouteCount())
+                .putArray("changed_routes");
+        for (Verifier.RouteChange route : preview.changes()) {
+            routes.add(JsonValues.buildObject(generator -> {
+                UpdateJson.writeRouteFields(generator, route.route());
+                generator.writeStringField("before", Labels.format(route.before()));
+                generator.writeStringField("after", Labels.format(route.after()));
+            }));
+        }
+        return report;
+    }
+}

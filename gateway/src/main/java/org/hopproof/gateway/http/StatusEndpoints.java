@@ -1,0 +1,53 @@
+package org.hopproof.gateway.http;
+
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.hopproof.core.Labels;
+import org.hopproof.core.path.Asn;
+import org.hopproof.node.host.Host;
+import org.hopproof.node.host.Node;
+import org.hopproof.node.prover.ProverStatus;
+import org.hopproof.node.store.Access;
+
+/** Health, status and metrics. Thread-safe. */
+record StatusEndpoints(Host host, VerdictEndpoints verdicts, boolean isTlsOnly) {
+    private record Health(boolean ready, List<String> problems) {}
+
+    void addTo(Dispatcher dispatcher) {
+        dispatcher.addPublicPath("/health", query -> getHealth());
+        dispatcher.addPublicPath("/status", query -> HostStatus.read(host, isTlsOnly));
+        dispatcher.addPublicPath("/status/questions", query -> countQuestions());
+        dispatcher.addPublicPath("/metrics", query -> Metrics.formatResponse(HostStatus.read(host, isTlsOnly)));
+        dispatcher.addEndpoint(new Endpoint(HttpMethod.GET, "status", Access.ROUTER, this::getNetworkStatus));
+    }
+
+    private ApiResponse getHealth() {
+        List<String> problems = HostStatus.findProblems(host);
+        return ApiResponse.ofJson(
+                problems.isEmpty() ? HttpResponseStatus.OK : HttpResponseStatus.SERVICE_UNAVAILABLE,
+                new Health(problems.isEmpty(), problems));
+    }
+
+    /** The count of a network does not depend on its answers or on what its budget charged. */
+    private Map<Long, Long> countQuestions() {
+        Map<Long, Long> counts = new LinkedHashMap<>();
+        host.getNodes().forEach(node -> counts.put(Asn.toLong(node.getAsn()), node.getReceivedQuestionCount()));
+        return counts;
+    }
+
+    private NetworkStatus getNetworkStatus(ApiRequest request) {
+        Node node = request.getNode();
+        ProverStatus status = node.getProver().getStatus();
+        return new NetworkStatus(
+                Asn.toLong(node.getAsn()),
+                Labels.format(request.getAccess()),
+                Labels.format(status.state()),
+                status.epoch(),
+                status.operatorAction(),
+                node.getReceivedQuestionCount(),
+                verdicts.getLeakCount(node));
+    }
+}

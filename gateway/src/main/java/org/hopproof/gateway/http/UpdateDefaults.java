@@ -1,0 +1,33 @@
+package org.hopproof.gateway.http;
+
+import org.hopproof.core.BadInputException;
+import org.hopproof.core.Labels;
+import org.hopproof.core.path.Asn;
+import org.hopproof.core.path.Role;
+import org.hopproof.core.path.Update;
+import org.hopproof.gateway.format.UpdateJson;
+import org.hopproof.gateway.format.UpdateLine;
+
+/** What a verification request says about all of its updates: the network, a default role, and whether to prove. */
+record UpdateDefaults(int verifierAsn, Role role, boolean withEvidence) {
+    static UpdateDefaults read(int verifierAsn, Query query) {
+        String role = query.findText("role");
+        return new UpdateDefaults(
+                verifierAsn,
+                role == null ? Role.UNSPECIFIED : Labels.parse(Role.class, "role", role),
+                query.getFlag("evidence"));
+    }
+
+    Update parseUpdate(byte[] bytes, int offset, int length) {
+        UpdateLine line = new UpdateLine();
+        UpdateJson.parseLine(bytes, offset, length, line);
+        if (line.verifier != 0 && line.verifier != verifierAsn) {
+            throw new BadInputException(
+                    "verifier is " + Asn.format(line.verifier) + ", but the request is to " + Asn.format(verifierAsn));
+        }
+        if (line.update.role == Role.UNSPECIFIED) {
+            line.update.role = role;
+        }
+        return line.update;
+    }
+}

@@ -1,0 +1,332 @@
+openapi: 3.0.3
+info:
+  title: hopproof node API
+  version: "1"
+  description: >-
+    Verifies AS paths for route leaks and operates the networks of one host. A loopback listener accepts HTTP and
+    HTTPS; any other accepts HTTPS only. ASNs are unsigned 32-bit integers. In a request an ASN may also be a string
+    such as "AS64500" or "1.10".
+  license: {name: Apache-2.0, url: "https://www.apache.org/licenses/LICENSE-2.0"}
+servers:
+  - url: http://127.0.0.1:8474
+security:
+  - credential: []
+paths:
+  /health:
+    get:
+      operationId: getHealth
+      summary: Whether the host verifies routes and answers for all its networks, and if not, why
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Health"}
+        "503": {$ref: "#/components/responses/Health"}
+  /status:
+    get:
+      operationId: getHostStatus
+      summary: The state of the log and the totals of the host
+      security: []
+      responses:
+        "200":
+          description: The status
+          content: {application/json: {schema: {$ref: "#/components/schemas/HostStatus"}}}
+  /status/questions:
+    get:
+      operationId: getQuestionCounts
+      summary: Hop questions received since the start, by ASN
+      security: []
+      responses:
+        "200":
+          description: The counts
+          content: {application/json: {schema: {$ref: "#/components/schemas/Counts"}}}
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Prometheus metrics
+      security: []
+      responses:
+        "200":
+          description: The Prometheus text format
+          content: {text/plain: {schema: {type: string}}}
+  /v1/networks/{asn}/status:
+    parameters: [$ref: "#/components/parameters/Asn"]
+    get:
+      operationId: getNetworkStatus
+      summary: The state and epoch of one network
+      responses:
+        "200":
+          description: The status
+          content: {application/json: {schema: {$ref: "#/components/schemas/NetworkStatus"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/networks/{asn}/verify:
+    parameters:
+      - $ref: "#/components/parameters/Asn"
+      - $ref: "#/components/parameters/Role"
+      - $ref: "#/components/parameters/Evidence"
+    get:
+      operationId: verifyPath
+      summary: Verifies a path as a router prints it
+      parameters:
+        - {name: path, in: query, required: true, description: Neighbor first, schema: {type: string}, example: "64502,64501"}
+      responses:
+        "200": {$ref: "#/components/responses/Result"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: verifyUpdate
+      summary: Verifies one update
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Update"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Result"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/networks/{asn}/batch:
+    parameters:
+      - $ref: "#/components/parameters/Asn"
+      - $ref: "#/components/parameters/Role"
+      - $ref: "#/components/parameters/Evidence"
+    post:
+      operationId: verifyBatch
+      summary: Verifies a stream of updates
+      description: >-
+        Each line that is not blank gets one result line, in input order. A line that cannot be read gets the verdict
+        refused, with its line number in detail.
+      requestBody:
+        required: true
+        content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/Update"}}}
+      responses:
+        "200":
+          description: One result a line
+          content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/Result"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/networks/{asn}/events:
+    parameters: [$ref: "#/components/parameters/Asn"]
+    get:
+      operationId: getEvents
+      summary: Streams the leaks that any session of the network finds
+      parameters:
+        - {name: recent, in: query, description: Earlier leaks to send first, schema: {type: integer, minimum: 0, maximum: 65536, default: 0}}
+        - {name: follow, in: query, description: Whether to go on with new leaks, schema: {type: boolean, default: true}}
+      responses:
+        "200":
+          description: One event a line
+          content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/Event"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/networks/{asn}/policy:
+    parameters: [$ref: "#/components/parameters/Asn"]
+    get:
+      operationId: getPolicy
+      summary: The committed policy (operator)
+      responses:
+        "200":
+          description: The policy and its epoch
+          content: {application/json: {schema: {$ref: "#/components/schemas/Policy"}}}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: replacePolicy
+      summary: Replaces all three lists (operator)
+      parameters: [$ref: "#/components/parameters/DryRun", $ref: "#/components/parameters/Limit"]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Policy"}}}
+      responses:
+        "200": {$ref: "#/components/responses/PolicyReport"}
+        default: {$ref: "#/components/responses/Error"}
+    patch:
+      operationId: changePolicy
+      summary: Edits the lists atomically; an omitted list stays as it is (operator)
+      parameters: [$ref: "#/components/parameters/DryRun", $ref: "#/components/parameters/Limit"]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/PolicyChange"}}}
+      responses:
+        "200": {$ref: "#/components/responses/PolicyReport"}
+        default: {$ref: "#/components/responses/Error"}
+components:
+  securitySchemes:
+    credential:
+      type: http
+      scheme: bearer
+      description: The network's operator credential, or its router credential unless the summary says operator.
+  parameters:
+    Asn: {name: asn, in: path, required: true, schema: {$ref: "#/components/schemas/Asn"}}
+    Role: {name: role, in: query, description: The role for updates that state none, schema: {$ref: "#/components/schemas/Role"}}
+    Evidence: {name: evidence, in: query, description: Asks again and returns the proofs, schema: {type: boolean, default: false}}
+    DryRun: {name: dry_run, in: query, description: Evaluates the change and commits nothing, schema: {type: boolean, default: false}}
+    Limit: {name: limit, in: query, description: The most routes that a dry run lists, schema: {type: integer, minimum: 0, maximum: 10000, default: 100}}
+  responses:
+    Error:
+      description: >-
+        400 bad input, 401 no valid credential, 403 operator credential needed or foreign origin, 404 no such path or
+        network, 405 wrong method, 413 body too large, 421 unknown host name, 429 too many streams, 503 unavailable.
+      content:
+        application/json:
+          schema: {type: object, required: [error], properties: {error: {type: string}}}
+    Health:
+      description: Status 200 when ready and 503 otherwise
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [ready, problems]
+            properties:
+              ready: {type: boolean}
+              problems: {type: array, items: {type: string}}
+    Result:
+      description: The verdict with its explanation
+      content: {application/json: {schema: {$ref: "#/components/schemas/Result"}}}
+    PolicyReport:
+      description: Sent once the log has acknowledged the change. After status 503 the change may still take effect.
+      content: {application/json: {schema: {$ref: "#/components/schemas/PolicyReport"}}}
+  schemas:
+    Asn: {type: integer, format: int64, minimum: 0, maximum: 4294967295}
+    Asns: {type: array, items: {$ref: "#/components/schemas/Asn"}}
+    Counts: {type: object, additionalProperties: {type: integer, format: int64}}
+    Verdict: {type: string, enum: [valid, invalid, unknown, refused]}
+    Role:
+      type: string
+      description: What the neighbor is to the verifier. Without one, the verifier's own policy decides.
+      enum: [unspecified, customer, peer, provider, route_server, route_server_client, observer]
+    Update:
+      type: object
+      description: Unknown fields are ignored.
+      required: [as_path]
+      properties:
+        as_path: {$ref: "#/components/schemas/Asns"}
+        prefix: {type: string, example: 192.0.2.0/24}
+        neighbor_role: {$ref: "#/components/schemas/Role"}
+        neighbor_asn: {$ref: "#/components/schemas/Asn"}
+        verifier: {$ref: "#/components/schemas/Asn"}
+        large_communities: {type: array, items: {type: string, example: "64500:1:2"}}
+    Result:
+      type: object
+      required: [verdict, reason, ramp_check, hops]
+      properties:
+        verdict: {$ref: "#/components/schemas/Verdict"}
+        reason:
+          type: string
+          nullable: true
+          enum: [null, route_leak, peering_unconfirmed, role_conflict, no_commitment, unreachable, timeout, bad_proof,
+                 budget_exceeded, stale_log, overloaded, malformed_path]
+        ramp_check: {$ref: "#/components/schemas/Verdict"}
+        hops: {type: array, description: From the origin to the verifier, items: {$ref: "#/components/schemas/Hop"}}
+        detail: {type: string, description: The cause of a refusal}
+        evidence: {type: array, items: {$ref: "#/components/schemas/Evidence"}}
+        explanation: {type: string, description: Absent in a batch}
+        leak_hop: {type: integer, description: The index in hops of the leak; absent in a batch}
+        leaker: {$ref: "#/components/schemas/Asn"}
+    Hop:
+      type: object
+      required: [from, to, type, citations]
+      properties:
+        from: {$ref: "#/components/schemas/Asn"}
+        to: {$ref: "#/components/schemas/Asn"}
+        type: {type: string, enum: [unproven, up, down, peer, unlisted]}
+        citations:
+          type: array
+          items:
+            type: object
+            description: What one end of the hop has committed about the other.
+            required: [asn, epoch, answer]
+            properties:
+              asn: {$ref: "#/components/schemas/Asn"}
+              epoch: {type: integer}
+              answer: {type: string, enum: [provider, not_provider, peer]}
+    Evidence:
+      type: object
+      required: [asn, epoch, subject, opening]
+      properties:
+        asn: {$ref: "#/components/schemas/Asn"}
+        epoch: {type: integer}
+        subject: {$ref: "#/components/schemas/Asn"}
+        opening: {type: string, format: byte}
+        peer_key: {type: string, format: byte}
+    Event:
+      oneOf:
+        - allOf:
+            - $ref: "#/components/schemas/Update"
+            - $ref: "#/components/schemas/Result"
+            - type: object
+              required: [type, sequence, time]
+              properties:
+                type: {type: string, enum: [leak]}
+                sequence: {type: integer, format: int64, description: Counts from 1 at each start of the host}
+                time: {type: string, format: date-time}
+        - type: object
+          required: [type, missed_count]
+          properties:
+            type: {type: string, enum: [gap]}
+            missed_count: {type: integer, format: int64}
+    Policy:
+      type: object
+      required: [providers, peers, customers]
+      properties:
+        asn: {$ref: "#/components/schemas/Asn"}
+        epoch: {type: integer, readOnly: true}
+        providers: {$ref: "#/components/schemas/Asns"}
+        peers: {$ref: "#/components/schemas/Asns"}
+        customers: {$ref: "#/components/schemas/Asns"}
+    PolicyChange:
+      type: object
+      description: Each list is replaced, then shortened, then extended. An unknown field is an error.
+      properties:
+        asn: {$ref: "#/components/schemas/Asn"}
+        providers: {$ref: "#/components/schemas/Asns"}
+        peers: {$ref: "#/components/schemas/Asns"}
+        customers: {$ref: "#/components/schemas/Asns"}
+        add_providers: {$ref: "#/components/schemas/Asns"}
+        add_peers: {$ref: "#/components/schemas/Asns"}
+        add_customers: {$ref: "#/components/schemas/Asns"}
+        remove_providers: {$ref: "#/components/schemas/Asns"}
+        remove_peers: {$ref: "#/components/schemas/Asns"}
+        remove_customers: {$ref: "#/components/schemas/Asns"}
+    PolicyReport:
+      type: object
+      required: [asn, epoch, dry_run, changes, counts]
+      properties:
+        asn: {$ref: "#/components/schemas/Asn"}
+        epoch: {type: integer, description: The new epoch; the current one for a dry run or if only customers change}
+        dry_run: {type: boolean}
+        changes: {$ref: "#/components/schemas/PolicyChange"}
+        counts: {$ref: "#/components/schemas/Counts"}
+        watched_route_count: {type: integer, format: int64}
+        changed_route_count: {type: integer, format: int64}
+        changed_routes:
+          type: array
+          items:
+            allOf:
+              - $ref: "#/components/schemas/Update"
+              - type: object
+                required: [before, after]
+                properties:
+                  before: {$ref: "#/components/schemas/Verdict"}
+                  after: {$ref: "#/components/schemas/Verdict"}
+    NetworkStatus:
+      type: object
+      properties:
+        asn: {$ref: "#/components/schemas/Asn"}
+        access: {type: string, enum: [router, operator]}
+        state: {type: string, example: ready}
+        epoch: {type: integer, description: 0 while the node has no commitment that it can open}
+        operator_action: {type: string, nullable: true}
+        received_questions: {type: integer, format: int64}
+        leak_count: {type: integer, format: int64}
+    HostStatus:
+      type: object
+      properties:
+        ready: {type: boolean}
+        problems: {type: array, items: {type: string}}
+        host_fingerprint: {type: string}
+        tls_only: {type: boolean}
+        network_count: {type: integer}
+        log:
+          type: object
+          properties:
+            usable: {type: boolean}
+            sync_age_ms: {type: integer, format: int64, nullable: true}
+            height: {type: integer, format: int64}
+            listed_asn_count: {type: integer}
+            member_count: {type: integer}
+            host_count: {type: integer}
+        network_states: {$ref: "#/components/schemas/Counts"}
+        budget_states: {$ref: "#/components/schemas/Counts"}
+        statistics: {type: object, description: The counters that /metrics exports}

@@ -1,0 +1,83 @@
+// Draws a result from the origin on the left to the verifier on the right, each provider above its customer.
+
+const HOP_WIDTH = 196;
+const LEVEL_HEIGHT = 58;
+const MARGIN_X = 66;
+const MARGIN_TOP = 48;
+const LINE_HEIGHT = 18;
+const MIN_SCALE = 0.75;
+const LEVEL_STEPS = { up: 1, down: -1 };
+const HOP_LABELS = {
+  up: "up to a provider",
+  down: "down to a customer",
+  peer: "across a peering",
+  unlisted: "no listed relation",
+  unproven: "unproven",
+};
+
+function appendShape(parent, tagName, attributes, text = "") {
+  const shape = document.createElementNS("http://www.w3.org/2000/svg", tagName);
+  Object.entries(attributes).forEach(([name, value]) => shape.setAttribute(name, value));
+  shape.textContent = text;
+  return parent.appendChild(shape);
+}
+
+function computePoints(hops) {
+  const levels = [0];
+  hops.forEach((hop, index) => levels.push(levels[index] + (LEVEL_STEPS[hop.type] ?? 0)));
+  const topLevel = Math.max(...levels);
+  return levels.map((level, index) => ({
+    x: MARGIN_X + index * HOP_WIDTH,
+    y: MARGIN_TOP + (topLevel - level) * LEVEL_HEIGHT,
+  }));
+}
+
+function drawHop(svg, hop, from, to, labelY, isLeak) {
+  const group = appendShape(svg, "g", { class: `hop ${hop.type}${isLeak ? " leak" : ""}` });
+  const x = (from.x + to.x) / 2;
+  const y = (from.y + to.y) / 2;
+  const degrees = (Math.atan2(to.y - from.y, to.x - from.x) * 180) / Math.PI;
+  appendShape(group, "line", { class: "guide", x1: x, y1: y, x2: x, y2: labelY - LINE_HEIGHT });
+  appendShape(group, "line", { class: "link", x1: from.x, y1: from.y, x2: to.x, y2: to.y });
+  appendShape(group, "path", { class: "arrow", d: "M-8 -8 10 0-8 8z", transform: `translate(${x} ${y}) rotate(${degrees})` });
+  appendShape(group, "text", { class: "type", x, y: labelY }, (isLeak ? "leak: " : "") + HOP_LABELS[hop.type]);
+  hop.citations.forEach((citation, index) => {
+    const lineY = labelY + (2 * index + 1) * LINE_HEIGHT;
+    appendShape(group, "text", { class: "answer", x, y: lineY }, `AS${citation.asn}: ${citation.answer.replace("_", " ")}`);
+    appendShape(group, "text", { class: "citation", x, y: lineY + LINE_HEIGHT - 3 }, `epoch ${citation.epoch}`);
+  });
+}
+
+function drawNetwork(svg, asn, point, caption, isLeaker) {
+  const group = appendShape(svg, "g", { class: isLeaker ? "network leaker" : "network" });
+  const name = `AS${asn}`;
+  const width = 22 + 8.5 * name.length;
+  appendShape(group, "rect", { x: point.x - width / 2, y: point.y - 15, width, height: 30, rx: 15 });
+  appendShape(group, "text", { class: "name", x: point.x, y: point.y + 5 }, name);
+  appendShape(group, "text", { class: "caption", x: point.x, y: point.y - 23 }, isLeaker ? "leaked the route" : caption);
+}
+
+/** Replaces the content of `container`, which must be visible, with the drawing of `result`. */
+export function drawRamps(container, result, verifierAsn) {
+  container.replaceChildren();
+  const { hops } = result;
+  if (hops.length === 0) {
+    return;
+  }
+  const points = computePoints(hops);
+  const labelY = Math.max(...points.map((point) => point.y)) + 46;
+  const width = 2 * MARGIN_X + hops.length * HOP_WIDTH;
+  const height = labelY + 2 * LINE_HEIGHT * Math.max(...hops.map((hop) => hop.citations.length)) + 6;
+  const scale = Math.max(MIN_SCALE, Math.min(1, container.clientWidth / width));
+  const svg = appendShape(container, "svg", {
+    viewBox: `0 0 ${width} ${height}`,
+    width: Math.floor(width * scale),
+    height: Math.ceil(height * scale),
+  });
+  hops.forEach((hop, index) => drawHop(svg, hop, points[index], points[index + 1], labelY, index === result.leak_hop));
+  [hops[0].from, ...hops.map((hop) => hop.to)].forEach((asn, index) => {
+    const lastCaption = asn === verifierAsn ? "this network" : "last network";
+    const caption = index === 0 ? "origin" : index === hops.length ? lastCaption : "";
+    drawNetwork(svg, asn, points[index], caption, index === result.leak_hop);
+  });
+}
