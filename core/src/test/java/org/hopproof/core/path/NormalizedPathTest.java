@@ -1,0 +1,66 @@
+package org.hopproof.core.path;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class NormalizedPathTest {
+    private static final int LARGE_ASN = (int) 4_200_000_000L;
+
+    private final NormalizedPath path = new NormalizedPath();
+
+    @Test
+    void removesLongPrependsAnywhereAndPutsTheOriginFirst() {
+        int[] prepended = IntStream.of(3, LARGE_ASN, 1)
+                .flatMap(asn -> IntStream.range(0, 700).map(unused -> asn))
+                .toArray();
+
+        assertThat(path.loadUpdate(Update.of(Role.PEER, prepended))).isNull();
+        assertThat(Arrays.copyOf(path.asns, path.length)).containsExactly(1, LARGE_ASN, 3);
+    }
+
+    @Test
+    void namesTheCauseOfAMalformedPath() {
+        Update withSet = Update.of(Role.PEER, 2, 1);
+        withSet.hasAsSet = true;
+
+        assertThat(path.loadUpdate(withSet)).contains("AS_SET");
+        assertThat(path.loadUpdate(Update.of(Role.PEER))).contains("empty");
+        assertThat(path.loadUpdate(Update.of(Role.PEER, 2, 0, 1))).contains("AS0 at index 1");
+        assertThat(path.loadUpdate(
+                        Update.of(Role.PEER, IntStream.rangeClosed(1, 256).toArray())))
+                .contains("255");
+        assertThat(path.loadUpdate(
+                        Update.of(Role.PEER, IntStream.rangeClosed(1, 255).toArray())))
+                .isNull();
+    }
+
+    @Test
+    void onlyARouteServerMayDifferFromTheFirstAs() {
+        Update update = Update.of(Role.PEER, 2, 1);
+        update.neighborAsn = LARGE_ASN;
+        assertThat(path.loadUpdate(update)).contains("AS2", "AS4200000000");
+
+        update.role = Role.ROUTE_SERVER;
+        assertThat(path.loadUpdate(update)).isNull();
+    }
+
+    @Test
+    void assignsEachLinkTokenToItsEndOfItsHop() {
+        Update update = Update.of(Role.PEER, 3, 2, 1);
+        addToken(update, 2, LinkTokens.IMPORT_MARKER, LinkTokens.TOKEN_MASK);
+        addToken(update, 2, LinkTokens.EXPORT_MARKER, 23);
+        addToken(update, 1, LinkTokens.IMPORT_MARKER, 99);
+        addToken(update, 3, LinkTokens.EXPORT_MARKER, 99);
+        update.addCommunity(1, 100, 200);
+
+        assertThat(path.loadUpdate(update)).isNull();
+        assertThat(Arrays.copyOf(path.tokens, 4)).containsExactly(0, LinkTokens.TOKEN_MASK, 23, 0);
+    }
+
+    private static void addToken(Update update, int network, int marker, long token) {
+        update.addCommunity(network, LinkTokens.getLocalData1(marker, token), LinkTokens.getLocalData2(token));
+    }
+}

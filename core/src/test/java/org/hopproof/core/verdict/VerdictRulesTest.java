@@ -1,0 +1,137 @@
+package org.hopproof.core.verdict;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.hopproof.core.verdict.Answer.NONE;
+import static org.hopproof.core.verdict.Answer.NOT_PROVIDER;
+import static org.hopproof.core.verdict.Answer.PEER;
+import static org.hopproof.core.verdict.Answer.PROVIDER;
+
+import java.util.Arrays;
+import org.hopproof.core.path.Role;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Answers are listed origin first, two for each hop: the sender's, then the receiver's. */
+class VerdictRulesTest {
+    private static final Answer[] RELATIONS = {PROVIDER, PEER, NOT_PROVIDER};
+
+    private final Result result = new Result();
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void agreesWithValleyFreenessForEveryShortPathAndEverySetOfMissingAnswers(boolean isDownstream) {
+        int caseCount = 0;
+        for (int hopCount = 0; hopCount <= 4; hopCount++) {
+            Answer[] truth = new Answer[2 * hopCount];
+            for (int code = 0; code < Math.pow(3, truth.length); code++) {
+                for (int i = 0, rest = code; i < truth.length; i++, rest /= 3) {
+                    truth[i] = RELATIONS[rest % 3];
+                }
+                caseCount += checkEverySubset(truth, isDownstream);
+            }
+        }
+        assertThat(caseCount).isEqualTo(1 + 36 + 36 * 36 + 36 * 36 * 36 + 36 * 36 * 36 * 36);
+    }
+
+    @Test
+    void publishedAsraRangeMarksAValleyFreePathInvalidAndOursDoesNot() {
+        // AS1 (no record) -> its provider AS2 -> peer AS3 -> AS3's customer.
+        Answer[] truth = {PROVIDER, NOT_PROVIDER, PEER, PEER, NOT_PROVIDER, PROVIDER};
+        Answer[] visible = truth.clone();
+        visible[0] = NONE;
+
+        assertThat(isValleyFree(truth, 0, true, true)).isTrue();
+        assertThat(isLeakByPublishedAsraRange(visible)).isTrue();
+        assertThat(isLeakByPublishedAsraRange(truth)).isFalse();
+        assertThat(decide(visible, true, Role.UNSPECIFIED).verdict).isEqualTo(Verdict.UNKNOWN);
+        assertThat(result.reason).isEqualTo(Reason.TIMEOUT);
+    }
+
+    @Test
+    void peeringThatOneEndDoesNotClaimIsUnknownAlthoughTheRampCheckPasses() {
+        decide(new Answer[] {PROVIDER, NONE, PEER, NOT_PROVIDER}, true, Role.PROVIDER);
+
+        assertThat(result.verdict).isEqualTo(Verdict.UNKNOWN);
+        assertThat(result.reason).isEqualTo(Reason.PEERING_UNCONFIRMED);
+        assertThat(result.rampCheck).isEqualTo(Verdict.VALID);
+    }
+
+    @Test
+    void statedRoleThatChangesTheVerdictIsAConflictWithTheStatedRampCheck() {
+        Answer[] downHop = {NOT_PROVIDER, PROVIDER};
+
+        assertThat(decide(downHop, true, Role.CUSTOMER).reason).isEqualTo(Reason.ROLE_CONFLICT);
+        assertThat(result.rampCheck).isEqualTo(Verdict.INVALID);
+        assertThat(decide(downHop, false, Role.PROVIDER).reason).isEqualTo(Reason.ROLE_CONFLICT);
+        assertThat(result.rampCheck).isEqualTo(Verdict.VALID);
+        assertThat(decide(new Answer[] {PROVIDER, NONE}, true, Role.CUSTOMER).verdict)
+                .isEqualTo(Verdict.VALID);
+    }
+
+    private int checkEverySubset(Answer[] truth, boolean isDownstream) {
+        boolean isStrictlyValleyFree = isValleyFree(truth, 0, isDownstream, true);
+        boolean isPossiblyValleyFree = isValleyFree(truth, 0, isDownstream, false);
+        Verdict expected =
+                isStrictlyValleyFree ? Verdict.VALID : isPossiblyValleyFree ? Verdict.UNKNOWN : Verdict.INVALID;
+        Answer[] visible = new Answer[truth.length];
+        for (int missing = 0; missing < 1 << truth.length; missing++) {
+            for (int i = 0; i < truth.length; i++) {
+                visible[i] = (missing >> i & 1) == 0 ? truth[i] : NONE;
+            }
+            Verdict verdict = decide(visible, isDownstream, Role.UNSPECIFIED).verdict;
+            if (verdict != expected && (missing == 0 || verdict != Verdict.UNKNOWN)) {
+                throw new AssertionError(
+                        verdict + " for " + Arrays.toString(visible) + " of " + Arrays.toString(truth));
+            }
+        }
+        return 1 << truth.length;
+    }
+
+    /** Searches for a reading of the hops from {@code index} on as up hops, at most one peering, then down hops. */
+    private static boolean isValleyFree(Answer[] answers, int index, boolean allowsDescent, boolean needsPeerClaims) {
+        if (index == answers.length) {
+            return true;
+        }
+        if (answers[index] == PROVIDER && isValleyFree(answers, index + 2, allowsDescent, needsPeerClaims)) {
+            return true;
+        }
+        boolean canDescend = allowsDescent
+                && (!needsPeerClaims
+                        || answers[index + 1] == PROVIDER
+                        || (answers[index] == PEER && answers[index + 1] == PEER));
+        for (int i = index + 3; i < answers.length; i += 2) {
+            canDescend &= answers[i] == PROVIDER;
+        }
+        return canDescend;
+    }
+
+    /** An attested peer hop that starts at AS(min_up_ramp + 1) or later. The minimal ramp stops at a missing record. */
+    private static boolean isLeakByPublishedAsraRange(Answer[] answers) {
+        int minUpRamp = 1;
+        while (2 * (minUpRamp - 1) < answers.length && answers[2 * (minUpRamp - 1)] == PROVIDER) {
+            minUpRamp++;
+        }
+        for (int position = minUpRamp + 1; 2 * (position - 1) < answers.length; position++) {
+            if (answers[2 * (position - 1)] == PEER) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private Result decide(Answer[] answers, boolean isDownstream, Role role) {
+        result.reset(answers.length / 2);
+        for (int hop = 0; hop < result.hopCount; hop++) {
+            result.setHop(
+                    hop,
+                    VerdictRules.getHopType(answers[2 * hop], answers[2 * hop + 1]),
+                    answers[2 * hop],
+                    1,
+                    answers[2 * hop + 1],
+                    1);
+        }
+        VerdictRules.decidePath(result, result.hopCount, isDownstream, role, Reason.TIMEOUT);
+        return result;
+    }
+}

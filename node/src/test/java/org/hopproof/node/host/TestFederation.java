@@ -1,0 +1,154 @@
+package org.hopproof.node.host;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
+import org.hopproof.core.policy.Policy;
+import org.hopproof.log.client.InMemoryLog;
+import org.hopproof.log.client.LogMirror;
+import org.hopproof.log.directory.HostRecord;
+import org.hopproof.net.Address;
+import org.hopproof.net.Clock;
+import org.hopproof.net.Environment;
+import org.hopproof.net.Identity;
+import org.hopproof.net.Transport;
+import org.hopproof.node.budget.BudgetSettings;
+import org.hopproof.node.prover.ProverGroup;
+import org.hopproof.node.store.Provisioning;
+import org.hopproof.node.transport.QuestionHandler;
+import org.hopproof.node.transport.QuestionServer;
+import org.hopproof.node.verifier.Questioning;
+import org.hopproof.node.verifier.VerifierSettings;
+
+/** Hosts in this process, with real sockets and stores, on a log without replication. */
+final class TestFederation implements AutoCloseable {
+    final InMemoryLog log = new InMemoryLog();
+    final AtomicLong wallOffsetMillis = new AtomicLong();
+    final List<Host> hosts = new ArrayList<>();
+    private final List<HostSettings> settings = new ArrayList<>();
+    private final List<AutoCloseable> impostorParts = new ArrayList<>();
+    private final Environment environment = new Environment(
+            new Clock() {
+                @Override
+                public long getMonotonicNanos() {
+                    return System.nanoTime();
+                }
+
+                @Override
+                public long getWallMillis() {
+                    return System.currentTimeMillis() + wallOffsetMillis.get();
+                }
+            },
+            Transport.Interceptor.NONE);
+
+    /** Starts one host for each list of policies. A neighbor with no policy is listed and runs no node. */
+    TestFederation(Path directory, Questioning questioning, List<List<Policy>> policiesByHost) throws Exception {
+        policiesByHost.stream().flatMap(List::stream).forEach(policy -> {
+            log.listAsns(policy.asn());
+            log.listAsns(policy.getNeighbors());
+        });
+        for (List<Policy> policies : policiesByHost) {
+            Path dataDirectory = directory.resolve("host-" + settings.size());
+            log.admit(Provisioning.provisionHost(dataDirectory, policies).stream()
+                    .map(Provisioning.ProvisionedNetwork::admission)
+                    .toList());
+            settings.add(new HostSettings(
+                    dataDirectory,
+                    Identity.generate(),
+                    new Address("127.0.0.1", 0),
+                    null,
+                    2,
+                    BudgetSettings.DEFAULT,
+                    new VerifierSettings(questioning, false)));
+        }
+        for (HostSettings hostSettings : settings) {
+            hosts.add(Host.start(hostSettings, log, environment));
+        }
+        for (Host host : hosts) {
+            host.whenReady().get(60, TimeUnit.SECONDS);
+        }
+        syncHosts();
+        waitUntil(() -> hosts.stream().allMatch(host -> host.getConnectedHostCount() == hosts.size()));
+    }
+
+    static void waitUntil(BooleanSupplier condition) throws InterruptedException {
+        long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(60);
+        while (!condition.getAsBoolean()) {
+            if (System.nanoTime() > deadline) {
+                throw new AssertionError("the condition did not hold within 60 s");
+            }
+            Thread.sleep(20);
+        }
+    }
+
+    Node getNode(int asn) {
+        return hosts.stream()
+                .filter(host -> host != null && host.findNode(asn) != null)
+                .findFirst()
+                .orElseThrow()
+                .findNode(asn);
+    }
+
+    int setPolicy(Policy policy) throws Exception {
+        int epoch = getNode(policy.asn()).getProver().setPolicy(policy).get(60, TimeUnit.SECONDS);
+        syncHosts();
+        return epoch;
+    }
+
+    void syncHosts() {
+        hosts.stream()
+                .filter(host -> host != null)
+                .forEach(host -> host.getMirror().syncNow().join());
+    }
+
+    void stopHost(int index) throws IOException {
+        hosts.set(index, null).close();
+    }
+
+    void restartHost(int index) throws Exception {
+        hosts.set(index, Host.start(settings.get(index), log, environment));
+        hosts.get(index).whenReady().get(60, TimeUnit.SECONDS);
+    }
+
+    /** Replaces a host by one with the same keys whose answers pass through {@code wrapper}. */
+    void replaceProvers(int index, UnaryOperator<QuestionHandler> wrapper) throws Exception {
+        stopHost(index);
+        HostSettings host = settings.get(index);
+        Transport transport = new Transport("impostor", 1, Transport.Interceptor.NONE);
+        LogMirror mirror = LogMirror.start(log, Clock.SYSTEM);
+        ProverGroup[] provers = new ProverGroup[1];
+        QuestionServer server = new QuestionServer(
+                transport,
+                host.peerListen(),
+                host.identity(),
+                log::getDirectory,
+                wrapper.apply((question, writer) -> provers[0].handleQuestion(question, writer)));
+        provers[0] = ProverGroup.start(
+                host.dataDirectory(),
+                new HostRecord(server.getAddress(), host.identity().getFingerprint()),
+                host.budget(),
+                mirror,
+                Clock.SYSTEM);
+        impostorParts.addAll(Arrays.asList(transport, provers[0], mirror));
+        provers[0].whenReady().get(60, TimeUnit.SECONDS);
+        syncHosts();
+    }
+
+    @Override
+    public void close() throws Exception {
+        for (AutoCloseable part : impostorParts) {
+            part.close();
+        }
+        for (Host host : hosts) {
+            if (host != null) {
+                host.close();
+            }
+        }
+    }
+}

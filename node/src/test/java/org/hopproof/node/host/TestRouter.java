@@ -1,0 +1,80 @@
+package org.hopproof.node.host;
+
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.hopproof.core.path.Role;
+import org.hopproof.core.path.Update;
+import org.hopproof.core.verdict.Reason;
+import org.hopproof.core.verdict.Result;
+import org.hopproof.node.verifier.VerdictListener;
+import org.hopproof.node.verifier.Verifier;
+import org.hopproof.node.verifier.VerifierSession;
+
+/** A session that remembers the newest result of each watched route. */
+final class TestRouter implements VerdictListener {
+    final Map<Long, Result> routes = new ConcurrentHashMap<>();
+    final AtomicInteger changeCount = new AtomicInteger();
+    private final Map<Long, CompletableFuture<Result>> requests = new ConcurrentHashMap<>();
+    private final AtomicLong lastRequestId = new AtomicLong();
+    private final Verifier verifier;
+    private final VerifierSession session;
+
+    TestRouter(Node node) {
+        verifier = node.getVerifier();
+        session = verifier.openSession(this);
+    }
+
+    void runOnSession(Consumer<VerifierSession> action) {
+        verifier.getEventLoop().submit(() -> action.accept(session)).syncUninterruptibly();
+    }
+
+    Result verifyOnce(Update update, boolean withEvidence) {
+        long requestId = lastRequestId.decrementAndGet();
+        CompletableFuture<Result> future = new CompletableFuture<>();
+        requests.put(requestId, future);
+        runOnSession(open -> open.verify(requestId, update, withEvidence));
+        return future.orTimeout(60, TimeUnit.SECONDS).join();
+    }
+
+    /** Repeats a request that a slow machine made miss its deadline. */
+    Result verifyUpdate(Update update, boolean withEvidence) throws InterruptedException {
+        Result[] result = new Result[1];
+        TestFederation.waitUntil(() -> {
+            result[0] = verifyOnce(update, withEvidence);
+            return result[0].reason != Reason.TIMEOUT && result[0].reason != Reason.UNREACHABLE;
+        });
+        return result[0];
+    }
+
+    Result verifyPath(Role role, int... path) throws InterruptedException {
+        return verifyUpdate(Update.of(role, path), false);
+    }
+
+    void announceRoute(long routeId, Role role, int... path) {
+        runOnSession(open -> open.announce(routeId, Update.of(role, path)));
+    }
+
+    void waitForReason(long routeId, Reason reason) throws InterruptedException {
+        TestFederation.waitUntil(() -> routes.containsKey(routeId) && routes.get(routeId).reason == reason);
+    }
+
+    @Override
+    public void onVerdict(long requestId, Result result) {
+        if (requestId < 0) {
+            requests.remove(requestId).complete(result.copy());
+        } else {
+            routes.put(requestId, result.copy());
+        }
+    }
+
+    @Override
+    public void onVerdictChange(long routeId, Result result) {
+        changeCount.incrementAndGet();
+        routes.put(routeId, result.copy());
+    }
+}
