@@ -40,6 +40,7 @@ import picocli.CommandLine.ScopeType;
             CommandLine.HelpCommand.class,
             org.hopproof.cli.verify.VerifyCommand.class,
             org.hopproof.cli.verify.ReplayCommand.class,
+            org.hopproof.cli.node.NodeCommand.class,
             org.hopproof.cli.lab.LabCommand.class,
         })
 public final class Main {

@@ -23,6 +23,13 @@ public final class LinkTokens {
         return (int) token;
     }
 
+    /** Adds the community that the routers of {@code network} would attach, unless {@code token} is 0. */
+    public static void attachToken(Update update, int network, int marker, long token) {
+        if (token != 0) {
+            update.addCommunity(network, getLocalData1(marker, token), getLocalData2(token));
+        }
+    }
+
     public static int getMarker(int localData1) {
         return localData1 >>> 24;
     }

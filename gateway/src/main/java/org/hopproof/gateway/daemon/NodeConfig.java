@@ -2,14 +2,19 @@ package org.hopproof.gateway.daemon;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.hopproof.core.BadInputException;
+import org.hopproof.gateway.bgp.BgpSettings;
+import org.hopproof.gateway.bmp.BmpSettings;
 import org.hopproof.gateway.http.HttpSettings;
 import org.hopproof.net.Address;
 import org.hopproof.net.DurableFiles;
 import org.hopproof.net.Json;
 import org.hopproof.node.budget.BudgetSettings;
+import org.hopproof.node.verifier.VerifierSettings;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +38,7 @@ public final class NodeConfig {
 
     public String federationFile = "federation.toml";
 
-    /** Where other hosts send questions. They find the public address in the directory. */
+    /** Where this host accepts the questions of other hosts. */
     public Address peerListen = new Address("127.0.0.1", DEFAULT_PEER_PORT);
 
     /** The address that the host publishes in the directory; null for {@link #peerListen}. */
@@ -48,7 +53,14 @@ public final class NodeConfig {
     public int warmUpSeconds = 4;
 
     public BudgetSettings budget = BudgetSettings.DEFAULT;
+    public VerifierSettings verifier = VerifierSettings.DEFAULT;
     public HttpSettings http = HttpSettings.of(new Address("127.0.0.1", HttpSettings.DEFAULT_PORT));
+
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    public List<BgpSettings> bgp = List.of();
+
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    public List<BmpSettings> bmp = List.of();
 
     private Path baseDirectory = Path.of("");
 
@@ -58,7 +70,15 @@ public final class NodeConfig {
         checkRange(file, "version", config.version, FORMAT_VERSION, FORMAT_VERSION);
         checkRange(file, "threads", config.threads, 0, MAX_THREAD_COUNT);
         checkRange(file, "warm_up_seconds", config.warmUpSeconds, 0, 60);
+        if (config.peerAddress == null && isWildcard(config.peerListen)) {
+            throw new BadInputException(file + ": peer_listen " + config.peerListen
+                    + " is no address that other hosts can dial; set peer_address");
+        }
         return config;
+    }
+
+    private static boolean isWildcard(Address address) {
+        return address.host().matches("[0.:]+");
     }
 
     private static void checkRange(Path file, String field, int value, int min, int max) {

@@ -68,14 +68,8 @@ public final class LinkTokenWorkload implements Workload {
 
     private void attachTokens(Update update, int sender, int receiver) {
         int offset = offsets.get(createKey(sender, receiver));
-        attachToken(update, sender, LinkTokens.EXPORT_MARKER, tokens.getLong(offset));
-        attachToken(update, receiver, LinkTokens.IMPORT_MARKER, tokens.getLong(offset + 1));
-    }
-
-    private static void attachToken(Update update, int asn, int marker, long token) {
-        if (token != 0) {
-            update.addCommunity(asn, LinkTokens.getLocalData1(marker, token), LinkTokens.getLocalData2(token));
-        }
+        LinkTokens.attachToken(update, sender, LinkTokens.EXPORT_MARKER, tokens.getLong(offset));
+        LinkTokens.attachToken(update, receiver, LinkTokens.IMPORT_MARKER, tokens.getLong(offset + 1));
     }
 
     @Override

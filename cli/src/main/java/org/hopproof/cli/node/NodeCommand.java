@@ -1,0 +1,51 @@
+package org.hopproof.cli.node;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.hopproof.gateway.daemon.NodeConfig;
+import org.hopproof.gateway.daemon.NodeDaemon;
+import org.hopproof.net.Environment;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+
+@Command(name = "node", description = "Runs a node until SIGTERM or SIGINT.")
+public final class NodeCommand implements Callable<Integer> {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeCommand.class);
+
+    @Option(names = "--config", required = true, paramLabel = "FILE", description = "The node's TOML configuration.")
+    private Path configFile;
+
+    @Override
+    public Integer call() throws IOException {
+        NodeDaemon daemon = NodeDaemon.start(NodeConfig.load(configFile), Environment.SYSTEM);
+        Thread shutdownHook = new Thread(() -> stopDaemon(daemon), "shutdown");
+        Runtime.getRuntime().addShutdownHook(shutdownHook);
+        LOG.info("listening: {}", daemon.describeListeners());
+        try {
+            daemon.whenReady().join();
+            LOG.info("ready");
+        } catch (CompletionException e) {
+            if (!(e.getCause() instanceof CancellationException)) {
+                Runtime.getRuntime().removeShutdownHook(shutdownHook);
+                daemon.close();
+                throw e;
+            }
+        }
+        // Only the shutdown hook ends the process.
+        return new CompletableFuture<Integer>().join();
+    }
+
+    /** A requested stop is a success, but the JVM would exit with 128 plus the signal's number. */
+    private static void stopDaemon(NodeDaemon daemon) {
+        daemon.close();
+        LOG.info("stopped");
+        Runtime.getRuntime().halt(ExitCode.OK);
+    }
+}
