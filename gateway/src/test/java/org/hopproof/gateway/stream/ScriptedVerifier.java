@@ -1,0 +1,130 @@
+package org.hopproof.gateway.stream;
+
+import io.netty.channel.EventLoop;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.hopproof.core.path.Update;
+import org.hopproof.core.policy.Policy;
+import org.hopproof.core.verdict.Answer;
+import org.hopproof.core.verdict.HopType;
+import org.hopproof.core.verdict.Reason;
+import org.hopproof.core.verdict.Result;
+import org.hopproof.core.verdict.Verdict;
+import org.hopproof.node.verifier.VerdictListener;
+import org.hopproof.node.verifier.Verifier;
+import org.hopproof.node.verifier.VerifierSession;
+
+/** Echoes each path followed by its own ASN as Valid, except that it never answers for {@link #SILENT_ASN}. */
+final class ScriptedVerifier implements Verifier {
+    static final int SILENT_ASN = 666;
+
+    private final int asn;
+    private final EventLoop eventLoop;
+    private final List<Session> sessions = new CopyOnWriteArrayList<>();
+
+    ScriptedVerifier(int asn, EventLoop eventLoop) {
+        this.asn = asn;
+        this.eventLoop = eventLoop;
+    }
+
+    int getOpenSessionCount() {
+        return sessions.size();
+    }
+
+    /** Pushes Invalid for every watched route, {@code repeatCount} times, and returns the number of routes. */
+    int invalidateRoutes(int repeatCount) throws Exception {
+        return eventLoop
+                .submit(() -> {
+                    int routeCount = 0;
+                    for (Session session : sessions) {
+                        routeCount += session.routes.size();
+                        session.routes.forEach((routeId, result) -> {
+                            result.verdict = Verdict.INVALID;
+                            for (int count = 0; count < repeatCount; count++) {
+                                session.listener.onVerdictChange(routeId, result);
+                            }
+                        });
+                    }
+                    return routeCount;
+                })
+                .get();
+    }
+
+    private Result createEcho(Update update) {
+        if (!eventLoop.inEventLoop()) {
+            throw new IllegalStateException("a session was used outside its event loop");
+        }
+        Result result = new Result();
+        result.reset(update.pathLength);
+        result.verdict = Verdict.VALID;
+        result.reason = Reason.NONE;
+        for (int hop = 0; hop < update.pathLength; hop++) {
+            result.asns[hop] = update.path[hop];
+            result.setHop(hop, HopType.UP, Answer.PROVIDER, 1, Answer.NONE, 0);
+        }
+        result.asns[update.pathLength] = asn;
+        return result;
+    }
+
+    @Override
+    public EventLoop getEventLoop() {
+        return eventLoop;
+    }
+
+    @Override
+    public VerifierSession openSession(VerdictListener listener) {
+        Session session = new Session(listener);
+        sessions.add(session);
+        return session;
+    }
+
+    @Override
+    public void addLeakListener(LeakListener listener) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void removeLeakListener(LeakListener listener) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<Preview> previewPolicy(Policy proposed, int maxChangeCount) {
+        throw new UnsupportedOperationException();
+    }
+
+    private final class Session implements VerifierSession {
+        private final VerdictListener listener;
+        private final Map<Long, Result> routes = new HashMap<>();
+
+        Session(VerdictListener listener) {
+            this.listener = listener;
+        }
+
+        @Override
+        public void verify(long requestId, Update update, boolean withEvidence) {
+            if (update.path[0] != SILENT_ASN) {
+                listener.onVerdict(requestId, createEcho(update));
+            }
+        }
+
+        @Override
+        public void announce(long routeId, Update update) {
+            routes.put(routeId, createEcho(update));
+            verify(routeId, update, false);
+        }
+
+        @Override
+        public void withdraw(long routeId) {
+            routes.remove(routeId);
+        }
+
+        @Override
+        public void close() {
+            sessions.remove(this);
+        }
+    }
+}
