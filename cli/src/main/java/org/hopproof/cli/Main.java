@@ -41,6 +41,9 @@ import picocli.CommandLine.ScopeType;
             org.hopproof.cli.verify.VerifyCommand.class,
             org.hopproof.cli.verify.ReplayCommand.class,
             org.hopproof.cli.node.NodeCommand.class,
+            org.hopproof.cli.log.LogCommand.class,
+            org.hopproof.cli.log.FederationCommand.class,
+            org.hopproof.cli.audit.AuditCommand.class,
             org.hopproof.cli.lab.LabCommand.class,
         })
 public final class Main {

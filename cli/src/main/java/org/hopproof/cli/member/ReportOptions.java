@@ -7,20 +7,20 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** Prints a command's outcome as text or as JSON. */
-final class ReportOptions {
+public final class ReportOptions {
     @Spec(Spec.Target.MIXEE)
     private CommandSpec spec;
 
     @Option(names = "--json", description = "Prints JSON.")
     private boolean isJson;
 
-    void printReport(Record fields, String text) {
+    public void printReport(Record fields, String text) {
         spec.commandLine()
                 .getOut()
                 .println(isJson ? Json.MAPPER.<JsonNode>valueToTree(fields).toString() : text);
     }
 
-    void printProgress(String text) {
+    public void printProgress(String text) {
         spec.commandLine().getErr().println(text);
     }
 }

@@ -109,7 +109,11 @@ public final class NodeDaemon implements Closeable {
         }
         Identity identity = Identity.load(identityFile);
         return start(
-                config, identity, RemoteLogClient.createForHost(federation, identity, keys, environment), environment);
+                config,
+                identity,
+                RemoteLogClient.createForHost(federation, identity, keys, environment)
+                        .updateFederationFile(config.resolvePath(config.federationFile)),
+                environment);
     }
 
     /** Starts with the given key and log, and takes ownership of {@code logClient}. */

@@ -3,6 +3,7 @@ package org.hopproof.log.client;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -34,6 +35,9 @@ import org.hopproof.log.wire.SyncResponse;
 import org.hopproof.net.Environment;
 import org.hopproof.net.Identity;
 import org.hopproof.net.Transport;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A client of the replicas. It stays with one replica, chosen at random so that the hosts spread over all of them, and
@@ -43,6 +47,7 @@ public final class RemoteLogClient implements LogClient {
     /** The most commands in one request, and so in one Raft entry. */
     public static final int MAX_BATCH_COUNT = 1024;
 
+    private static final Logger LOGGER = LoggerFactory.getLogger(RemoteLogClient.class);
     private static final int TARGET_BATCH_LENGTH = RpcServer.MAX_CLIENT_PAYLOAD_LENGTH / 4;
     private static final int MAX_CONCURRENT_COUNT = 16;
     private static final long READ_TIMEOUT_MILLIS = 6000;
@@ -56,6 +61,7 @@ public final class RemoteLogClient implements LogClient {
     private final Map<HostRecord, RpcClient> connections = new HashMap<>();
     private final Set<Request<?>> pending = ConcurrentHashMap.newKeySet();
     private volatile Federation federation;
+    private volatile @Nullable Path federationFile;
     private int replicaRevision;
     private int replicaCursor = ThreadLocalRandom.current().nextInt(1 << 20);
     private int signerCursor;
@@ -84,6 +90,12 @@ public final class RemoteLogClient implements LogClient {
         return new RemoteLogClient(federation, identity, signers, environment);
     }
 
+    /** Creates a client for a host that is already bound, which needs no network's key. */
+    public static RemoteLogClient createForBoundHost(
+            Federation federation, Identity identity, Environment environment) {
+        return new RemoteLogClient(federation, identity, List.of(Map.entry(0, SigningKey.generate())), environment);
+    }
+
     public static RemoteLogClient createForOperator(
             Federation federation, SigningKey federationKey, Environment environment) {
         return new RemoteLogClient(federation, Identity.generate(), List.of(Map.entry(0, federationKey)), environment);
@@ -93,6 +105,12 @@ public final class RemoteLogClient implements LogClient {
     @Override
     public Federation getFederation() {
         return federation;
+    }
+
+    /** Rewrites {@code file} whenever a sync shows another replica list, so that a restart finds the replicas. */
+    public RemoteLogClient updateFederationFile(Path file) {
+        federationFile = file;
+        return this;
     }
 
     @Override
@@ -136,9 +154,22 @@ public final class RemoteLogClient implements LogClient {
         Directory directory = response.applyTo(known);
         if (directory.getReplicaRevision() > replicaRevision) {
             replicaRevision = directory.getReplicaRevision();
-            federation = directory.getFederation();
+            adoptFederation(directory.getFederation());
         }
         return CompletableFuture.completedFuture(directory);
+    }
+
+    private void adoptFederation(Federation next) {
+        Path file = federationFile;
+        if (file != null && !next.replicas().equals(federation.replicas())) {
+            try {
+                next.save(file);
+            } catch (IOException e) {
+                LOGGER.warn(
+                        "the log's replicas have changed; update {}, which cannot be written: {}", file, e.toString());
+            }
+        }
+        federation = next;
     }
 
     /** Returns some of the blocks from {@code height} on, with their signatures. Fails if no replica has that block. */

@@ -78,7 +78,7 @@ final class ClientService {
                 throw new CompletionException(new RpcException(
                         RpcException.Code.DENIED,
                         asn == 0
-                                ? "the key is not this federation's"
+                                ? "the key is neither the federation's nor a bound host's"
                                 : Asn.format(asn)
                                         + " is not admitted with this key; ask the federation operator to admit it"));
             }

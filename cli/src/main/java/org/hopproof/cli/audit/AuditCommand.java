@@ -1,0 +1,67 @@
+package org.hopproof.cli.audit;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Base64;
+import java.util.concurrent.Callable;
+import org.hopproof.cli.member.ReportOptions;
+import org.hopproof.log.audit.LogHistory;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.log.directory.Federation;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The {@code audit} command. It contacts nothing; a failed check exits with status 1. */
+@Command(name = "audit", description = "Checks the log's hash chain, signatures and epochs offline.")
+public final class AuditCommand implements Callable<Integer> {
+    private record Report(
+            String federationKey,
+            String head,
+            long commandCount,
+            int commitmentCount,
+            int listedCount,
+            int memberCount) {}
+
+    @Option(
+            names = "--log",
+            required = true,
+            paramLabel = "PATH",
+            description = "A file from 'log export', or a replica's data directory.")
+    private Path logPath;
+
+    @Option(
+            names = "--federation",
+            paramLabel = "FILE",
+            description = "The federation's public file. Without it, the log's own key is trusted.")
+    private @Nullable Path federationFile;
+
+    @Mixin
+    private ReportOptions report;
+
+    @Override
+    public Integer call() throws IOException {
+        LogHistory history = LogHistory.load(logPath, federationFile == null ? null : Federation.load(federationFile));
+        Directory directory = history.getDirectory();
+        String federationKey =
+                Base64.getEncoder().encodeToString(directory.getFederation().publicKey());
+        if (federationFile == null) {
+            report.printProgress(
+                    "note: without --federation, check yourself that the federation's key is " + federationKey);
+        }
+        report.printReport(
+                new Report(
+                        federationKey,
+                        directory.getHead().toString(),
+                        history.getCommandCount(),
+                        history.getCommitmentCount(),
+                        directory.getSize(),
+                        directory.getMemberCount()),
+                "The log is valid up to " + directory.getHead() + ":\n" + history.getCommandCount()
+                        + " signed commands, " + history.getCommitmentCount() + " commitments, "
+                        + directory.getMemberCount() + " members, " + directory.getSize() + " listed ASNs.");
+        return ExitCode.OK;
+    }
+}

@@ -1,0 +1,36 @@
+package org.hopproof.cli.log;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.hopproof.log.client.RemoteLogClient;
+import org.hopproof.log.directory.Federation;
+import org.hopproof.log.directory.SigningKey;
+import org.hopproof.net.Environment;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The federation operator's files. */
+final class OperatorOptions {
+    static final String FEDERATION_NAME = "federation.toml";
+    static final String KEY_NAME = "federation.key";
+
+    @Option(names = "--federation", required = true, paramLabel = "FILE", description = "The federation's public file.")
+    Path federationFile;
+
+    @Option(
+            names = "--key",
+            paramLabel = "FILE",
+            description = "The federation's private key. Default: " + KEY_NAME + " beside the public file.")
+    private @Nullable Path keyFile;
+
+    SigningKey loadKey() throws IOException {
+        Federation federation = Federation.load(federationFile);
+        SigningKey key = SigningKey.load(keyFile != null ? keyFile : federationFile.resolveSibling(KEY_NAME));
+        federation.requireKey(key);
+        return key;
+    }
+
+    RemoteLogClient connect() throws IOException {
+        return RemoteLogClient.createForOperator(Federation.load(federationFile), loadKey(), Environment.SYSTEM);
+    }
+}
