@@ -9,6 +9,7 @@ import org.hopproof.core.path.Asn;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.core.verdict.Verdict;
+import org.hopproof.gateway.evidence.EvidenceAudit;
 import org.hopproof.gateway.format.JsonLines;
 import org.hopproof.gateway.format.PrefixText;
 import org.hopproof.gateway.format.ResultJson;
@@ -31,7 +32,8 @@ final class RoutePrinter {
     void printRoute(Route route) throws IOException {
         Result result = requireNonNull(route.result);
         if (isJson) {
-            printJson(route, result);
+            generator.writeStartObject();
+            finishJson(route, result);
         } else if (route.number == 0) {
             printLines("", ResultText.explain(result));
         } else if (result.verdict == Verdict.INVALID) {
@@ -45,8 +47,14 @@ final class RoutePrinter {
         output.write(start + String.join("\n", lines) + "\n");
     }
 
-    private void printJson(Route route, Result result) throws IOException {
+    /** Writes a line of an evidence file. */
+    void saveRoute(Route route) throws IOException {
         generator.writeStartObject();
+        generator.writeNumberField("version", EvidenceAudit.FORMAT_VERSION);
+        finishJson(route, requireNonNull(route.result));
+    }
+
+    private void finishJson(Route route, Result result) throws IOException {
         ResultJson.writeFields(generator, result);
         if (route.number != 0) {
             generator.writeNumberField("line", route.number);

@@ -208,7 +208,7 @@ public final class VerifyCommand implements Callable<Integer> {
                 lastFailure = result;
             }
             if (evidenceFile != null) {
-                saver.printRoute(route);
+                saver.saveRoute(route);
             }
             printer.printRoute(route);
         }

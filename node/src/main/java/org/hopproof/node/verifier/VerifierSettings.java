@@ -1,5 +1,7 @@
 package org.hopproof.node.verifier;
 
+import java.util.Objects;
+
 /**
  * How the verifiers of a host ask and refresh.
  *
@@ -9,4 +11,9 @@ package org.hopproof.node.verifier;
  */
 public record VerifierSettings(Questioning questioning, boolean refreshAtOnce) {
     public static final VerifierSettings DEFAULT = new VerifierSettings(Questioning.ADAPTIVE, false);
+
+    /** A configuration file may leave {@code questioning} out. */
+    public VerifierSettings {
+        questioning = Objects.requireNonNullElse(questioning, Questioning.ADAPTIVE);
+    }
 }
