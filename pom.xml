@@ -22,6 +22,7 @@
     <module>gateway</module>
     <module>lab</module>
     <module>cli</module>
+    <module>benchmarks</module>
   </modules>
 
   <properties>

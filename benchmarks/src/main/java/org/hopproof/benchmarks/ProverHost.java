@@ -1,0 +1,80 @@
+package org.hopproof.benchmarks;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.hopproof.core.policy.Policy;
+import org.hopproof.lab.topology.Topology;
+import org.hopproof.lab.topology.TopologyGenerator;
+import org.hopproof.log.client.InMemoryLog;
+import org.hopproof.log.client.LogMirror;
+import org.hopproof.log.directory.HostRecord;
+import org.hopproof.log.directory.NetworkKeys;
+import org.hopproof.net.Address;
+import org.hopproof.net.Clock;
+import org.hopproof.net.Identity;
+import org.hopproof.node.budget.BudgetSettings;
+import org.hopproof.node.budget.BudgetState;
+import org.hopproof.node.prover.ProverGroup;
+import org.hopproof.node.prover.ProverStatus;
+import org.hopproof.node.store.Provisioning;
+import org.hopproof.node.store.Provisioning.ProvisionedNetwork;
+
+/** The store of one host that runs all networks of a generated topology, admitted to an in-memory log. */
+final class ProverHost implements AutoCloseable {
+    record Link(int prover, int subject, long token) {}
+
+    private final Topology topology;
+    private final Map<Integer, NetworkKeys> keysByAsn = new HashMap<>();
+    private final Path dataDirectory = Files.createTempDirectory("hopproof-benchmark");
+    private final HostRecord record =
+            new HostRecord(new Address("127.0.0.1", 1), Identity.generate().getFingerprint());
+    private final LogMirror mirror;
+
+    ProverHost(int networkCount) throws IOException {
+        topology = TopologyGenerator.generate(networkCount, 1);
+        List<ProvisionedNetwork> networks = Provisioning.provisionHost(dataDirectory, topology.getMemberPolicies());
+        networks.forEach(network -> keysByAsn.put(network.asn(), network.keys()));
+        InMemoryLog log = new InMemoryLog();
+        log.listAsns(topology.getAsns());
+        log.admit(networks.stream().map(ProvisionedNetwork::admission).toList());
+        mirror = LogMirror.start(log, Clock.SYSTEM);
+    }
+
+    /** Adds each neighbor of {@code policy} with its link token. */
+    void addLinks(Policy policy, List<Link> links) {
+        int[] neighbors = policy.getNeighbors();
+        long[] tokens = BudgetState.derive(
+                        Objects.requireNonNull(keysByAsn.get(policy.asn())).toBytes())
+                .createLinkTokens(policy.asn(), neighbors);
+        for (int i = 0; i < neighbors.length; i++) {
+            links.add(new Link(policy.asn(), neighbors[i], tokens[i]));
+        }
+    }
+
+    /** Returns when every network is committed. */
+    ProverGroup startProvers() throws IOException {
+        ProverGroup group = ProverGroup.start(dataDirectory, record, BudgetSettings.DEFAULT, mirror, Clock.SYSTEM);
+        group.whenReady().join();
+        if (!group.countByState().equals(Map.of(ProverStatus.State.READY, topology.getMemberCount()))) {
+            throw new IllegalStateException("not all provers are ready: " + group.countByState());
+        }
+        return group;
+    }
+
+    @Override
+    public void close() throws IOException {
+        mirror.close();
+        try (Stream<Path> files = Files.walk(dataDirectory)) {
+            for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+                Files.delete(file);
+            }
+        }
+    }
+}
