@@ -6,8 +6,8 @@ import org.hopproof.core.crypto.Sha256;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A dense salted Merkle tree with one leaf for each directory index. It stores the levels above the subtrees of 256
- * leaves and recomputes a subtree when an opening needs it. Immutable and thread-safe.
+ * A dense salted Merkle tree with one leaf for each directory index. It stores the levels above the subtrees of about
+ * 250 leaves and recomputes a subtree when an opening needs it. Immutable and thread-safe.
  *
  * <p>{@code asnByIndex} maps a directory index to its ASN. Indices are append-only, so any directory with at least
  * {@code leafCount} entries gives the same result.
@@ -28,7 +28,7 @@ public final class CommitmentTree {
     private CommitmentTree(Leaves leaves) {
         this.leaves = leaves;
         subtreeCount = (leaves.leafCount() - 1) / SubtreeBuilder.MAX_LEAF_COUNT + 1;
-        upperHeight = TreeHasher.getDepth(subtreeCount);
+        upperHeight = TreeLevels.getHeight(subtreeCount);
         upperLevels = new byte[TreeLevels.getLength(subtreeCount, upperHeight)];
     }
 
@@ -66,7 +66,7 @@ public final class CommitmentTree {
         return Arrays.copyOfRange(upperLevels, upperLevels.length - Sha256.LENGTH, upperLevels.length);
     }
 
-    /** Recomputes the subtree of {@code subjectIndex} (511 hashes) and returns the opening. */
+    /** Recomputes the subtree of {@code subjectIndex} (about 500 hashes) and returns the opening. */
     public byte[] createOpening(int subjectIndex, IntUnaryOperator asnByIndex) {
         if (subjectIndex < 0 || subjectIndex >= leaves.leafCount()) {
             throw new IllegalArgumentException(
@@ -99,6 +99,6 @@ public final class CommitmentTree {
                 upperHeight,
                 subjectIndex / SubtreeBuilder.MAX_LEAF_COUNT,
                 output,
-                offset + TreeHasher.SIBLINGS_OFFSET + SubtreeBuilder.getHeight(leaves) * Sha256.LENGTH);
+                offset + TreeHasher.SIBLINGS_OFFSET + SubtreeBuilder.getHeight(leaves) * TreeLevels.SIBLINGS_LENGTH);
     }
 }

@@ -11,11 +11,11 @@ public final class OpeningVerifier {
     public static final int LOCK_LENGTH = TreeHasher.LOCK_LENGTH;
 
     private final TreeHasher hasher = new TreeHasher();
-    private final byte[] children = new byte[2 * Sha256.LENGTH];
+    private final byte[] hash = new byte[Sha256.LENGTH];
 
     /** Returns the length of every opening of a tree with {@code leafCount} leaves, which must be positive. */
     public static int getOpeningLength(int leafCount) {
-        return TreeHasher.SIBLINGS_OFFSET + TreeHasher.getDepth(leafCount) * Sha256.LENGTH;
+        return TreeHasher.SIBLINGS_OFFSET + TreeLevels.getHeight(leafCount) * TreeLevels.SIBLINGS_LENGTH;
     }
 
     /** Returns the provider bit of the opening at {@code offset}. It is proven only by {@link #verifyOpening}. */
@@ -50,20 +50,18 @@ public final class OpeningVerifier {
         }
         int position = subjectIndex;
         hasher.selectTree(network, epoch);
-        hasher.hashLeaf(
-                subject, opening[offset], opening, offset + TreeHasher.SALT_OFFSET, children, getChildOffset(position));
-        for (int sibling = offset + TreeHasher.SIBLINGS_OFFSET; sibling < offset + length; sibling += Sha256.LENGTH) {
-            System.arraycopy(opening, sibling, children, getChildOffset(position ^ 1), Sha256.LENGTH);
-            position >>>= 1;
-            hasher.hashNode(children, 0, children, getChildOffset(position));
+        hasher.hashLeaf(subject, opening[offset], opening, offset + TreeHasher.SALT_OFFSET, hash, 0);
+        for (int i = TreeHasher.SIBLINGS_OFFSET; i < length; i += TreeLevels.SIBLINGS_LENGTH) {
+            hasher.hashParent(hash, position, opening, offset + i);
+            position /= TreeLevels.ARITY;
         }
-        return Arrays.equals(children, 0, Sha256.LENGTH, root, 0, root.length);
+        return Arrays.equals(hash, root);
     }
 
     /** Returns whether the peer key at {@code keyOffset} hashes to the lock at {@code lockOffset}. */
     public boolean verifyPeerKey(byte[] lock, int lockOffset, byte[] key, int keyOffset) {
-        hasher.hashPeerKey(key, keyOffset, children, 0);
-        return Arrays.equals(children, 0, LOCK_LENGTH, lock, lockOffset, lockOffset + LOCK_LENGTH);
+        hasher.hashPeerKey(key, keyOffset, hash, 0);
+        return Arrays.equals(hash, 0, LOCK_LENGTH, lock, lockOffset, lockOffset + LOCK_LENGTH);
     }
 
     /**
@@ -72,11 +70,7 @@ public final class OpeningVerifier {
      */
     public boolean verifyPeerClaim(
             byte[] lock, int lockOffset, byte[] maskedKey, int maskedKeyOffset, byte[] pad, int padOffset) {
-        PeerClaims.applyPad(maskedKey, maskedKeyOffset, pad, padOffset, children, Sha256.LENGTH);
-        return verifyPeerKey(lock, lockOffset, children, Sha256.LENGTH);
-    }
-
-    private static int getChildOffset(int position) {
-        return (position & 1) * Sha256.LENGTH;
+        PeerClaims.applyPad(maskedKey, maskedKeyOffset, pad, padOffset, hash, 0);
+        return verifyPeerKey(lock, lockOffset, hash, 0);
     }
 }

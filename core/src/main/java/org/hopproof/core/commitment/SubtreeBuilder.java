@@ -7,8 +7,10 @@ import org.hopproof.core.crypto.Sha256;
 
 /** Hashes one subtree at a time in scratch buffers that fit the L1 cache. Each thread has its own instance. */
 final class SubtreeBuilder {
-    static final int MAX_HEIGHT = 8;
-    static final int MAX_LEAF_COUNT = 1 << MAX_HEIGHT;
+    /** The height of the smallest full subtree with at least 200 leaves: 8 for a binary tree. */
+    static final int MAX_HEIGHT = TreeLevels.getHeight(200);
+
+    static final int MAX_LEAF_COUNT = (int) Math.pow(TreeLevels.ARITY, MAX_HEIGHT);
 
     private static final long LEAF_DOMAIN = 0;
     private static final long PADDING_DOMAIN = 1;
@@ -34,7 +36,7 @@ final class SubtreeBuilder {
     }
 
     static int getHeight(Leaves leaves) {
-        return Math.min(MAX_HEIGHT, TreeHasher.getDepth(leaves.leafCount()));
+        return Math.min(MAX_HEIGHT, TreeLevels.getHeight(leaves.leafCount()));
     }
 
     /** Replaces the scratch buffers' content with the subtree at {@code subtreeIndex}. */
@@ -87,19 +89,17 @@ final class SubtreeBuilder {
     void hashLevels(byte[] seed, byte[] nodes, int nodeCount, int firstLevel, int levelCount) {
         int childOffset = 0;
         for (int level = firstLevel; level < firstLevel + levelCount; level++) {
-            int parentOffset = childOffset + TreeLevels.roundUpToEven(nodeCount) * Sha256.LENGTH;
-            if (nodeCount % 2 == 1) {
+            int paddingOffset = childOffset + nodeCount * Sha256.LENGTH;
+            nodeCount = TreeLevels.getParentCount(nodeCount);
+            int parentOffset = childOffset + nodeCount * TreeLevels.CHILDREN_LENGTH;
+            if (paddingOffset < parentOffset) {
+                long blockIndex = level * BLOCKS_PER_ITEM * (TreeLevels.ARITY - 1);
                 keyStream.readBytes(
-                        seed,
-                        PADDING_DOMAIN,
-                        level * BLOCKS_PER_ITEM,
-                        nodes,
-                        parentOffset - Sha256.LENGTH,
-                        Sha256.LENGTH);
+                        seed, PADDING_DOMAIN, blockIndex, nodes, paddingOffset, parentOffset - paddingOffset);
             }
-            nodeCount = TreeLevels.roundUpToEven(nodeCount) / 2;
             for (int i = 0; i < nodeCount; i++) {
-                hasher.hashNode(nodes, childOffset + 2 * i * Sha256.LENGTH, nodes, parentOffset + i * Sha256.LENGTH);
+                hasher.hashNode(
+                        nodes, childOffset + i * TreeLevels.CHILDREN_LENGTH, nodes, parentOffset + i * Sha256.LENGTH);
             }
             childOffset = parentOffset;
         }

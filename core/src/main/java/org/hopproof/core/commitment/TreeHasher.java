@@ -25,7 +25,7 @@ final class TreeHasher {
 
     private final Sha256 sha256 = new Sha256();
     private final byte[] leafInput = new byte[14 + LEAF_SECRET_LENGTH];
-    private final byte[] nodeInput = new byte[1 + 2 * Sha256.LENGTH];
+    private final byte[] nodeInput = new byte[1 + TreeLevels.CHILDREN_LENGTH];
     private final byte[] lockInput = new byte[1 + PeerClaims.KEY_LENGTH];
     private final byte[] lockOutput = new byte[Sha256.LENGTH];
 
@@ -33,11 +33,6 @@ final class TreeHasher {
         leafInput[0] = LEAF_TAG;
         nodeInput[0] = NODE_TAG;
         lockInput[0] = LOCK_TAG;
-    }
-
-    /** Returns the number of sibling hashes in each opening. */
-    static int getDepth(int leafCount) {
-        return Integer.SIZE - Integer.numberOfLeadingZeros(leafCount - 1);
     }
 
     /** Sets the fields that all leaves of one tree share. */
@@ -53,10 +48,22 @@ final class TreeHasher {
         sha256.hash(leafInput, 0, leafInput.length, output, outputOffset);
     }
 
-    /** Hashes the two adjacent children at {@code offset}. {@code output} may overlap them. */
+    /** Hashes the adjacent children at {@code offset}. {@code output} may overlap them. */
     void hashNode(byte[] children, int offset, byte[] output, int outputOffset) {
-        System.arraycopy(children, offset, nodeInput, 1, 2 * Sha256.LENGTH);
+        System.arraycopy(children, offset, nodeInput, 1, TreeLevels.CHILDREN_LENGTH);
         sha256.hash(nodeInput, 0, nodeInput.length, output, outputOffset);
+    }
+
+    /** Replaces {@code node}, which is at {@code position} in its level, with the hash of its parent. */
+    void hashParent(byte[] node, int position, byte[] siblings, int siblingsOffset) {
+        int ownOffset = TreeLevels.getChildOffset(position);
+        // Copies of constant length at computed offsets, since a branch on the position would be mispredicted.
+        for (int offset = 0; offset < TreeLevels.SIBLINGS_LENGTH; offset += Sha256.LENGTH) {
+            int shift = (ownOffset - offset - 1) >> 31 & Sha256.LENGTH;
+            System.arraycopy(siblings, siblingsOffset + offset, nodeInput, 1 + offset + shift, Sha256.LENGTH);
+        }
+        System.arraycopy(node, 0, nodeInput, 1 + ownOffset, Sha256.LENGTH);
+        sha256.hash(nodeInput, 0, nodeInput.length, node, 0);
     }
 
     /** Writes the lock of a peer key. {@code output} may overlap {@code key}. */

@@ -2,6 +2,7 @@ package org.hopproof.core.commitment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.hopproof.core.commitment.TreeLevels.ARITY;
 
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
@@ -69,7 +70,7 @@ class CommitmentTreeTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3, 5, 129, 255, 256, 257, 512, 513, 769, 1300})
+    @ValueSource(ints = {1, 2, 3, 5, 129, 243, 244, 255, 256, 257, 512, 513, 769, 1300})
     void opensEveryLeafWithItsCommittedAnswer(int leafCount) {
         CommitmentTree tree = buildMixedTree(EPOCH, leafCount);
         List<byte[]> openings = createAllOpenings(tree.getLeaves());
@@ -112,16 +113,14 @@ class CommitmentTreeTest {
                     .array()));
         }
         for (int height = 0; level.size() > 1; height++) {
-            if (level.size() % 2 == 1) {
-                level.add(aes.doFinal(createCounterBlocks(1, height)));
+            for (int i = 0; level.size() % ARITY != 0; i++) {
+                level.add(aes.doFinal(createCounterBlocks(1, height * (ARITY - 1L) + i)));
             }
             List<byte[]> parents = new ArrayList<>();
-            for (int i = 0; i < level.size(); i += 2) {
-                parents.add(sha256.digest(ByteBuffer.allocate(65)
-                        .put((byte) 0x11)
-                        .put(level.get(i))
-                        .put(level.get(i + 1))
-                        .array()));
+            for (int i = 0; i < level.size(); i += ARITY) {
+                sha256.update((byte) 0x11);
+                level.subList(i, i + ARITY).forEach(sha256::update);
+                parents.add(sha256.digest());
             }
             level = parents;
         }
@@ -184,15 +183,21 @@ class CommitmentTreeTest {
 
     @Test
     void hasOpeningsWhoseLengthAndShapeDoNotDependOnThePolicy() {
+        int height = 0;
+        int siblingCount = 0;
+        for (int count = 600; count > 1; count = (count + ARITY - 1) / ARITY, height++) {
+            // A node whose siblings are all padding is in no opening.
+            siblingCount += (count + ARITY - 1) / ARITY * ARITY - (count % ARITY == 1 ? 1 : 0);
+        }
+        int expectedHeight = height;
         int[] none = {};
         int[] all = IntStream.range(0, 600).toArray();
         for (Leaves leaves : List.of(
                 createLeaves(1, 600, none, none), createLeaves(2, 600, all, none), createLeaves(3, 600, none, all))) {
             List<byte[]> openings = createAllOpenings(leaves);
-            assertThat(openings).allMatch(opening -> opening.length == 1 + 16 + 16 + 10 * 32);
-            // 600 salts, 600 locks and two halves of each of the 1,202 siblings: no field is constant or repeated.
-            assertThat(collectBlocks(openings))
-                    .hasSize(2 * 600 + 2 * (600 + 300 + 150 + 75 + 38 + 19 + 10 + 5 + 3 + 2));
+            assertThat(openings).allMatch(opening -> opening.length == 33 + expectedHeight * (ARITY - 1) * 32);
+            // Each salt, each lock and each half of a sibling is distinct: no field is constant or repeated.
+            assertThat(collectBlocks(openings)).hasSize(2 * 600 + 2 * siblingCount);
         }
     }
 
