@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.hopproof.cli.member.ReportOptions;
+import org.hopproof.gateway.evidence.EvidenceAudit;
 import org.hopproof.log.audit.LogHistory;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.Federation;
@@ -15,7 +17,9 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The {@code audit} command. It contacts nothing; a failed check exits with status 1. */
-@Command(name = "audit", description = "Checks the log's hash chain, signatures and epochs offline.")
+@Command(
+        name = "audit",
+        description = "Checks the log's hash chain, signatures and epochs offline, and saved evidence against it.")
 public final class AuditCommand implements Callable<Integer> {
     private record Report(
             String federationKey,
@@ -23,7 +27,8 @@ public final class AuditCommand implements Callable<Integer> {
             long commandCount,
             int commitmentCount,
             int listedCount,
-            int memberCount) {}
+            int memberCount,
+            EvidenceAudit.@Nullable Report evidence) {}
 
     @Option(
             names = "--log",
@@ -38,6 +43,12 @@ public final class AuditCommand implements Callable<Integer> {
             description = "The federation's public file. Without it, the log's own key is trusted.")
     private @Nullable Path federationFile;
 
+    @Option(
+            names = "--evidence",
+            paramLabel = "FILE",
+            description = "Results saved by 'verify --evidence'. Checks each proof and recomputes each verdict.")
+    private @Nullable Path evidenceFile;
+
     @Mixin
     private ReportOptions report;
 
@@ -51,6 +62,7 @@ public final class AuditCommand implements Callable<Integer> {
             report.printProgress(
                     "note: without --federation, check yourself that the federation's key is " + federationKey);
         }
+        EvidenceAudit.Report evidence = evidenceFile == null ? null : EvidenceAudit.checkFile(evidenceFile, history);
         report.printReport(
                 new Report(
                         federationKey,
@@ -58,10 +70,22 @@ public final class AuditCommand implements Callable<Integer> {
                         history.getCommandCount(),
                         history.getCommitmentCount(),
                         directory.getSize(),
-                        directory.getMemberCount()),
+                        directory.getMemberCount(),
+                        evidence),
                 "The log is valid up to " + directory.getHead() + ":\n" + history.getCommandCount()
                         + " signed commands, " + history.getCommitmentCount() + " commitments, "
-                        + directory.getMemberCount() + " members, " + directory.getSize() + " listed ASNs.");
-        return ExitCode.OK;
+                        + directory.getMemberCount() + " members, " + directory.getSize() + " listed ASNs."
+                        + describeEvidence(evidence));
+        return evidence == null || evidence.failures().isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
+    }
+
+    private static String describeEvidence(EvidenceAudit.@Nullable Report evidence) {
+        if (evidence == null) {
+            return "";
+        }
+        return "\nEvidence: " + evidence.confirmedCount() + " results confirmed with " + evidence.proofCount()
+                + " proofs, " + evidence.unprovenCount() + " refused or without citations, "
+                + evidence.failures().size() + " failed."
+                + evidence.failures().stream().map(failure -> "\n  " + failure).collect(Collectors.joining());
     }
 }

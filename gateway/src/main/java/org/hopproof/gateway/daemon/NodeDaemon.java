@@ -50,7 +50,6 @@ public final class NodeDaemon implements Closeable {
     private final Host host;
     private final StreamServer streamServer;
     private final HttpServer httpServer;
-    private final CompletableFuture<Void> ready = new CompletableFuture<>();
 
     private NodeDaemon(
             NodeConfig config,
@@ -69,7 +68,9 @@ public final class NodeDaemon implements Closeable {
                 threadCount,
                 config.budget,
                 config.verifier);
-        host = Host.start(settings, logClient, environment);
+        WarmUp warmUp = new WarmUp(Duration.ofSeconds(config.warmUpSeconds), config.verifier, environment);
+        resources.push(warmUp);
+        host = Host.start(settings, logClient, environment, warmUp::start);
         resources.push(host);
         Transport streamTransport = new Transport(
                 "stream", Math.max(1, threadCount / VERIFIER_LOOPS_PER_STREAM_LOOP), environment.interceptor());
@@ -84,15 +85,6 @@ public final class NodeDaemon implements Closeable {
         for (BmpSettings bmp : config.bmp) {
             resources.push(BmpListener.start(bmp, getVerifier("bmp", bmp.asn())));
         }
-        WarmUp warmUp = new WarmUp(Duration.ofSeconds(config.warmUpSeconds), config.verifier, environment);
-        resources.push(warmUp);
-        host.whenReady().thenCompose(unused -> warmUp.start()).whenComplete((unused, failure) -> {
-            if (failure == null) {
-                ready.complete(null);
-            } else {
-                ready.completeExceptionally(failure);
-            }
-        });
     }
 
     /** Opens every listener and returns without waiting for the log. A failed start leaves nothing open. */
@@ -156,7 +148,7 @@ public final class NodeDaemon implements Closeable {
 
     /** Completes when the host is ready and the warm-up has ended. Requests are served before that, more slowly. */
     public CompletableFuture<Void> whenReady() {
-        return ready.copy();
+        return host.whenReady();
     }
 
     public Host getHost() {
@@ -182,7 +174,6 @@ public final class NodeDaemon implements Closeable {
     /** Closes the listeners first and the store last. Everything that was acknowledged is already on disk. */
     @Override
     public synchronized void close() {
-        ready.cancel(false);
         closeResources(resources);
     }
 

@@ -92,7 +92,8 @@ public record HostStatus(
         }
         CompletableFuture<Void> started = host.whenReady();
         if (problems.isEmpty() && (!started.isDone() || started.isCompletedExceptionally())) {
-            problems.add(started.isDone() ? "the host failed to start" : "connecting to the other hosts");
+            problems.add(
+                    started.isDone() ? "the host failed to start" : "connecting to the other hosts, or warming up");
         }
         return problems;
     }

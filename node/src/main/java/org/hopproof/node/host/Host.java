@@ -8,6 +8,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.hopproof.log.client.LogClient;
 import org.hopproof.log.client.LogMirror;
@@ -45,13 +46,20 @@ public final class Host implements Closeable {
     private final ProverGroup provers;
     private final VerifierGroup verifiers;
     private final List<Node> nodes;
+    private final Supplier<CompletableFuture<Void>> warmUp;
     private final CompletableFuture<Void> ready = new CompletableFuture<>();
 
     /** Empty until the constructor has finished, which is after the listener has opened. */
     private volatile Int2ObjectOpenHashMap<Node> nodesByAsn = new Int2ObjectOpenHashMap<>();
 
-    private Host(HostSettings settings, LogClient logClient, Environment environment, Deque<Runnable> cleanUps)
+    private Host(
+            HostSettings settings,
+            LogClient logClient,
+            Environment environment,
+            Supplier<CompletableFuture<Void>> warmUp,
+            Deque<Runnable> cleanUps)
             throws IOException {
+        this.warmUp = warmUp;
         identity = settings.identity();
         clock = environment.clock();
         transport = new Transport("host", settings.threadCount(), environment.interceptor());
@@ -89,9 +97,19 @@ public final class Host implements Closeable {
 
     /** Opens the listener and returns without waiting for the log. Closing the host leaves {@code logClient} open. */
     public static Host start(HostSettings settings, LogClient logClient, Environment environment) throws IOException {
+        return start(settings, logClient, environment, () -> CompletableFuture.completedFuture(null));
+    }
+
+    /** Calls {@code warmUp}, which must not block, as the last step before the host is ready. */
+    public static Host start(
+            HostSettings settings,
+            LogClient logClient,
+            Environment environment,
+            Supplier<CompletableFuture<Void>> warmUp)
+            throws IOException {
         Deque<Runnable> cleanUps = new ArrayDeque<>();
         try {
-            return new Host(settings, logClient, environment, cleanUps);
+            return new Host(settings, logClient, environment, warmUp, cleanUps);
         } catch (IOException | RuntimeException e) {
             cleanUps.forEach(Runnable::run);
             throw e;
@@ -179,7 +197,7 @@ public final class Host implements Closeable {
                 .count();
         int connectedCount = getConnectedHostCount();
         if (connectedCount >= hostCount || idlePollCount >= MAX_IDLE_POLL_COUNT) {
-            ready.complete(null);
+            warmUp.get().whenComplete((unused, failure) -> ready.complete(null));
         } else if (!ready.isDone()) {
             transport
                     .getNextEventLoop()
