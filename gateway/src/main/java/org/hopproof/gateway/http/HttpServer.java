@@ -45,6 +45,7 @@ public final class HttpServer implements AutoCloseable {
         verdicts.addTo(dispatcher);
         new StatusEndpoints(host, verdicts, security.isTlsOnly()).addTo(dispatcher);
         PolicyEndpoints.createEndpoints().forEach(dispatcher::addEndpoint);
+        BudgetEndpoints.createEndpoints().forEach(dispatcher::addEndpoint);
         addResource("/", "index.html", "text/html");
         addResource("/page.css", "page.css", "text/css");
         addResource("/page.js", "page.js", "text/javascript");
