@@ -33,7 +33,10 @@ public final class LabCommand {
         @Mixin
         CommonOptions common;
 
-        @Parameters(paramLabel = "NAME", description = "A process from 'lab status', such as host-0 or log-1.")
+        @Parameters(
+                paramLabel = "NAME",
+                description =
+                        "A process from 'lab status', such as host-0 or log-1. restart and heal also take '*' for all.")
         String name;
     }
 
@@ -60,7 +63,12 @@ public final class LabCommand {
     @Command(name = "restart", description = "Starts a process again on its data, and waits until it is ready.")
     void restartProcess(@Mixin Target target) throws IOException {
         applyFault(target, (lab, name) -> {
-            if (!lab.restart(name)) {
+            if (name.equals(Lab.ANY_PROCESS)) {
+                lab.stop();
+                lab.heal(name);
+                lab.startStoppedProcesses();
+                lab.awaitAllReady(spec.commandLine().getErr()::println);
+            } else if (!lab.restart(name)) {
                 spec.commandLine()
                         .getErr()
                         .println(name + " has started, and becomes ready once it reaches a quorum of the log");

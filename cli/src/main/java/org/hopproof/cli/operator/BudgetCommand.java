@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.Collectors;
 import org.hopproof.cli.TargetOptions;
 import org.hopproof.core.BadInputException;
@@ -45,56 +44,6 @@ public final class BudgetCommand {
         }
     }
 
-    static final class SettingsOptions {
-        @Option(
-                names = "--guess-limit",
-                paramLabel = "N",
-                description =
-                        "Wrong guesses of all queriers together in 30 days. 0 answers only questions with a token.")
-        private @Nullable Integer guessLimit;
-
-        @Option(names = "--querier-guess-limit", paramLabel = "N", description = "The same for one querier.")
-        private @Nullable Integer querierGuessLimit;
-
-        @Option(
-                names = "--public-threshold",
-                paramLabel = "N",
-                description = "Distinct queriers after which a link is exempt from both limits. 0 exempts none.")
-        private @Nullable Integer publicThreshold;
-
-        @Option(
-                names = "--disclosure-limit",
-                paramLabel = "N|none",
-                description = "Cap on the providers and peers disclosed, with or without a token.")
-        private @Nullable String disclosureLimit;
-
-        @Option(names = "--from-config", description = "Returns to the settings of the node's configuration file.")
-        private boolean isFromConfig;
-
-        boolean hasLimit() {
-            return guessLimit != null
-                    || querierGuessLimit != null
-                    || publicThreshold != null
-                    || disclosureLimit != null;
-        }
-
-        BudgetSettings applyTo(BudgetSettings current) {
-            return new BudgetSettings(
-                    Objects.requireNonNullElse(guessLimit, current.guessLimit()),
-                    Objects.requireNonNullElse(querierGuessLimit, current.querierGuessLimit()),
-                    Objects.requireNonNullElse(publicThreshold, current.publicThreshold()),
-                    disclosureLimit == null ? current.disclosureLimit() : parseDisclosureLimit(disclosureLimit));
-        }
-
-        private static @Nullable Integer parseDisclosureLimit(String text) {
-            try {
-                return text.equalsIgnoreCase("none") ? null : Integer.valueOf(text);
-            } catch (NumberFormatException e) {
-                throw new BadInputException("--disclosure-limit '" + text + "' is neither an integer nor 'none'", e);
-            }
-        }
-    }
-
     @Command(name = "show", description = "Prints the limits, what is spent and by whom.")
     void showBudget(@Mixin CommonOptions options) throws IOException {
         sendRequest(options, HttpMethod.GET, "budget", null);
@@ -120,11 +69,16 @@ public final class BudgetCommand {
     @Command(
             name = "set",
             description = "Changes limits at once. They outlast restarts and override the configuration.")
-    void setLimits(@Mixin CommonOptions options, @Mixin SettingsOptions settings) throws IOException {
-        if (settings.hasLimit() == settings.isFromConfig) {
+    void setLimits(
+            @Mixin CommonOptions options,
+            @Mixin BudgetLimitOptions settings,
+            @Option(names = "--from-config", description = "Returns to the settings of the node's configuration file.")
+                    boolean isFromConfig)
+            throws IOException {
+        if (settings.hasLimit() == isFromConfig) {
             throw new BadInputException("give either --from-config or at least one limit, such as --guess-limit 0");
         }
-        if (settings.isFromConfig) {
+        if (isFromConfig) {
             sendRequest(options, HttpMethod.DELETE, "budget/settings", null);
             return;
         }

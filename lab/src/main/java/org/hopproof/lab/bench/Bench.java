@@ -12,6 +12,7 @@ import org.hopproof.lab.topology.Topology;
 import org.hopproof.lab.topology.TopologyGenerator;
 import org.hopproof.lab.topology.UpdatePlan;
 import org.hopproof.lab.workload.Workload.Operation;
+import org.hopproof.node.verifier.VerifierSettings;
 
 /** Runs a {@link Scenario}, either self-contained or as one of the workers of a deployment. */
 public final class Bench {
@@ -43,7 +44,8 @@ public final class Bench {
         if (parameters.scenario != Scenario.HUB_CHANGE || !parameters.hasControl) {
             return report;
         }
-        options.refreshAtOnce = true;
+        options.hostConfigurer = options.hostConfigurer.andThen(
+                (host, config) -> config.verifier = new VerifierSettings(config.verifier.questioning(), true));
         try (Lab lab = Lab.createTemporary(topology, options)) {
             BenchRun control = new BenchRun(lab, lab::getProcesses, parameters, 0);
             HubChange.run(control, true);

@@ -2,12 +2,8 @@ package org.hopproof.lab.cluster;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * Ends a lab when it is closed or when this JVM shuts down. If this JVM is killed instead, the lab's processes notice
@@ -40,16 +36,6 @@ final class Cleanup implements AutoCloseable {
                 () -> processes.stream().noneMatch(ProcessId::checkAlive));
     }
 
-    static void deleteTree(Path root) throws IOException {
-        if (Files.exists(root)) {
-            try (Stream<Path> paths = Files.walk(root)) {
-                for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-                    Files.delete(path);
-                }
-            }
-        }
-    }
-
     /** Starts a process, unless the lab has ended: the shutdown hook runs beside the launcher. */
     synchronized void startProcess(ProcessControl control) throws IOException {
         if (hasEnded) {
@@ -59,7 +45,7 @@ final class Cleanup implements AutoCloseable {
     }
 
     /** Lets the processes outlive this JVM. */
-    void cancel() throws IOException {
+    void detach() throws IOException {
         files.deleteOwner();
         removeShutdownHook();
     }
@@ -84,7 +70,7 @@ final class Cleanup implements AutoCloseable {
             killProcesses(files);
             files.deleteOwner();
             if (isTemporary) {
-                deleteTree(files.directory());
+                FileTrees.delete(files.directory());
             }
         }
     }

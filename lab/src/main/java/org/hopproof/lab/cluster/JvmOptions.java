@@ -9,55 +9,53 @@ import java.util.stream.Collectors;
 
 /** The JVM options of every daemon that a lab or a deployment starts. */
 public final class JvmOptions {
+    /** Leaves out the optimizing compiler, whose work outweighs its gain in a short, lightly loaded run. */
+    public static final List<String> QUICK_START =
+            List.of("-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=2", "-XX:-UseTransparentHugePages");
+
     private static final long MIB = 1 << 20;
-    private static final long BASE_HOST_HEAP = 384 * MIB;
+    private static final long BASE_HOST_HEAP = 1024 * MIB;
     private static final long BASE_REPLICA_HEAP = 256 * MIB;
 
     /** A network's upper tree levels, budget and verifier state. */
     private static final long HEAP_PER_NETWORK = 160 * 1024;
 
     /** A directory entry in a mirror or a replica, with the log entries that built it. */
-    private static final long HEAP_PER_LISTED_ASN = 4 * 1024;
+    private static final long HEAP_PER_LISTED_ASN = 8 * 1024;
 
     private JvmOptions() {}
 
     /**
-     * Returns the heap that a process needs when idle or under steady load.
+     * Returns the command that starts one process on the JDK of this process, up to its main class.
      *
      * @param networkCount the networks that the process runs; 0 for a log replica
-     * @param listedAsnCount the size of the directory
+     * @param coreCount its share of the machine's cores
      */
-    public static long estimateHeapBytes(ProcessKind kind, int networkCount, int listedAsnCount) {
-        return (kind == ProcessKind.HOST ? BASE_HOST_HEAP : BASE_REPLICA_HEAP)
+    static List<String> createCommand(
+            ProcessKind kind, int networkCount, int listedAsnCount, int coreCount, LabOptions options) {
+        long heapBytes = (kind == ProcessKind.HOST ? BASE_HOST_HEAP : BASE_REPLICA_HEAP)
                 + HEAP_PER_NETWORK * networkCount
                 + HEAP_PER_LISTED_ASN * listedAsnCount;
-    }
-
-    /** Returns the options for a process that has {@code coreCount} cores. Later options override earlier ones. */
-    public static List<String> createOptions(long heapBytes, int coreCount) {
-        return List.of(
+        List<String> command = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-Xmx" + heapBytes / MIB + "m",
+                "-XX:InitialRAMPercentage=0",
                 "-XX:+UseG1GC",
                 "-XX:MaxGCPauseMillis=20",
                 "-XX:+UseTransparentHugePages",
-                "-XX:ActiveProcessorCount=" + Math.max(2, coreCount),
+                "-XX:ActiveProcessorCount=" + coreCount,
                 "-XX:+ExitOnOutOfMemoryError",
-                "-XX:-UsePerfData",
                 "--enable-native-access=ALL-UNNAMED",
-                "-Dio.netty.leakDetection.level=disabled");
-    }
-
-    /** Returns the command that runs {@code mainClass} on the JDK of this process. */
-    public static List<String> createCommand(List<String> options, String classPath, String mainClass) {
-        List<String> command = new ArrayList<>();
-        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.addAll(options);
-        command.addAll(List.of("-cp", classPath, mainClass));
+                "-Dio.netty.leakDetection.level=disabled",
+                "-Dorg.slf4j.simpleLogger.showDateTime=true",
+                "-Dorg.slf4j.simpleLogger.dateTimeFormat=HH:mm:ss.SSS"));
+        command.addAll(options.jvmOptions);
+        command.addAll(List.of("-cp", options.classPath, options.mainClass));
         return command;
     }
 
     /** Returns the class path of this process, valid in any working directory. */
-    public static String getCurrentClassPath() {
+    static String getCurrentClassPath() {
         return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator, -1))
                 .filter(entry -> !entry.isEmpty())
                 .map(entry -> Path.of(entry).toAbsolutePath().toString())

@@ -6,17 +6,16 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.UnaryOperator;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
 import org.hopproof.gateway.stream.ClientProfile;
-import org.hopproof.lab.cluster.LabFiles.Report;
 import org.hopproof.lab.cluster.ProcessStatus.State;
 import org.hopproof.lab.topology.Topology;
 import org.hopproof.lab.topology.TopologyFiles;
@@ -31,58 +30,84 @@ public final class Lab implements Cluster, AutoCloseable {
     /** Stands for every process in {@link #block}, {@link #delay} and {@link #heal}. */
     public static final String ANY_PROCESS = "*";
 
-    static final Duration READY_TIMEOUT = Duration.ofMinutes(10);
-    private static final Duration FAULT_TIMEOUT = Duration.ofSeconds(60);
-
     private final LabFiles files;
-    private final List<HostSpec> hosts;
-    private final Map<String, ProcessControl> controls = new LinkedHashMap<>();
+    private final Roster roster;
+    private final ProcessGroup group;
+    private final @Nullable Cleanup cleanup;
+    private final Map<String, HostSpec> hosts = new LinkedHashMap<>();
     private final Int2ObjectMap<HostSpec> hostsByAsn = new Int2ObjectOpenHashMap<>();
     private @Nullable Topology topology;
-    private volatile @Nullable Cleanup cleanup;
 
-    private Lab(LabFiles files, Manifest manifest, @Nullable Topology topology) {
+    private Lab(LabFiles files, @Nullable Topology topology, @Nullable Cleanup cleanup) throws IOException {
         this.files = files;
         this.topology = topology;
-        hosts = manifest.hosts();
-        manifest.launches().forEach(launch -> controls.put(launch.name(), new ProcessControl(files, launch)));
-        for (HostSpec host : hosts) {
-            for (int asn : host.asns()) {
-                hostsByAsn.put(asn, host);
+        this.cleanup = cleanup;
+        Manifest manifest = Manifest.load(files);
+        roster = manifest.roster();
+        group = new ProcessGroup(files, manifest);
+        for (ProcessControl control : group.getControls()) {
+            if (control.getKind() == ProcessKind.HOST) {
+                HostSpec host = files.getProcessDirectory(control.getName()).readHostSpec();
+                hosts.put(host.name(), host);
+                IntStream.of(host.asns()).forEach(asn -> hostsByAsn.put(asn, host));
             }
         }
     }
 
     /**
-     * Starts a lab and returns when every network is committed and every host is ready. {@code directory} must be
-     * absent, empty or hold a stopped lab, which is replaced. A failed or interrupted start leaves no process.
+     * Starts a lab and returns when every network is committed and every host is ready. A stopped lab in {@code
+     * directory} is replaced. A failed or interrupted start leaves no process.
      */
     public static Lab create(Path directory, Topology topology, LabOptions options) throws IOException {
-        return launchLab(directory, false, topology, options);
+        return launchLab(directory, topology, options);
     }
 
     /** Starts a lab in a temporary directory, which {@link #close} deletes. */
     public static Lab createTemporary(Topology topology, LabOptions options) throws IOException {
-        return launchLab(Files.createTempDirectory("hopproof-lab-"), true, topology, options);
+        return launchLab(null, topology, options);
     }
 
-    private static Lab launchLab(Path directory, boolean isTemporary, Topology topology, LabOptions options)
-            throws IOException {
-        LabFiles files = new LabFiles(directory.toAbsolutePath().normalize());
-        Cleanup cleanup = new Launcher(files, topology, options).launch(isTemporary);
-        Lab lab = new Lab(files, Manifest.load(files), topology);
-        if (options.isDetached) {
-            cleanup.cancel();
-        } else {
-            lab.cleanup = cleanup;
+    private static Lab launchLab(@Nullable Path directory, Topology topology, LabOptions options) throws IOException {
+        try (PortBlock ports = PortBlock.reserve(LabInstaller.countPorts(topology, options))) {
+            LabFiles files = LabFiles.of(directory != null ? directory : Files.createTempDirectory("hopproof-lab-"));
+            LabInstaller installer = new LabInstaller(files, options);
+            installer.prepareDirectory();
+            Cleanup cleanup = new Cleanup(files, directory == null);
+            try {
+                options.progress.accept("Creating the keys of " + topology.getMemberCount() + " networks");
+                installer.installTopology(topology, ports);
+                Lab lab = new Lab(files, topology, options.isDetached ? null : cleanup);
+                options.progress.accept(
+                        "Starting " + lab.getHostCount() + " hosts and " + options.replicaCount + " log replicas");
+                for (ProcessControl control : lab.group.getControls()) {
+                    cleanup.startProcess(control);
+                }
+                lab.awaitAllReady(options.progress);
+                if (options.isDetached) {
+                    cleanup.detach();
+                }
+                return lab;
+            } catch (IOException | RuntimeException e) {
+                cleanup.close();
+                throw e;
+            }
         }
-        return lab;
+    }
+
+    /**
+     * Makes {@code directory} a stopped lab that holds part of a federation: copies of the process directories {@code
+     * names} from {@code source}. If it is a lab already, its data is kept and only the JVM options are renewed.
+     */
+    public static Lab install(Path directory, Roster roster, Path source, List<String> names, LabOptions options)
+            throws IOException {
+        LabFiles files = LabFiles.of(directory);
+        new LabInstaller(files, options).installCopies(roster, source, names);
+        return new Lab(files, null, null);
     }
 
     /** Opens an existing lab, running or not. Closing the result leaves its processes alone. */
     public static Lab open(Path directory) throws IOException {
-        LabFiles files = new LabFiles(directory.toAbsolutePath().normalize());
-        return new Lab(files, Manifest.load(files), null);
+        return new Lab(LabFiles.of(directory), null, null);
     }
 
     public Path getDirectory() {
@@ -91,20 +116,26 @@ public final class Lab implements Cluster, AutoCloseable {
 
     /** Returns the public federation file, which a log client needs. */
     public Path getFederationFile() {
-        return files.directory().resolve("federation.toml");
+        return files.getProcessDirectory(group.getControls().iterator().next().getName())
+                .getFederationFile();
+    }
+
+    /** Returns the federation's private key, with which a client reads the log or admits a member. */
+    public Path getFederationKeyFile() {
+        return new Enrollment(files.getProcessDirectory(ProcessKind.LOG.formatName(0))).getFederationKeyFile();
     }
 
     public Path getDataDirectory(String name) {
-        return files.directory().resolve(getControl(name).getName()).resolve("data");
+        return files.getProcessDirectory(group.getControl(name).getName()).getDataDirectory();
     }
 
     /** Returns the file with the standard output and error of every start of the process {@code name}. */
     public Path getOutputFile(String name) {
-        return files.getOutputFile(getControl(name).getName());
+        return files.getOutputFile(group.getControl(name).getName());
     }
 
     public List<HostSpec> getHosts() {
-        return hosts;
+        return List.copyOf(hosts.values());
     }
 
     @Override
@@ -121,7 +152,7 @@ public final class Lab implements Cluster, AutoCloseable {
 
     @Override
     public int getHostCount() {
-        return hosts.size();
+        return roster.hosts().size();
     }
 
     @Override
@@ -146,10 +177,10 @@ public final class Lab implements Cluster, AutoCloseable {
 
     @Override
     public long getLinkToken(int asn, int neighborAsn) {
-        return 0;
+        return isLocal(asn) ? getHost(asn).deriveLinkTokens(asn, neighborAsn)[0] : 0;
     }
 
-    private HostSpec getHost(int asn) {
+    public HostSpec getHost(int asn) {
         HostSpec host = hostsByAsn.get(asn);
         if (host == null) {
             throw new BadInputException(Asn.format(asn) + " runs no node in the lab " + files.directory());
@@ -162,17 +193,16 @@ public final class Lab implements Cluster, AutoCloseable {
         Faults faults = files.readFaults();
         Optional<String> leader = findLogLeader();
         List<ProcessStatus> statuses = new ArrayList<>();
-        for (ProcessControl control : controls.values()) {
+        for (ProcessControl control : group.getControls()) {
             String name = control.getName();
             Optional<ProcessId> process = control.findProcess();
-            Optional<HostSpec> host =
-                    hosts.stream().filter(spec -> spec.name().equals(name)).findAny();
+            Optional<HostSpec> host = Optional.ofNullable(hosts.get(name));
             statuses.add(new ProcessStatus(
                     name,
-                    control.launch().kind(),
+                    control.getKind(),
                     process.map(ProcessId::pid).orElse(null),
                     getDataDirectory(name).toString(),
-                    readState(control, faults),
+                    control.readState(faults),
                     leader.equals(Optional.of(name)),
                     process.flatMap(ProcessId::sample)
                             .map(ProcessId.Sample::cpuMillis)
@@ -184,79 +214,41 @@ public final class Lab implements Cluster, AutoCloseable {
         return statuses;
     }
 
-    private static State readState(ProcessControl control, Faults faults) throws IOException {
-        if (control.findProcess().isEmpty()) {
-            return State.STOPPED;
-        }
-        if (!control.checkExecuting()) {
-            return State.PAUSED;
-        }
-        if (faults.isIsolated(control.getName())) {
-            return State.ISOLATED;
-        }
-        return control.findReport().filter(Report::ready).isPresent() ? State.RUNNING : State.STARTING;
-    }
-
     /** Returns the running replica that leads in the highest term; during an election there may be none. */
     public Optional<String> findLogLeader() throws IOException {
-        String leader = null;
-        long highestTerm = 0;
-        for (ProcessControl replica : findReplicas(State.RUNNING)) {
-            long term = replica.findReport().map(Report::leaderTerm).orElse(0L);
-            if (term > highestTerm) {
-                highestTerm = term;
-                leader = replica.getName();
-            }
-        }
-        return Optional.ofNullable(leader);
+        return group.findLogLeader();
     }
 
     /** Waits until the log has a leader and returns its name. */
     public String awaitLogLeader() throws IOException {
-        List<String> leaders = new ArrayList<>();
-        Polling.waitUntil(
-                "a log leader",
-                FAULT_TIMEOUT,
-                () -> leaders.addAll(findLogLeader().stream().toList()));
-        return leaders.get(0);
+        return Polling.waitForValue("a log leader", ProcessGroup.FAULT_TIMEOUT, group::findLogLeader);
     }
 
     /** Returns a running replica that is not the leader. */
     public Optional<String> findLogFollower() throws IOException {
         Optional<String> leader = findLogLeader();
-        return findReplicas(State.RUNNING).stream()
+        return group.findProcesses(ProcessKind.LOG, State.RUNNING).stream()
                 .map(ProcessControl::getName)
                 .filter(name -> !leader.equals(Optional.of(name)))
                 .findFirst();
     }
 
-    private List<ProcessControl> findReplicas(State... states) throws IOException {
-        Faults faults = files.readFaults();
-        List<ProcessControl> replicas = new ArrayList<>();
-        for (ProcessControl control : controls.values()) {
-            if (control.launch().kind() == ProcessKind.LOG && List.of(states).contains(readState(control, faults))) {
-                replicas.add(control);
-            }
-        }
-        return replicas;
-    }
-
     /** Sends SIGKILL and waits until the process has exited. */
     public void kill(String name) throws IOException {
-        getControl(name).kill();
+        group.getControl(name).kill();
     }
 
     public void pause(String name) throws IOException {
-        getControl(name).setPaused(true);
+        group.getControl(name).setPaused(true);
     }
 
     public void resume(String name) throws IOException {
-        getControl(name).setPaused(false);
+        group.getControl(name).setPaused(false);
     }
 
     /** Kills the process if it is alive and starts it again, without waiting for it to be ready. */
     public void startProcess(String name) throws IOException {
-        ProcessControl control = getControl(name);
+        ProcessControl control = group.getControl(name);
         control.kill();
         control.start();
     }
@@ -272,81 +264,55 @@ public final class Lab implements Cluster, AutoCloseable {
      * keep it from a quorum of the log; it becomes ready by itself when they end.
      */
     public boolean awaitReady(String name) throws IOException {
-        ProcessControl control = getControl(name);
-        Polling.waitUntil(
-                name + " to be ready; see " + getOutputFile(name),
-                READY_TIMEOUT,
-                () -> control.checkReady() || (control.findReport().isPresent() && !canReachQuorum(control)));
-        return control.checkReady();
+        return group.awaitReady(group.getControl(name));
     }
 
-    /** A starting replica joins a majority that is already running, or else needs every replica. */
-    private boolean canReachQuorum(ProcessControl control) throws IOException {
-        Faults faults = files.readFaults();
-        int replicaCount = controls.size() - hosts.size();
-        List<ProcessControl> running = findReplicas(State.RUNNING);
-        List<ProcessControl> started = findReplicas(State.RUNNING, State.STARTING);
-        for (List<ProcessControl> replicas : List.of(running, started)) {
-            replicas.removeIf(replica -> !faults.isConnected(control.getName(), replica.getName()));
+    /** Starts every stopped process on its data, without waiting. */
+    public void startStoppedProcesses() throws IOException {
+        for (ProcessControl control : group.getControls()) {
+            if (control.findProcess().isEmpty()) {
+                control.start();
+            }
         }
-        return control.checkExecuting() && (running.size() > replicaCount / 2 || started.size() == replicaCount);
+    }
+
+    /** Waits until every process is ready and each host is connected to every host. Fails if a process exits. */
+    public void awaitAllReady(Consumer<String> progress) throws IOException {
+        group.awaitAllReady(progress);
     }
 
     /** Cuts the process off from every other process, in both directions. Routers still reach it. */
     public void isolate(String name) throws IOException {
-        String checkedName = getControl(name).getName();
-        changeFaults(faults -> faults.withRules(Faults.createIsolationRules(checkedName)));
+        String checkedName = group.getControl(name).getName();
+        group.changeFaults(faults -> faults.withRules(Faults.createIsolationRules(checkedName)));
     }
 
     /** Holds back what {@code from} sends to {@code to}, and new connections between them, until {@link #heal}. */
     public void block(String from, String to) throws IOException {
         Faults.Rule rule = new Faults.Rule(checkPattern(from), checkPattern(to), true, 0);
-        changeFaults(faults -> faults.withRules(List.of(rule)));
+        group.changeFaults(faults -> faults.withRules(List.of(rule)));
     }
 
     /** Delays what {@code from} sends to {@code to}, until {@link #heal}. Of several delays the longest applies. */
     public void delay(String from, String to, int delayMillis) throws IOException {
         Faults.Rule rule = new Faults.Rule(checkPattern(from), checkPattern(to), false, delayMillis);
-        changeFaults(faults -> faults.withRules(List.of(rule)));
+        group.changeFaults(faults -> faults.withRules(List.of(rule)));
     }
 
     /** Ends the partitions and delays that name the process, or all of them for {@link #ANY_PROCESS}. */
     public void heal(String name) throws IOException {
         checkPattern(name);
-        changeFaults(faults -> faults.withoutRules(name));
+        group.changeFaults(faults -> faults.withoutRules(name));
     }
 
     /** Adds {@code stepMillis}, which may be negative, to the wall clock of the process. Restarts keep the offset. */
     public void stepClock(String name, long stepMillis) throws IOException {
-        String checkedName = getControl(name).getName();
-        changeFaults(faults -> faults.withClockStep(checkedName, stepMillis));
-    }
-
-    /** A process that has not reported yet, or is paused, reads the faults as soon as it runs. */
-    private void changeFaults(UnaryOperator<Faults> change) throws IOException {
-        long generation = files.updateFaults(change).generation();
-        for (ProcessControl control : controls.values()) {
-            Polling.waitUntil(
-                    control.getName() + " to apply the fault",
-                    FAULT_TIMEOUT,
-                    () -> !control.checkExecuting()
-                            || control.findReport()
-                                    .map(report -> report.faultGeneration() >= generation)
-                                    .orElse(true));
-        }
+        String checkedName = group.getControl(name).getName();
+        group.changeFaults(faults -> faults.withClockStep(checkedName, stepMillis));
     }
 
     private String checkPattern(String name) {
-        return name.equals(ANY_PROCESS) ? name : getControl(name).getName();
-    }
-
-    private ProcessControl getControl(String name) {
-        ProcessControl control = controls.get(name);
-        if (control == null) {
-            throw new BadInputException(
-                    "the lab has no process '" + name + "'; it has " + String.join(", ", controls.keySet()));
-        }
-        return control;
+        return name.equals(ANY_PROCESS) ? name : group.getControl(name).getName();
     }
 
     /** Kills every process and keeps the directory. */
@@ -357,9 +323,8 @@ public final class Lab implements Cluster, AutoCloseable {
     /** Stops a lab that this object created and did not detach, and deletes a temporary directory. */
     @Override
     public void close() throws IOException {
-        Cleanup owned = cleanup;
-        if (owned != null) {
-            owned.close();
+        if (cleanup != null) {
+            cleanup.close();
         }
     }
 }

@@ -1,5 +1,6 @@
 package org.hopproof.lab.cluster;
 
+import com.fasterxml.jackson.core.JacksonException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import org.hopproof.net.DurableFiles;
 import org.hopproof.net.Json;
 
 /**
@@ -19,26 +21,59 @@ import org.hopproof.net.Json;
  * processes, so they are replaced atomically but not synced. Thread-safe.
  */
 record LabFiles(Path directory) {
-    /** What a process last reported. {@code leaderTerm} is 0 unless it is a log replica that leads. */
-    record Report(ProcessId process, boolean ready, long leaderTerm, long faultGeneration) {}
+    /**
+     * What a process last reported.
+     *
+     * @param leaderTerm 0 unless it is a log replica that leads
+     * @param committedCount the networks that a host's mirror shows as committed
+     */
+    record Report(
+            ProcessId process,
+            boolean ready,
+            long leaderTerm,
+            int committedCount,
+            int connectedHostCount,
+            long faultGeneration) {}
 
     /** File locks belong to the whole JVM, so its threads take turns here first. */
     private static final Object FAULTS_MONITOR = new Object();
 
+    static LabFiles of(Path directory) {
+        return new LabFiles(directory.toAbsolutePath().normalize());
+    }
+
+    ProcessDirectory getProcessDirectory(String name) {
+        return new ProcessDirectory(directory.resolve(name));
+    }
+
+    Path getControlDirectory() {
+        return directory.resolve("control");
+    }
+
+    void createControlDirectory() throws IOException {
+        DurableFiles.createSecretDirectory(getControlDirectory());
+        Files.createFile(getLockFile());
+    }
+
+    /** Returns whether {@link #createControlDirectory} ran here, even if the start then failed. */
+    boolean hasMarker() {
+        return Files.exists(getLockFile());
+    }
+
+    private Path getLockFile() {
+        return getControlDirectory().resolve("lab.lock");
+    }
+
     Path getManifestFile() {
-        return directory.resolve("lab.json");
+        return getControlDirectory().resolve("lab.json");
     }
 
     Path getTopologyFile() {
-        return directory.resolve("policies.jsonl");
-    }
-
-    Path getRunDirectory() {
-        return directory.resolve("run");
+        return getControlDirectory().resolve("topology.jsonl");
     }
 
     Path getOutputFile(String name) {
-        return getRunDirectory().resolve(name + ".log");
+        return getControlDirectory().resolve(name + ".log");
     }
 
     Optional<ProcessId> readProcessId(String name) throws IOException {
@@ -48,7 +83,7 @@ record LabFiles(Path directory) {
     /** Returns the last started process of each name, alive or not. */
     List<ProcessId> readProcessIds() throws IOException {
         List<ProcessId> processes = new ArrayList<>();
-        try (DirectoryStream<Path> pidFiles = Files.newDirectoryStream(getRunDirectory(), "*.pid.json")) {
+        try (DirectoryStream<Path> pidFiles = Files.newDirectoryStream(getControlDirectory(), "*.pid.json")) {
             for (Path pidFile : pidFiles) {
                 readValue(pidFile.getFileName().toString(), ProcessId.class).ifPresent(processes::add);
             }
@@ -78,7 +113,7 @@ record LabFiles(Path directory) {
     }
 
     void deleteOwner() throws IOException {
-        Files.deleteIfExists(getRunDirectory().resolve("owner.json"));
+        Files.deleteIfExists(getControlDirectory().resolve("owner.json"));
     }
 
     Faults readFaults() throws IOException {
@@ -87,8 +122,7 @@ record LabFiles(Path directory) {
 
     Faults updateFaults(UnaryOperator<Faults> change) throws IOException {
         synchronized (FAULTS_MONITOR) {
-            try (FileChannel lockFile = FileChannel.open(
-                    getRunDirectory().resolve("faults.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            try (FileChannel lockFile = FileChannel.open(getLockFile(), StandardOpenOption.WRITE)) {
                 lockFile.lock();
                 Faults changed = change.apply(readFaults());
                 writeValue("faults.json", changed);
@@ -99,16 +133,16 @@ record LabFiles(Path directory) {
 
     private <T> Optional<T> readValue(String fileName, Class<T> type) throws IOException {
         try {
-            return Optional.of(
-                    Json.MAPPER.readValue(Files.readAllBytes(getRunDirectory().resolve(fileName)), type));
-        } catch (NoSuchFileException absent) {
+            return Optional.of(Json.MAPPER.readValue(
+                    Files.readAllBytes(getControlDirectory().resolve(fileName)), type));
+        } catch (NoSuchFileException | JacksonException absentOrLostInPowerFailure) {
             return Optional.empty();
         }
     }
 
     private void writeValue(String fileName, Object value) throws IOException {
-        Path temporary = Files.createTempFile(getRunDirectory(), "." + fileName, ".tmp");
+        Path temporary = Files.createTempFile(getControlDirectory(), "." + fileName, ".tmp");
         Files.write(temporary, Json.MAPPER.writeValueAsBytes(value));
-        Files.move(temporary, getRunDirectory().resolve(fileName), StandardCopyOption.ATOMIC_MOVE);
+        Files.move(temporary, getControlDirectory().resolve(fileName), StandardCopyOption.ATOMIC_MOVE);
     }
 }

@@ -1,11 +1,13 @@
 package org.hopproof.lab.cluster;
 
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.hopproof.gateway.daemon.NodeConfig;
 
 /** How a {@link Lab} is started. Set the fields before {@link Lab#create}. Not thread-safe. */
 public final class LabOptions {
-    /** The number of host processes; 0 chooses it from the size of the topology and the machine. */
+    /** The number of host processes; 0 chooses 2, or 4 on a machine with 8 or more cores. */
     public int hostCount;
 
     public int replicaCount = 3;
@@ -13,8 +15,11 @@ public final class LabOptions {
     /** The event loops of each host; 0 divides the machine's cores among the hosts. */
     public int hostThreadCount;
 
-    /** Sets the switch of the same name on every host, for the control run of hub-change. */
-    public boolean refreshAtOnce;
+    /** Whether hosts compile their hot path before they report ready. */
+    public boolean hasWarmUp = true;
+
+    /** Edits each host's configuration last, for example its budget. Called from several threads. */
+    public BiConsumer<HostSpec, NodeConfig> hostConfigurer = (host, config) -> {};
 
     /** Whether the processes outlive their creator once they are ready. Otherwise they exit when it does. */
     public boolean isDetached;
@@ -24,9 +29,19 @@ public final class LabOptions {
 
     public String classPath = JvmOptions.getCurrentClassPath();
 
-    /** Appended to {@link JvmOptions#createOptions} for every process. */
+    /** Appended to the default JVM options of every process. */
     public List<String> jvmOptions = List.of();
 
     /** Receives one line for each step of the start. */
     public Consumer<String> progress = line -> {};
+
+    /** Returns options that start quickly on few cores and give up peak speed: for tests and the demo. */
+    public static LabOptions createLightweight() {
+        LabOptions options = new LabOptions();
+        options.hostCount = 2;
+        options.hostThreadCount = 2;
+        options.hasWarmUp = false;
+        options.jvmOptions = JvmOptions.QUICK_START;
+        return options;
+    }
 }

@@ -1,6 +1,149 @@
 package org.hopproof.lab.cluster;
 
-/** The main class of a lab's processes. */
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.hopproof.gateway.daemon.NodeConfig;
+import org.hopproof.gateway.daemon.NodeDaemon;
+import org.hopproof.lab.cluster.LabFiles.Report;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.log.replica.LogReplica;
+import org.hopproof.log.replica.ReplicaConfig;
+import org.hopproof.net.Environment;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The main class of a lab's processes. It runs the production daemon on the process's own directory, in an {@link
+ * Environment} that follows the lab's faults. The main thread polls the control files and reports the daemon's state.
+ */
 public final class LabProcess {
-    private LabProcess() {}
+    private static final Logger LOGGER = LoggerFactory.getLogger(LabProcess.class);
+    private static final long POLL_INTERVAL_MILLIS = 50;
+
+    private final LabFiles files;
+    private final String name;
+    private final Roster roster;
+    private final FaultInjector injector;
+    private final ProcessId self = ProcessId.getCurrent();
+    private volatile @Nullable NodeDaemon daemon;
+    private volatile @Nullable LogReplica replica;
+    private volatile boolean hasStarted;
+    private Faults faults = Faults.NONE;
+    private int committedCount;
+
+    private LabProcess(LabFiles files, String name) throws IOException {
+        this.files = files;
+        this.name = name;
+        roster = Manifest.load(files).roster();
+        injector = new FaultInjector(name, roster.mapProcessNames());
+    }
+
+    /** Takes the lab's directory and the name of the process. It never returns. */
+    public static void main(String[] arguments) throws InterruptedException {
+        try {
+            new LabProcess(new LabFiles(Path.of(arguments[0])), arguments[1]).run();
+        } catch (IOException | RuntimeException e) {
+            exitAfterFailure(e);
+        }
+    }
+
+    private void run() throws IOException, InterruptedException {
+        applyFaults();
+        new Thread(this::startDaemon, "daemon-start").start();
+        Report lastReport = null;
+        while (!checkAbandoned()) {
+            applyFaults();
+            Report report = createReport();
+            if (!report.equals(lastReport) && tryWriteReport(report)) {
+                lastReport = report;
+            }
+            Thread.sleep(POLL_INTERVAL_MILLIS);
+        }
+        LOGGER.info("the lab's owner or directory is gone; ending the lab");
+        // A paused process cannot notice this itself.
+        Cleanup.killProcesses(files);
+        Runtime.getRuntime().halt(0);
+    }
+
+    private void startDaemon() {
+        try {
+            Environment environment = new Environment(injector, injector);
+            ProcessDirectory directory = files.getProcessDirectory(name);
+            ProcessKind kind = ProcessKind.ofName(name);
+            if (kind == ProcessKind.HOST) {
+                directory.restoreLostKeys();
+                NodeDaemon started = NodeDaemon.start(NodeConfig.load(directory.getConfigFile(kind)), environment);
+                daemon = started;
+                started.whenReady().join();
+            } else {
+                LogReplica started = LogReplica.start(ReplicaConfig.load(directory.getConfigFile(kind)), environment);
+                replica = started;
+                exitOnCompletion(started.whenStopped());
+                new Enrollment(directory).appendPending(environment);
+            }
+            hasStarted = true;
+        } catch (IOException | RuntimeException | LinkageError e) {
+            exitAfterFailure(e);
+        }
+    }
+
+    private static void exitOnCompletion(CompletableFuture<?> stopped) {
+        stopped.whenComplete((result, failure) ->
+                exitAfterFailure(failure != null ? failure : new IOException("the daemon stopped")));
+    }
+
+    private static void exitAfterFailure(Throwable failure) {
+        LOGGER.error("exiting", failure);
+        Runtime.getRuntime().halt(1);
+    }
+
+    private boolean checkAbandoned() throws IOException {
+        Optional<ProcessId> owner = files.readOwner();
+        // A launcher that detaches deletes the owner file before it exits, so the file is read again.
+        return !Files.exists(files.getManifestFile())
+                || (owner.isPresent() && !owner.get().checkAlive() && owner.equals(files.readOwner()));
+    }
+
+    private void applyFaults() throws IOException {
+        Faults current = files.readFaults();
+        if (!current.equals(faults)) {
+            faults = current;
+            injector.setFaults(current);
+        }
+    }
+
+    private Report createReport() {
+        NodeDaemon host = daemon;
+        LogReplica log = replica;
+        if (host != null) {
+            if (committedCount < roster.memberCount()) {
+                Directory directory = host.getHost().getMirror().getView().directory();
+                committedCount = (int) IntStream.range(0, directory.getSize())
+                        .filter(index -> directory.getLastEpoch(index) > 0)
+                        .count();
+            }
+            boolean isReady = hasStarted && committedCount >= roster.memberCount();
+            int connectedCount = host.getHost().getConnectedHostCount();
+            return new Report(self, isReady, 0, committedCount, connectedCount, faults.generation());
+        }
+        boolean isReady = hasStarted && log != null && log.isReady();
+        long leaderTerm = log != null && log.isLeader() ? log.getTerm() : 0;
+        return new Report(self, isReady, leaderTerm, 0, 0, faults.generation());
+    }
+
+    /** A full disk is a fault for the daemon to handle, so it must not end the process here. */
+    private boolean tryWriteReport(Report report) {
+        try {
+            files.writeReport(name, report);
+            return true;
+        } catch (IOException e) {
+            LOGGER.debug("cannot write the report", e);
+            return false;
+        }
+    }
 }

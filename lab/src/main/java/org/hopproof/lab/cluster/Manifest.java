@@ -4,30 +4,29 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
 import org.hopproof.core.BadInputException;
+import org.hopproof.log.directory.Binary;
 import org.hopproof.net.DurableFiles;
 import org.hopproof.net.Json;
 
-/** What a lab consists of. It holds the hosts' secrets, so only the lab's commands read it. */
-record Manifest(int version, List<HostSpec> hosts, List<Launch> launches) {
+/** What a lab consists of. It holds no secret. On one machine of a deployment, it launches only part of the roster. */
+record Manifest(int version, Roster roster, List<Launch> launches) {
     static final int FORMAT_VERSION = 1;
 
     /** How one process is started. {@code javaCommand} ends with the main class. */
-    record Launch(String name, ProcessKind kind, List<String> javaCommand, boolean detached) {}
+    record Launch(String name, List<String> javaCommand, boolean detached) {}
+
+    Manifest {
+        Binary.requireVersion("lab manifest", version, FORMAT_VERSION);
+    }
 
     static Manifest load(LabFiles files) throws IOException {
         if (!Files.isRegularFile(files.getManifestFile())) {
-            throw new BadInputException(
-                    files.directory() + " holds no lab; start one with: hopproof lab up --lab " + files.directory());
+            throw new BadInputException(files.directory() + " holds no lab; start one with 'hopproof lab up'");
         }
-        Manifest manifest = Json.readFile(Json.MAPPER, files.getManifestFile(), Manifest.class);
-        if (manifest.version != FORMAT_VERSION) {
-            throw new BadInputException(
-                    files.getManifestFile() + ": version " + manifest.version + " is not " + FORMAT_VERSION);
-        }
-        return manifest;
+        return Json.readFile(Json.MAPPER, files.getManifestFile(), Manifest.class);
     }
 
     void save(LabFiles files) throws IOException {
-        DurableFiles.writeSecret(files.getManifestFile(), Json.MAPPER.writeValueAsBytes(this));
+        DurableFiles.writePublic(files.getManifestFile(), Json.MAPPER.writeValueAsBytes(this));
     }
 }

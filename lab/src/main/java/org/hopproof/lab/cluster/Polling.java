@@ -3,6 +3,7 @@ package org.hopproof.lab.cluster;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.Optional;
 
 /** Waits for a condition that another process brings about. */
 public final class Polling {
@@ -12,14 +13,29 @@ public final class Polling {
         boolean check() throws IOException;
     }
 
+    /** A value that may not exist yet. */
+    @FunctionalInterface
+    public interface Query<T> {
+        Optional<T> find() throws IOException;
+    }
+
     private static final long MAX_INTERVAL_MILLIS = 50;
 
     private Polling() {}
 
     /** Returns once {@code condition} holds. After {@code timeout} it fails with "waiting for {@code subject}". */
     public static void waitUntil(String subject, Duration timeout, Condition condition) throws IOException {
+        waitForValue(subject, timeout, () -> Optional.of(condition.check()).filter(holds -> holds));
+    }
+
+    /** Returns the first value that {@code query} finds, and fails like {@link #waitUntil}. */
+    public static <T> T waitForValue(String subject, Duration timeout, Query<T> query) throws IOException {
         long startNanos = System.nanoTime();
-        for (long interval = 1; !condition.check(); interval = Math.min(2 * interval, MAX_INTERVAL_MILLIS)) {
+        for (long interval = 1; ; interval = Math.min(2 * interval, MAX_INTERVAL_MILLIS)) {
+            Optional<T> value = query.find();
+            if (value.isPresent()) {
+                return value.get();
+            }
             if (System.nanoTime() - startNanos > timeout.toNanos()) {
                 throw new IOException("timed out after " + timeout.toSeconds() + " s waiting for " + subject);
             }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import org.hopproof.lab.cluster.LabFiles.Report;
 import org.hopproof.lab.cluster.Manifest.Launch;
+import org.hopproof.lab.cluster.ProcessStatus.State;
 
 /** Starts, signals and observes one process of a lab. Its state is in the lab's files, so any command can use it. */
 record ProcessControl(LabFiles files, Launch launch) {
@@ -23,6 +24,10 @@ record ProcessControl(LabFiles files, Launch launch) {
         return launch.name();
     }
 
+    ProcessKind getKind() {
+        return ProcessKind.ofName(getName());
+    }
+
     void start() throws IOException {
         List<String> command = new ArrayList<>();
         if (launch.detached() && Files.isExecutable(SETSID)) {
@@ -30,9 +35,9 @@ record ProcessControl(LabFiles files, Launch launch) {
             command.add(SETSID.toString());
         }
         command.addAll(launch.javaCommand());
-        command.addAll(List.of(files.directory().toString(), launch.kind().toString(), getName()));
+        command.addAll(List.of(files.directory().toString(), getName()));
         Process process = new ProcessBuilder(command)
-                .directory(files.getRunDirectory().toFile())
+                .directory(files.getControlDirectory().toFile())
                 .redirectInput(Redirect.from(new File("/dev/null")))
                 .redirectErrorStream(true)
                 .redirectOutput(Redirect.appendTo(files.getOutputFile(getName()).toFile()))
@@ -70,6 +75,27 @@ record ProcessControl(LabFiles files, Launch launch) {
             throw createExitError();
         }
         return findReport().filter(Report::ready).isPresent();
+    }
+
+    /** Returns whether a host is connected to at least {@code hostCount} hosts. True for a log replica. */
+    boolean checkConnected(int hostCount) throws IOException {
+        return getKind() == ProcessKind.LOG
+                || findReport()
+                        .filter(report -> report.connectedHostCount() >= hostCount)
+                        .isPresent();
+    }
+
+    State readState(Faults faults) throws IOException {
+        if (findProcess().isEmpty()) {
+            return State.STOPPED;
+        }
+        if (!checkExecuting()) {
+            return State.PAUSED;
+        }
+        if (faults.isIsolated(getName())) {
+            return State.ISOLATED;
+        }
+        return findReport().filter(Report::ready).isPresent() ? State.RUNNING : State.STARTING;
     }
 
     void kill() throws IOException {

@@ -13,6 +13,14 @@ public enum ProcessKind {
         return this + "-" + index;
     }
 
+    static boolean isProcessName(String name) {
+        return name.matches("(host|log)-\\d+");
+    }
+
+    static ProcessKind ofName(String name) {
+        return name.startsWith(HOST.toString()) ? HOST : LOG;
+    }
+
     @JsonValue
     @Override
     public String toString() {

@@ -1,0 +1,51 @@
+package org.hopproof.cli.operator;
+
+import java.util.Objects;
+import org.hopproof.core.BadInputException;
+import org.hopproof.node.budget.BudgetSettings;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that change the limits of a privacy budget. */
+public final class BudgetLimitOptions {
+    @Option(
+            names = "--guess-limit",
+            paramLabel = "N",
+            description = "Wrong guesses of all queriers together in 30 days. 0 answers only questions with a token.")
+    private @Nullable Integer guessLimit;
+
+    @Option(names = "--querier-guess-limit", paramLabel = "N", description = "The same for one querier.")
+    private @Nullable Integer querierGuessLimit;
+
+    @Option(
+            names = "--public-threshold",
+            paramLabel = "N",
+            description = "Distinct queriers after which a link is exempt from both limits. 0 exempts none.")
+    private @Nullable Integer publicThreshold;
+
+    @Option(
+            names = "--disclosure-limit",
+            paramLabel = "N|none",
+            description = "Cap on the providers and peers disclosed, with or without a token.")
+    private @Nullable String disclosureLimit;
+
+    boolean hasLimit() {
+        return guessLimit != null || querierGuessLimit != null || publicThreshold != null || disclosureLimit != null;
+    }
+
+    public BudgetSettings applyTo(BudgetSettings current) {
+        return new BudgetSettings(
+                Objects.requireNonNullElse(guessLimit, current.guessLimit()),
+                Objects.requireNonNullElse(querierGuessLimit, current.querierGuessLimit()),
+                Objects.requireNonNullElse(publicThreshold, current.publicThreshold()),
+                disclosureLimit == null ? current.disclosureLimit() : parseDisclosureLimit(disclosureLimit));
+    }
+
+    private static @Nullable Integer parseDisclosureLimit(String text) {
+        try {
+            return text.equalsIgnoreCase("none") ? null : Integer.valueOf(text);
+        } catch (NumberFormatException e) {
+            throw new BadInputException("--disclosure-limit '" + text + "' is neither an integer nor 'none'", e);
+        }
+    }
+}

@@ -1,0 +1,127 @@
+package org.hopproof.lab.cluster;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.hopproof.core.BadInputException;
+import org.hopproof.lab.cluster.Manifest.Launch;
+import org.hopproof.lab.cluster.Provisioner.HostAddresses;
+import org.hopproof.lab.topology.Topology;
+import org.hopproof.lab.topology.TopologyFiles;
+import org.hopproof.net.Address;
+import org.hopproof.net.DurableFiles;
+
+/** Fills a lab's directory, from a topology or from provisioned process directories. It starts nothing. */
+record LabInstaller(LabFiles files, LabOptions options) {
+    private static final String LOOPBACK = "127.0.0.1";
+    private static final int MAX_HOST_COUNT = 256;
+    private static final int MAX_REPLICA_CORE_COUNT = 8;
+    private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
+
+    /** Checks the options and returns the number of ports that the lab needs. */
+    static int countPorts(Topology topology, LabOptions options) {
+        if (options.hostCount > MAX_HOST_COUNT) {
+            throw new BadInputException(
+                    "the host count " + options.hostCount + " exceeds a lab's limit of " + MAX_HOST_COUNT);
+        }
+        Provisioner.checkCounts(topology, getHostCount(topology, options), options.replicaCount);
+        return 3 * getHostCount(topology, options) + options.replicaCount;
+    }
+
+    private static int getHostCount(Topology topology, LabOptions options) {
+        return options.hostCount != 0
+                ? options.hostCount
+                : Math.min(topology.getMemberCount(), CORE_COUNT >= 8 ? 4 : 2);
+    }
+
+    /** Deletes a stopped lab from the directory and keeps any other file in it. */
+    void prepareDirectory() throws IOException {
+        if (Files.exists(files.directory()) && !Files.isDirectory(files.directory())) {
+            throw new BadInputException(files.directory() + " is not a directory");
+        }
+        DurableFiles.createSecretDirectory(files.directory());
+        List<Path> entries;
+        try (Stream<Path> children = Files.list(files.directory())) {
+            entries = children.filter(path -> path.equals(files.getControlDirectory())
+                            || ProcessKind.isProcessName(String.valueOf(path.getFileName())))
+                    .toList();
+        }
+        if (!entries.isEmpty() && !files.hasMarker()) {
+            throw new BadInputException(entries.get(0) + " exists and is not part of a lab; choose another directory");
+        }
+        if (!entries.isEmpty()
+                && Stream.concat(files.readProcessIds().stream(), files.readOwner().stream())
+                        .anyMatch(ProcessId::checkAlive)) {
+            throw new BadInputException(
+                    "a lab is running in " + files.directory() + "; stop it with 'hopproof lab down' first");
+        }
+        for (Path entry : entries) {
+            FileTrees.delete(entry);
+        }
+        files.createControlDirectory();
+    }
+
+    void installTopology(Topology topology, PortBlock ports) throws IOException {
+        int hostCount = getHostCount(topology, options);
+        List<HostAddresses> hosts = Stream.generate(
+                        () -> new HostAddresses(takeAddress(ports), takeAddress(ports), takeAddress(ports)))
+                .limit(hostCount)
+                .toList();
+        List<Address> replicas = Stream.generate(() -> takeAddress(ports))
+                .limit(options.replicaCount)
+                .toList();
+        TopologyFiles.writePolicies(topology, files.getTopologyFile());
+        Roster roster = new Provisioner(files.directory(), topology, null, (host, config) -> {
+                    config.threads = options.hostThreadCount;
+                    config.warmUpSeconds = options.hasWarmUp ? config.warmUpSeconds : 0;
+                    options.hostConfigurer.accept(host, config);
+                })
+                .provision(hosts, replicas);
+        saveManifest(roster, List.copyOf(roster.mapProcessNames().values()));
+    }
+
+    private static Address takeAddress(PortBlock ports) {
+        return new Address(LOOPBACK, ports.takePort());
+    }
+
+    void installCopies(Roster roster, Path source, List<String> names) throws IOException {
+        boolean isInstalled = Files.exists(files.getManifestFile());
+        if (!isInstalled) {
+            prepareDirectory();
+        }
+        for (String name : names) {
+            ProcessDirectory original = new ProcessDirectory(source.resolve(name));
+            ProcessDirectory copy = files.getProcessDirectory(name);
+            if (!isInstalled) {
+                FileTrees.copySecret(original.path(), copy.path());
+            } else if (!Files.exists(copy.getIdentityFile())
+                    || Files.mismatch(original.getIdentityFile(), copy.getIdentityFile()) >= 0) {
+                throw new BadInputException(files.directory() + " holds the data of another deployment or machine");
+            }
+        }
+        saveManifest(roster, names);
+    }
+
+    private void saveManifest(Roster roster, List<String> names) throws IOException {
+        long hostCount = names.stream()
+                .filter(name -> ProcessKind.ofName(name) == ProcessKind.HOST)
+                .count();
+        List<Launch> launches = new ArrayList<>();
+        for (String name : names) {
+            ProcessKind kind = ProcessKind.ofName(name);
+            boolean isHost = kind == ProcessKind.HOST;
+            int networkCount =
+                    isHost ? files.getProcessDirectory(name).readHostSpec().asns().length : 0;
+            int coreCount =
+                    (int) (isHost ? Math.max(1, CORE_COUNT / hostCount) : Math.min(MAX_REPLICA_CORE_COUNT, CORE_COUNT));
+            launches.add(new Launch(
+                    name,
+                    JvmOptions.createCommand(kind, networkCount, roster.listedAsnCount(), coreCount, options),
+                    options.isDetached));
+        }
+        new Manifest(Manifest.FORMAT_VERSION, roster, launches).save(files);
+    }
+}

@@ -1,0 +1,73 @@
+package org.hopproof.lab.cluster;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.hopproof.core.policy.Policy;
+import org.hopproof.gateway.daemon.NodeConfig;
+import org.hopproof.net.DurableFiles;
+import org.hopproof.net.Json;
+import org.hopproof.node.store.NodeStore;
+import org.hopproof.node.store.StoredNetwork;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that one process reads: configuration, keys and {@code data/}. All paths in it are relative, so it can be
+ * copied to another machine. The keys outside {@code data/} stand for an operator's key backup.
+ */
+public record ProcessDirectory(Path path) {
+    static final String DATA_NAME = "data";
+    static final String FEDERATION_NAME = "federation.toml";
+    static final String IDENTITY_NAME = "identity.pem";
+
+    Path getConfigFile(ProcessKind kind) {
+        return path.resolve(kind == ProcessKind.HOST ? "node.toml" : "log.toml");
+    }
+
+    Path getDataDirectory() {
+        return path.resolve(DATA_NAME);
+    }
+
+    Path getFederationFile() {
+        return path.resolve(FEDERATION_NAME);
+    }
+
+    Path getIdentityFile() {
+        return path.resolve(IDENTITY_NAME);
+    }
+
+    public HostSpec readHostSpec() throws IOException {
+        return Json.readFile(Json.MAPPER, getHostSpecFile(), HostSpec.class);
+    }
+
+    void writeHostSpec(HostSpec host) throws IOException {
+        DurableFiles.writeSecret(getHostSpecFile(), Json.MAPPER.writeValueAsBytes(host));
+    }
+
+    private Path getHostSpecFile() {
+        return path.resolve("host.json");
+    }
+
+    /** Creates a host's data directory with its networks' keys and the policies that they commit first. */
+    void installNetworks(HostSpec host, IntFunction<@Nullable Policy> initialPolicies) throws IOException {
+        List<StoredNetwork> networks = IntStream.of(host.asns())
+                .parallel()
+                .mapToObj(asn -> host.createStoredNetwork(asn, initialPolicies.apply(asn)))
+                .toList();
+        try (NodeStore store = NodeStore.create(getDataDirectory())) {
+            store.addNetworks(networks, List.of());
+        }
+        DurableFiles.writeSecret(
+                getDataDirectory().resolve(NodeConfig.IDENTITY_FILE_NAME), Files.readAllBytes(getIdentityFile()));
+    }
+
+    /** Puts a host's keys back after its data directory was emptied. Policies and budget ledgers stay lost. */
+    void restoreLostKeys() throws IOException {
+        if (!Files.exists(getDataDirectory().resolve(NodeStore.FILE_NAME))) {
+            installNetworks(readHostSpec(), asn -> null);
+        }
+    }
+}

@@ -1,0 +1,168 @@
+package org.hopproof.lab.cluster;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.hopproof.core.BadInputException;
+import org.hopproof.lab.cluster.LabFiles.Report;
+import org.hopproof.lab.cluster.ProcessStatus.State;
+
+/** The processes of a lab together: who leads, and when they are ready. Thread-safe. */
+final class ProcessGroup {
+    static final Duration READY_TIMEOUT = Duration.ofMinutes(15);
+    static final Duration FAULT_TIMEOUT = Duration.ofSeconds(60);
+    private static final long PROGRESS_INTERVAL_NANOS = Duration.ofSeconds(3).toNanos();
+
+    private final LabFiles files;
+    private final Roster roster;
+    private final Map<String, ProcessControl> controls = new LinkedHashMap<>();
+
+    ProcessGroup(LabFiles files, Manifest manifest) {
+        this.files = files;
+        roster = manifest.roster();
+        manifest.launches().forEach(launch -> controls.put(launch.name(), new ProcessControl(files, launch)));
+    }
+
+    Collection<ProcessControl> getControls() {
+        return controls.values();
+    }
+
+    ProcessControl getControl(String name) {
+        ProcessControl control = controls.get(name);
+        if (control == null) {
+            throw new BadInputException(
+                    "the lab has no process '" + name + "'; it has " + String.join(", ", controls.keySet()));
+        }
+        return control;
+    }
+
+    List<ProcessControl> findProcesses(ProcessKind kind, State... states) throws IOException {
+        Faults faults = files.readFaults();
+        List<ProcessControl> found = new ArrayList<>();
+        for (ProcessControl control : controls.values()) {
+            if (control.getKind() == kind && List.of(states).contains(control.readState(faults))) {
+                found.add(control);
+            }
+        }
+        return found;
+    }
+
+    Optional<String> findLogLeader() throws IOException {
+        String leader = null;
+        long highestTerm = 0;
+        for (ProcessControl replica : findProcesses(ProcessKind.LOG, State.RUNNING)) {
+            long term = replica.findReport().map(Report::leaderTerm).orElse(0L);
+            if (term > highestTerm) {
+                highestTerm = term;
+                leader = replica.getName();
+            }
+        }
+        return Optional.ofNullable(leader);
+    }
+
+    /** Waits until every process is ready and each host is connected to every host of the roster. */
+    void awaitAllReady(Consumer<String> progress) throws IOException {
+        long startNanos = System.nanoTime();
+        long[] progressCount = {0};
+        Polling.waitUntil(
+                "the lab to be ready; the processes' output is in " + files.getControlDirectory(),
+                READY_TIMEOUT,
+                () -> {
+                    List<ProcessControl> pending = new ArrayList<>();
+                    for (ProcessControl control : controls.values()) {
+                        if (!control.checkReady()
+                                || !control.checkConnected(roster.hosts().size())) {
+                            pending.add(control);
+                        }
+                    }
+                    long elapsedNanos = System.nanoTime() - startNanos;
+                    if (!pending.isEmpty() && elapsedNanos / PROGRESS_INTERVAL_NANOS > progressCount[0]) {
+                        progressCount[0] = elapsedNanos / PROGRESS_INTERVAL_NANOS;
+                        progress.accept(describeProgress(pending, Duration.ofNanos(elapsedNanos)));
+                    }
+                    return pending.isEmpty();
+                });
+    }
+
+    private String describeProgress(List<ProcessControl> pending, Duration elapsed) throws IOException {
+        String text = "%3d s: %d of %d processes ready"
+                .formatted(elapsed.toSeconds(), controls.size() - pending.size(), controls.size());
+        ProcessControl first = pending.get(0);
+        Optional<Report> report = first.findReport().filter(found -> first.getKind() == ProcessKind.HOST);
+        return report.map(found -> "%s; %s sees %d of %d networks committed and reaches %d of %d hosts"
+                        .formatted(
+                                text,
+                                first.getName(),
+                                found.committedCount(),
+                                roster.memberCount(),
+                                found.connectedHostCount(),
+                                roster.hosts().size()))
+                .orElse(text);
+    }
+
+    /** See {@link Lab#awaitReady}. */
+    boolean awaitReady(ProcessControl control) throws IOException {
+        Polling.waitUntil(
+                control.getName() + " to be ready; see " + files.getOutputFile(control.getName()),
+                READY_TIMEOUT,
+                () -> control.checkReady()
+                        ? checkReconnected(control)
+                        : control.findReport().isPresent() && !canReachQuorum(control));
+        return control.checkReady();
+    }
+
+    /** Returns whether each running host has a connection to every running host that no fault keeps from it. */
+    private boolean checkReconnected(ProcessControl restarted) throws IOException {
+        if (restarted.getKind() == ProcessKind.LOG) {
+            return true;
+        }
+        List<ProcessControl> hosts = findProcesses(ProcessKind.HOST, State.RUNNING);
+        for (ProcessControl host : hosts) {
+            // A host that is cut off from the log may not know the others' addresses.
+            if (canReachQuorum(host) && !host.checkConnected(countReachable(host, hosts))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** A starting replica joins a majority that is already running, or else needs every replica. */
+    private boolean canReachQuorum(ProcessControl control) throws IOException {
+        int replicaCount = roster.replicas().size();
+        boolean hasRemoteReplica =
+                findProcesses(ProcessKind.LOG, State.values()).size() < replicaCount;
+        return control.checkExecuting()
+                && (hasRemoteReplica
+                        || countReachable(control, findProcesses(ProcessKind.LOG, State.RUNNING)) > replicaCount / 2
+                        || countReachable(control, findProcesses(ProcessKind.LOG, State.RUNNING, State.STARTING))
+                                == replicaCount);
+    }
+
+    private int countReachable(ProcessControl origin, List<ProcessControl> targets) throws IOException {
+        Faults faults = files.readFaults();
+        return (int) targets.stream()
+                .filter(target -> faults.isConnected(origin.getName(), target.getName()))
+                .count();
+    }
+
+    /** A process that has not reported yet, or is paused, reads the faults as soon as it runs. */
+    void changeFaults(UnaryOperator<Faults> change) throws IOException {
+        long generation = files.updateFaults(change).generation();
+        for (ProcessControl control : controls.values()) {
+            Polling.waitUntil(
+                    control.getName() + " to apply the fault",
+                    FAULT_TIMEOUT,
+                    () -> !control.checkExecuting()
+                            || control.findReport()
+                                    .map(report -> report.faultGeneration() >= generation)
+                                    .orElse(true));
+        }
+    }
+}

@@ -1,0 +1,134 @@
+package org.hopproof.lab.deploy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import org.hopproof.core.BadInputException;
+import org.hopproof.gateway.daemon.NodeConfig;
+import org.hopproof.lab.cluster.HostSpec;
+import org.hopproof.lab.cluster.Lab;
+import org.hopproof.lab.cluster.LabOptions;
+import org.hopproof.lab.cluster.ProcessKind;
+import org.hopproof.lab.cluster.Provisioner;
+import org.hopproof.lab.cluster.Roster;
+import org.hopproof.lab.topology.Topology;
+import org.hopproof.lab.topology.TopologyGenerator;
+import org.hopproof.log.directory.Binary;
+import org.hopproof.net.DurableFiles;
+import org.hopproof.net.Json;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A simulated federation on several machines: the content of {@code deployment.json}. Beside that file is one
+ * directory for each process. Nothing there is written after {@link #create}.
+ *
+ * @param processNames the processes of each machine, by {@link Machine#id}
+ */
+public record Deployment(
+        int version, int networkCount, long seed, Roster roster, Map<String, List<String>> processNames) {
+    private static final int FORMAT_VERSION = 1;
+    private static final String FILE_NAME = "deployment.json";
+
+    /** What {@link #create} writes. Not thread-safe. */
+    public static final class Settings {
+        public int networkCount;
+        public long seed;
+
+        /** If no machine has the role {@code log}, this many of the first machines get it too. */
+        public int replicaCount = 3;
+
+        /** The address that every process binds; null binds its machine's listed address. */
+        public @Nullable String listenHost;
+
+        public BiConsumer<HostSpec, NodeConfig> hostConfigurer = (host, config) -> {};
+    }
+
+    public Deployment {
+        Binary.requireVersion("deployment", version, FORMAT_VERSION);
+    }
+
+    /** Generates the topology and writes every machine's configuration and keys to an empty {@code directory}. */
+    public static Deployment create(Path directory, List<Machine> machines, Settings settings) throws IOException {
+        List<Machine> hosts = selectMachines(machines, ProcessKind.HOST);
+        List<Machine> replicas = selectMachines(machines, ProcessKind.LOG);
+        Topology topology = TopologyGenerator.generate(settings.networkCount, settings.seed);
+        Provisioner.checkCounts(topology, hosts.size(), replicas.isEmpty() ? settings.replicaCount : replicas.size());
+        if (replicas.isEmpty()) {
+            if (machines.size() < settings.replicaCount) {
+                throw new BadInputException(
+                        settings.replicaCount + " log replicas need as many machines; the list has " + machines.size());
+            }
+            replicas = machines.subList(0, settings.replicaCount);
+        }
+        createEmptyDirectory(directory);
+
+        Roster roster = new Provisioner(directory, topology, settings.listenHost, settings.hostConfigurer)
+                .provision(
+                        hosts.stream().map(Machine::getHostAddresses).toList(),
+                        replicas.stream().map(Machine::getReplicaAddress).toList());
+        LinkTokenFile.write(directory, topology, hosts.size());
+        Map<String, List<String>> processNames = new LinkedHashMap<>();
+        addProcessNames(processNames, ProcessKind.HOST, hosts);
+        addProcessNames(processNames, ProcessKind.LOG, replicas);
+        Deployment deployment =
+                new Deployment(FORMAT_VERSION, settings.networkCount, settings.seed, roster, processNames);
+        DurableFiles.writePublic(directory.resolve(FILE_NAME), Json.MAPPER.writeValueAsBytes(deployment));
+        return deployment;
+    }
+
+    private static List<Machine> selectMachines(List<Machine> machines, ProcessKind kind) {
+        return machines.stream()
+                .filter(machine -> machine.kinds().contains(kind))
+                .toList();
+    }
+
+    private static void createEmptyDirectory(Path directory) throws IOException {
+        if (Files.exists(directory) && !Files.isDirectory(directory)) {
+            throw new BadInputException(directory + " is not a directory");
+        }
+        DurableFiles.createSecretDirectory(directory);
+        try (Stream<Path> entries = Files.list(directory)) {
+            if (entries.findAny().isPresent()) {
+                throw new BadInputException(directory + " is not empty; a new deployment needs a new directory");
+            }
+        }
+    }
+
+    private static void addProcessNames(Map<String, List<String>> names, ProcessKind kind, List<Machine> machines) {
+        for (int index = 0; index < machines.size(); index++) {
+            names.computeIfAbsent(machines.get(index).id(), id -> new ArrayList<>())
+                    .add(kind.formatName(index));
+        }
+    }
+
+    public static Deployment load(Path directory) throws IOException {
+        return Json.readFile(Json.MAPPER, directory.resolve(FILE_NAME), Deployment.class);
+    }
+
+    public List<String> getProcessNames(String machineId) {
+        List<String> names = processNames.get(machineId);
+        if (names == null) {
+            throw new BadInputException("machine '" + machineId + "' is not in the deployment; write it as in the"
+                    + " machine list, such as '"
+                    + processNames.keySet().iterator().next() + "'");
+        }
+        return names;
+    }
+
+    /**
+     * Starts the stopped processes of one machine, without waiting. The first start copies their directories from
+     * {@code directory} to {@code dataDirectory}, which is then a lab of those processes.
+     */
+    public Lab startMachine(Path directory, String machineId, Path dataDirectory, LabOptions options)
+            throws IOException {
+        Lab lab = Lab.install(dataDirectory, roster, directory, getProcessNames(machineId), options);
+        lab.startStoppedProcesses();
+        return lab;
+    }
+}

@@ -1,0 +1,77 @@
+package org.hopproof.lab.deploy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.hopproof.core.BadInputException;
+import org.hopproof.core.Labels;
+import org.hopproof.gateway.input.TextLines;
+import org.hopproof.lab.cluster.ProcessKind;
+import org.hopproof.lab.cluster.Provisioner.HostAddresses;
+import org.hopproof.net.Address;
+
+/**
+ * One line of a machine list: {@code ADDRESS[:PORT] [host] [log]}. The machine uses four consecutive ports.
+ *
+ * @param id the first field as written, by which commands select the machine
+ */
+public record Machine(String id, Address firstAddress, List<ProcessKind> kinds) {
+    private static final int DEFAULT_FIRST_PORT = 8471;
+    private static final int PORT_COUNT = 4;
+    private static final int MAX_MACHINE_COUNT = 100_000;
+
+    public static List<Machine> readList(Path file) throws IOException {
+        List<Machine> machines = new ArrayList<>();
+        Set<Address> usedAddresses = new HashSet<>();
+        TextLines.parseFile(file, line -> {
+            Machine machine = parseLine(line);
+            for (int offset = 0; offset < PORT_COUNT; offset++) {
+                if (!usedAddresses.add(machine.getAddress(offset))) {
+                    throw new BadInputException("'" + machine.id + "' shares a port with an earlier line; each machine"
+                            + " uses " + PORT_COUNT + " consecutive ports");
+                }
+            }
+            if (machines.size() == MAX_MACHINE_COUNT) {
+                throw new BadInputException("the list exceeds the limit of " + MAX_MACHINE_COUNT + " machines");
+            }
+            machines.add(machine);
+        });
+        if (machines.isEmpty()) {
+            throw new BadInputException(file + " lists no machine");
+        }
+        return machines;
+    }
+
+    private static Machine parseLine(String line) {
+        String[] fields = line.replaceFirst("\\s*#.*", "").split("[\\h,]+", 0);
+        if (fields.length == 0) {
+            throw new BadInputException("'" + line + "' has no address");
+        }
+        String id = fields[0];
+        Address address = Address.parse(id.matches(".*:\\d+") ? id : id + ":" + DEFAULT_FIRST_PORT);
+        if (address.port() < 1 || address.port() + PORT_COUNT > 0x10000) {
+            throw new BadInputException("'" + id + "' leaves no " + PORT_COUNT + " ports in the range 1 to 65535");
+        }
+        List<ProcessKind> kinds = Stream.of(fields)
+                .skip(1)
+                .map(role -> Labels.parse(ProcessKind.class, "role", role))
+                .toList();
+        return new Machine(id, address, kinds.isEmpty() ? List.of(ProcessKind.HOST) : kinds);
+    }
+
+    Address getReplicaAddress() {
+        return getAddress(0);
+    }
+
+    HostAddresses getHostAddresses() {
+        return new HostAddresses(getAddress(1), getAddress(2), getAddress(3));
+    }
+
+    private Address getAddress(int portOffset) {
+        return new Address(firstAddress.host(), firstAddress.port() + portOffset);
+    }
+}
