@@ -44,8 +44,8 @@ public final class HttpServer implements AutoCloseable {
         dispatcher = new Dispatcher(host, new OriginGuard(settings), handlerWorkers);
         verdicts.addTo(dispatcher);
         new StatusEndpoints(host, verdicts, security.isTlsOnly()).addTo(dispatcher);
-        PolicyEndpoints.createEndpoints().forEach(dispatcher::addEndpoint);
         BudgetEndpoints.createEndpoints().forEach(dispatcher::addEndpoint);
+        new PolicyEndpoints(host.getProvers()).createEndpoints().forEach(dispatcher::addEndpoint);
         addResource("/", "index.html", "text/html");
         addResource("/page.css", "page.css", "text/css");
         addResource("/page.js", "page.js", "text/javascript");

@@ -24,18 +24,17 @@ import org.hopproof.net.Json;
 import org.hopproof.node.host.Node;
 import org.hopproof.node.prover.CommittedPolicy;
 import org.hopproof.node.prover.Prover;
+import org.hopproof.node.prover.ProverGroup;
 import org.hopproof.node.prover.ProverStatus;
 import org.hopproof.node.store.Access;
 import org.hopproof.node.verifier.Verifier;
 
 /** Reads and changes a network's policy. */
-final class PolicyEndpoints {
+record PolicyEndpoints(ProverGroup provers) {
     private static final int DEFAULT_PREVIEW_COUNT = 100;
     private static final int MAX_PREVIEW_COUNT = 10_000;
 
-    private PolicyEndpoints() {}
-
-    static List<Endpoint> createEndpoints() {
+    List<Endpoint> createEndpoints() {
         return List.of(
                 new Endpoint(HttpMethod.GET, "policy", Access.OPERATOR, PolicyEndpoints::getPolicy),
                 new Endpoint(HttpMethod.PUT, "policy", Access.OPERATOR, request -> changePolicy(request, true)),
@@ -47,8 +46,7 @@ final class PolicyEndpoints {
         return PolicyJson.toJson(committed.policy()).put("epoch", committed.getEpoch());
     }
 
-    private static CompletableFuture<ObjectNode> changePolicy(ApiRequest request, boolean isReplacement)
-            throws IOException {
+    private CompletableFuture<ObjectNode> changePolicy(ApiRequest request, boolean isReplacement) throws IOException {
         Query query = request.getQuery();
         query.checkNames("dry_run", "limit");
         Node node = request.getNode();
@@ -94,11 +92,13 @@ final class PolicyEndpoints {
         return prover.getPolicy();
     }
 
-    private static CompletableFuture<ObjectNode> previewChange(Node node, PolicyChange change, int maxRouteCount) {
+    private CompletableFuture<ObjectNode> previewChange(Node node, PolicyChange change, int maxRouteCount) {
         int epoch = node.getProver().getStatus().epoch();
         Policy base = findBasePolicy(node.getProver(), change);
+        Policy proposed = change.apply(base);
+        provers.checkListed(proposed);
         return node.getVerifier()
-                .previewPolicy(change.apply(base), maxRouteCount)
+                .previewPolicy(proposed, maxRouteCount)
                 .thenApplyAsync(preview -> addPreview(createReport(base, change, epoch, true), preview));
     }
 

@@ -141,6 +141,80 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/PolicyReport"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/networks/{asn}/budget:
+    parameters: [$ref: "#/components/parameters/Asn"]
+    get:
+      operationId: getBudget
+      summary: What is spent, and by whom (operator)
+      responses:
+        "200": {$ref: "#/components/responses/Budget"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/networks/{asn}/budget/reset:
+    parameters: [$ref: "#/components/parameters/Asn"]
+    post:
+      operationId: resetBudget
+      summary: Refills the limits and forgets the guesses (operator)
+      responses:
+        "200": {$ref: "#/components/responses/Budget"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/networks/{asn}/budget/block:
+    parameters: [$ref: "#/components/parameters/Asn"]
+    post:
+      operationId: blockQuerier
+      summary: Refuses every question of one querier (operator)
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Querier"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Budget"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/networks/{asn}/budget/unblock:
+    parameters: [$ref: "#/components/parameters/Asn"]
+    post:
+      operationId: unblockQuerier
+      summary: Ends the block of one querier (operator)
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Querier"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Budget"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/networks/{asn}/budget/settings:
+    parameters: [$ref: "#/components/parameters/Asn"]
+    put:
+      operationId: setBudgetSettings
+      summary: Overrides the configured limits (operator)
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/BudgetSettings"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Budget"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: clearBudgetSettings
+      summary: Returns to the configured limits (operator)
+      responses:
+        "200": {$ref: "#/components/responses/Budget"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/networks/{asn}/tokens:
+    parameters: [$ref: "#/components/parameters/Asn"]
+    get:
+      operationId: getLinkTokens
+      summary: The link token communities of each neighbor (operator)
+      responses:
+        "200": {$ref: "#/components/responses/LinkTokens"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/networks/{asn}/tokens/rotate:
+    parameters: [$ref: "#/components/parameters/Asn"]
+    post:
+      operationId: rotateTokenKey
+      summary: Draws a new token key (operator)
+      requestBody:
+        required: false
+        content: {application/json: {schema: {$ref: "#/components/schemas/Rotation"}}}
+      responses:
+        "200": {$ref: "#/components/responses/LinkTokens"}
+        default: {$ref: "#/components/responses/Error"}
 components:
   securitySchemes:
     credential:
@@ -177,6 +251,12 @@ components:
     PolicyReport:
       description: Sent once the log has acknowledged the change. After status 503 the change may still take effect.
       content: {application/json: {schema: {$ref: "#/components/schemas/PolicyReport"}}}
+    Budget:
+      description: The budget, after any change is durable
+      content: {application/json: {schema: {$ref: "#/components/schemas/Budget"}}}
+    LinkTokens:
+      description: The tokens. The response to a rotation omits links.
+      content: {application/json: {schema: {$ref: "#/components/schemas/LinkTokens"}}}
   schemas:
     Asn: {type: integer, format: int64, minimum: 0, maximum: 4294967295}
     Asns: {type: array, items: {$ref: "#/components/schemas/Asn"}}
@@ -300,6 +380,52 @@ components:
                 properties:
                   before: {$ref: "#/components/schemas/Verdict"}
                   after: {$ref: "#/components/schemas/Verdict"}
+    Querier: {type: object, required: [querier], properties: {querier: {$ref: "#/components/schemas/Asn"}}}
+    Rotation:
+      type: object
+      properties:
+        overlap_seconds: {type: integer, format: int64, default: 604800, description: How long the previous tokens work}
+    BudgetSettings:
+      type: object
+      properties:
+        guess_limit: {type: integer, minimum: 0}
+        querier_guess_limit: {type: integer, minimum: 1}
+        public_threshold: {type: integer, minimum: 0}
+        disclosure_limit: {type: integer, nullable: true}
+    Budget:
+      type: object
+      properties:
+        asn: {$ref: "#/components/schemas/Asn"}
+        status: {type: string, enum: [open, near_limit, exhausted, tokens_only, ledger_lost, ledger_failed]}
+        settings: {$ref: "#/components/schemas/BudgetSettings"}
+        has_settings_override: {type: boolean}
+        spent_guess_count: {type: integer}
+        effective_guess_limit: {type: integer}
+        disclosed_count: {type: integer}
+        public_subject_count: {type: integer}
+        refused_count: {type: integer, format: int64}
+        blocked_queriers: {$ref: "#/components/schemas/Asns"}
+        queriers:
+          type: array
+          items:
+            type: object
+            properties:
+              asn: {$ref: "#/components/schemas/Asn"}
+              is_exhausted: {type: boolean}
+              subjects: {$ref: "#/components/schemas/Asns"}
+    LinkTokens:
+      type: object
+      properties:
+        asn: {$ref: "#/components/schemas/Asn"}
+        overlap_end: {type: string, format: date-time, nullable: true}
+        links:
+          type: array
+          items:
+            type: object
+            properties:
+              neighbor: {$ref: "#/components/schemas/Asn"}
+              import_community: {type: string}
+              export_community: {type: string}
     NetworkStatus:
       type: object
       properties:

@@ -1,12 +1,14 @@
 // Draws a result from the origin on the left to the verifier on the right, each provider above its customer.
 
-const HOP_WIDTH = 196;
-const LEVEL_HEIGHT = 58;
+const BASE_HOP_WIDTH = 162;
+const DIGIT_WIDTH = 8.5;
+const LEVEL_HEIGHT = 70;
 const MARGIN_X = 66;
 const MARGIN_TOP = 48;
 const LINE_HEIGHT = 18;
 const MIN_SCALE = 0.75;
 const LEVEL_STEPS = { up: 1, down: -1 };
+const ANSWER_LABELS = { provider: "is my provider", not_provider: "is not my provider", peer: "is my peer" };
 const HOP_LABELS = {
   up: "up to a provider",
   down: "down to a customer",
@@ -22,12 +24,12 @@ function appendShape(parent, tagName, attributes, text = "") {
   return parent.appendChild(shape);
 }
 
-function computePoints(hops) {
+function computePoints(hops, hopWidth) {
   const levels = [0];
   hops.forEach((hop, index) => levels.push(levels[index] + (LEVEL_STEPS[hop.type] ?? 0)));
   const topLevel = Math.max(...levels);
   return levels.map((level, index) => ({
-    x: MARGIN_X + index * HOP_WIDTH,
+    x: MARGIN_X + index * hopWidth,
     y: MARGIN_TOP + (topLevel - level) * LEVEL_HEIGHT,
   }));
 }
@@ -43,18 +45,19 @@ function drawHop(svg, hop, from, to, labelY, isLeak) {
   appendShape(group, "text", { class: "type", x, y: labelY }, (isLeak ? "leak: " : "") + HOP_LABELS[hop.type]);
   hop.citations.forEach((citation, index) => {
     const lineY = labelY + (2 * index + 1) * LINE_HEIGHT;
-    appendShape(group, "text", { class: "answer", x, y: lineY }, `AS${citation.asn}: ${citation.answer.replace("_", " ")}`);
-    appendShape(group, "text", { class: "citation", x, y: lineY + LINE_HEIGHT - 3 }, `epoch ${citation.epoch}`);
+    const subject = citation.asn === hop.from ? hop.to : hop.from;
+    appendShape(group, "text", { class: "answer", x, y: lineY }, `AS${subject} ${ANSWER_LABELS[citation.answer]}`);
+    appendShape(group, "text", { class: "citation", x, y: lineY + LINE_HEIGHT - 3 }, `AS${citation.asn}, epoch ${citation.epoch}`);
   });
 }
 
 function drawNetwork(svg, asn, point, caption, isLeaker) {
   const group = appendShape(svg, "g", { class: isLeaker ? "network leaker" : "network" });
   const name = `AS${asn}`;
-  const width = 22 + 8.5 * name.length;
+  const width = 22 + DIGIT_WIDTH * name.length;
   appendShape(group, "rect", { x: point.x - width / 2, y: point.y - 15, width, height: 30, rx: 15 });
   appendShape(group, "text", { class: "name", x: point.x, y: point.y + 5 }, name);
-  appendShape(group, "text", { class: "caption", x: point.x, y: point.y - 23 }, isLeaker ? "leaked the route" : caption);
+  appendShape(group, "text", { class: "caption", x: point.x, y: point.y - 23 }, isLeaker ? "leaker" : caption);
 }
 
 /** Replaces the content of `container`, which must be visible, with the drawing of `result`. */
@@ -64,9 +67,11 @@ export function drawRamps(container, result, verifierAsn) {
   if (hops.length === 0) {
     return;
   }
-  const points = computePoints(hops);
+  const asns = [hops[0].from, ...hops.map((hop) => hop.to)];
+  const hopWidth = BASE_HOP_WIDTH + DIGIT_WIDTH * String(Math.max(...asns)).length;
+  const points = computePoints(hops, hopWidth);
   const labelY = Math.max(...points.map((point) => point.y)) + 46;
-  const width = 2 * MARGIN_X + hops.length * HOP_WIDTH;
+  const width = 2 * MARGIN_X + hops.length * hopWidth;
   const height = labelY + 2 * LINE_HEIGHT * Math.max(...hops.map((hop) => hop.citations.length)) + 6;
   const scale = Math.max(MIN_SCALE, Math.min(1, container.clientWidth / width));
   const svg = appendShape(container, "svg", {
@@ -75,7 +80,7 @@ export function drawRamps(container, result, verifierAsn) {
     height: Math.ceil(height * scale),
   });
   hops.forEach((hop, index) => drawHop(svg, hop, points[index], points[index + 1], labelY, index === result.leak_hop));
-  [hops[0].from, ...hops.map((hop) => hop.to)].forEach((asn, index) => {
+  asns.forEach((asn, index) => {
     const lastCaption = asn === verifierAsn ? "this network" : "last network";
     const caption = index === 0 ? "origin" : index === hops.length ? lastCaption : "";
     drawNetwork(svg, asn, points[index], caption, index === result.leak_hop);

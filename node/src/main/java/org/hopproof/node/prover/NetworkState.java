@@ -266,6 +266,10 @@ final class NetworkState {
             throw new BadInputException(
                     "the policy is for " + Asn.format(policy.asn()) + ", not " + Asn.format(prover.getAsn()));
         }
+        checkListed(policy, directory);
+    }
+
+    static void checkListed(Policy policy, Directory directory) {
         int[] unlisted = findUnlisted(policy, directory);
         if (unlisted.length > 0) {
             throw new BadInputException(

@@ -18,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import org.hopproof.core.path.Asn;
+import org.hopproof.core.policy.Policy;
 import org.hopproof.log.client.LogMirror;
 import org.hopproof.log.client.LogView;
 import org.hopproof.log.directory.Directory;
@@ -113,6 +114,11 @@ public final class ProverGroup implements QuestionHandler, Closeable {
     /** Returns the provers in ascending order of ASN. */
     public List<Prover> getProvers() {
         return provers;
+    }
+
+    /** Raises the {@code BadInputException} that committing {@code policy} would, if it names an unlisted ASN. */
+    public void checkListed(Policy policy) {
+        NetworkState.checkListed(policy, mirror.getView().directory());
     }
 
     public @Nullable Prover findProver(int asn) {

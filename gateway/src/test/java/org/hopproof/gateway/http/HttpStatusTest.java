@@ -1,0 +1,92 @@
+package org.hopproof.gateway.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.hopproof.gateway.http.HttpFixture.LEAKED_PATH;
+import static org.hopproof.gateway.http.HttpFixture.VERIFIER;
+import static org.hopproof.gateway.http.HttpFixture.waitUntil;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+
+class HttpStatusTest extends HttpTestBase {
+    private String getText(String path) throws Exception {
+        return fixture.send("GET", path, null, "").body();
+    }
+
+    @Test
+    void healthNamesAStaleLogAndRecovers() throws Exception {
+        assertThat(fixture.send("GET", "/health", null, "").statusCode()).isEqualTo(200);
+        fixture.log.setAvailable(false);
+        fixture.wallOffsetMillis.set(60_000);
+        waitUntil(() -> fixture.send("GET", "/health", null, "").statusCode(), status -> status == 503);
+        assertThat(getText("/health")).contains("stale_log");
+        assertThat(getText("/metrics")).contains("hopproof_ready 0.0");
+        fixture.log.setAvailable(true);
+        waitUntil(() -> fixture.getJson("/health").path("ready").asBoolean(), isReady -> isReady);
+    }
+
+    @Test
+    void countsVerdictsAndQuestionsWithoutNamingANeighbor() throws Exception {
+        fixture.awaitVerdict(LEAKED_PATH);
+        ApiClient client = fixture.createOperator(VERIFIER);
+        waitUntil(
+                () -> client.getHostStatus().statistics().verifier().verdicts().get("invalid"), count -> count == 1);
+        assertThat(client.getQuestionCounts().get(64505L)).isPositive();
+        assertThat(getText("/metrics")).contains("hopproof_verdicts_total{verdict=\"invalid\"} 1.0");
+        assertThat(getText("/metrics") + getText("/status") + getText("/health"))
+                .doesNotContainPattern("\\b645\\d\\d\\b")
+                .doesNotContain("guess", client.getProfile().credential());
+    }
+
+    @Test
+    void everySeriesInTheAlertRulesIsExported() throws Exception {
+        String rules =
+                Files.readString(Path.of(System.getProperty("hopproof.root"), "packaging/prometheus/alerts.yml"));
+        List<String> expected = new ArrayList<>();
+        Pattern selector = Pattern.compile("(hopproof_\\w+)(?:\\{(\\w+)\\W+([\\w|]+))?");
+        for (MatchResult series : selector.matcher(rules).results().toList()) {
+            if (series.group(2) == null) {
+                expected.add("\n" + series.group(1));
+            } else {
+                Pattern.compile("\\|")
+                        .splitAsStream(series.group(3))
+                        .forEach(
+                                value -> expected.add(series.group(1) + "{" + series.group(2) + "=\"" + value + "\"}"));
+            }
+        }
+        assertThat(getText("/metrics")).contains(expected);
+    }
+
+    @Test
+    void theOpenApiFileListsExactlyTheOperationsAndWhichNeedACredential() throws Exception {
+        JsonNode document = new YAMLMapper().readTree(getText("/openapi.yaml"));
+        List<String> documented = new ArrayList<>();
+        for (Map.Entry<String, JsonNode> path : document.path("paths").properties()) {
+            for (Map.Entry<String, JsonNode> operation : path.getValue().properties()) {
+                if (operation.getValue().has("operationId")) {
+                    String method = operation.getKey().toUpperCase(Locale.ROOT);
+                    boolean isPublic = operation.getValue().has("security");
+                    assertThat(fixture.send(method, path.getKey().replace("{asn}", "64510"), null, "")
+                                    .statusCode())
+                            .as(path.getKey())
+                            .isEqualTo(isPublic ? 200 : 401);
+                    if (!isPublic) {
+                        documented.add(method + " " + path.getKey());
+                    }
+                }
+            }
+        }
+        assertThat(documented).containsExactlyInAnyOrderElementsOf(fixture.server.listOperations());
+        assertThat(document.findValuesAsText("$ref"))
+                .allMatch(reference -> document.at(reference.substring(1)).isObject());
+    }
+}
