@@ -1,0 +1,119 @@
+package org.hopproof.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.hopproof.core.policy.Policy;
+import org.hopproof.gateway.daemon.PrivateFederation;
+import org.hopproof.gateway.http.ApiClient;
+import org.hopproof.net.Environment;
+import org.hopproof.net.Json;
+import org.hopproof.node.verifier.VerifierSettings;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class OperatorCommandsTest {
+    private static final int OWNER = (int) 4_200_000_000L;
+    private static final Policy INITIAL = new Policy(OWNER, new int[] {1}, new int[] {2}, new int[] {3});
+
+    @TempDir
+    private Path directory;
+
+    private PrivateFederation federation;
+    private ApiClient client;
+
+    @BeforeEach
+    void startNode() throws Exception {
+        List<Policy> policies = new ArrayList<>(List.of(INITIAL));
+        for (int asn = 1; asn <= 5; asn++) {
+            policies.add(new Policy(asn, new int[0], new int[0], new int[0]));
+        }
+        federation = new PrivateFederation(policies, 0, VerifierSettings.DEFAULT, Environment.SYSTEM);
+        federation.getDaemon().whenReady().get(2, TimeUnit.MINUTES);
+        client = new ApiClient(federation.getProfiles().get(0));
+        client.getProfile().save(directory.resolve("operator.toml"));
+    }
+
+    @AfterEach
+    void stopNode() throws IOException {
+        federation.close();
+    }
+
+    /** Returns the standard output and error together. */
+    private String runCommand(int expectedStatus, String command) {
+        StringWriter output = new StringWriter();
+        int status = Main.createCommandLine()
+                .setOut(new PrintWriter(output))
+                .setErr(new PrintWriter(output))
+                .execute((command + " --profile " + directory.resolve("operator.toml")).split(" "));
+        assertThat(status).as(output.toString()).isEqualTo(expectedStatus);
+        return output.toString();
+    }
+
+    @Test
+    void setReplacesOnlyTheNamedListsAndPrintsTheEpoch() throws IOException {
+        assertThat(runCommand(0, "policy set --providers AS4,5 --customers none"))
+                .isEqualTo("""
+                        AS4200000000: acknowledged at epoch 2
+                          providers: +4 +5 -1 (2 in all)
+                          peers:     unchanged (1 in all)
+                          customers: -3 (0 in all)
+                        """);
+        assertThat(client.getPolicy()).isEqualTo(new Policy(OWNER, new int[] {4, 5}, new int[] {2}, new int[0]));
+    }
+
+    @Test
+    void addAndRemoveReturnTheirEpochsAsJson() throws IOException {
+        String added = runCommand(0, "policy add --provider 4 --provider 5 --json");
+        String removed = runCommand(0, "policy remove --providers 4 5 --json");
+        assertThat(Json.MAPPER.readTree(added).path("epoch").asInt()).isEqualTo(2);
+        assertThat(Json.MAPPER.readTree(removed).path("epoch").asInt()).isEqualTo(3);
+        assertThat(runCommand(0, "policy remove --peers 5")).contains("unchanged at epoch 3");
+        assertThat(client.getPolicy()).isEqualTo(INITIAL);
+    }
+
+    @Test
+    void anEditedCopyOfShowIsPreviewedAndThenCommitted() throws IOException {
+        Path file = directory.resolve("policy.toml");
+        Files.writeString(file, runCommand(0, "policy show").replace("peers = [2]", "peers = [2, \"AS5\"] # new"));
+        assertThat(runCommand(0, "policy set --dry-run " + file)).contains("dry run", "+5", "0 of 0 watched routes");
+        assertThat(client.getPolicy()).isEqualTo(INITIAL);
+        assertThat(runCommand(0, "policy set --file " + file)).contains("epoch 2");
+        assertThat(client.getPolicy().peers()).containsExactly(2, 5);
+    }
+
+    @Test
+    void importReadsAsRel() throws IOException {
+        Path file = Files.writeString(directory.resolve("as-rel.txt"), "5|4200000000|-1\n");
+        runCommand(0, "policy import " + file);
+        assertThat(client.getPolicy()).isEqualTo(new Policy(OWNER, new int[] {5}, new int[0], new int[0]));
+    }
+
+    @Test
+    void badInputExitsWith2AndChangesNothing() throws IOException {
+        assertThat(runCommand(2, "policy set")).contains("give a policy file");
+        assertThat(runCommand(2, "policy add --peers 4,x")).contains("--peers: 'x' is not an ASN");
+        assertThat(runCommand(2, "policy add --peers 99")).contains("AS99");
+        assertThat(runCommand(2, "policy add --peers 4 --as 1")).contains("not for AS1");
+        assertThat(runCommand(2, "policy set " + directory.resolve("absent"))).contains("no such file");
+        assertThat(client.getPolicy()).isEqualTo(INITIAL);
+    }
+
+    @Test
+    void statusShowsTheCredentialOnlyOnRequest() {
+        String credential = client.getProfile().credential();
+        assertThat(runCommand(0, "status --wait 60") + runCommand(0, "status --json"))
+                .contains("AS4200000000: ready, epoch 1", "\"ready\":true")
+                .doesNotContain(credential);
+        assertThat(runCommand(0, "status --show-credential")).contains(credential);
+    }
+}

@@ -1,0 +1,58 @@
+# Alert rules for hopproof nodes, scraped under the job name "hopproof".
+groups:
+  - name: hopproof
+    rules:
+      - alert: HopproofDown
+        expr: up{job="hopproof"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} does not respond"
+          description: Its routers accept routes unverified, and other members cannot prove its hops.
+
+      - alert: HopproofLogStale
+        expr: hopproof_log_sync_age_seconds > 15
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot sync with the log"
+          description: Every verdict is Unknown (stale_log) from 25 s after the last sync. Check the log's replicas.
+
+      - alert: HopproofNetworkNotAnswering
+        expr: hopproof_networks{state!="ready"} > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "A network on {{ $labels.instance }} is in state {{ $labels.state }}"
+          description: It answers no hop question. "hopproof status" gives the remedy.
+
+      - alert: HopproofBudgetNearLimit
+        expr: hopproof_budgets{state="near_limit"} > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A privacy budget on {{ $labels.instance }} is three quarters spent"
+          description: Run "hopproof budget show" to see which queriers spent it.
+
+      - alert: HopproofBudgetRefusing
+        expr: hopproof_budgets{state=~"exhausted|ledger_lost|ledger_failed"} > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A privacy budget on {{ $labels.instance }} is in state {{ $labels.state }}"
+          description: Questions without a token are refused. Run "hopproof budget show".
+
+      - alert: HopproofMissedDeadlines
+        expr: >-
+          sum without (reason) (rate(hopproof_verdict_reasons_total{reason=~"timeout|overloaded"}[5m]))
+          > 0.001 * sum without (verdict) (rate(hopproof_verdicts_total[5m]))
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Over 0.1% of the verdicts on {{ $labels.instance }} miss the deadline"
+          description: This node is overloaded, or the nodes that it asks are slow.
+
+      - alert: HopproofBadProofs
+        expr: increase(hopproof_failed_questions_total{reason="bad_proof"}[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} received answers that do not match their commitments"
+          description: Another member's node is faulty or dishonest. The affected verdicts are Unknown.
