@@ -1,0 +1,187 @@
+package org.hopproof.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.hopproof.cli.CommandOutput.parseLines;
+import static org.hopproof.cli.CommandOutput.runCommand;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.hopproof.core.policy.Policy;
+import org.hopproof.gateway.daemon.PrivateFederation;
+import org.hopproof.gateway.stream.ClientProfile;
+import org.hopproof.log.storage.HistoryFormat;
+import org.hopproof.log.directory.Block;
+import org.hopproof.net.Environment;
+import org.hopproof.node.verifier.VerifierSettings;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** AS2 and AS3 are peers. AS1 is a customer of AS2, AS4 of both, and the verifier AS5 of AS3. */
+@Timeout(180)
+class VerifyCommandTest {
+    private static final String VALID_PATH = "3 2 1";
+    private static final String LEAKED_PATH = "3 4 2 1";
+    private static PrivateFederation federation;
+    private static Path profile;
+    private static Path logExport;
+    private static String savedEvidence;
+
+    @TempDir
+    static Path directory;
+
+    private static Policy createPolicy(int asn, int[] providers, int[] peers, int... customers) {
+        return new Policy(asn, providers, peers, customers);
+    }
+
+    @BeforeAll
+    static void startFederation() throws IOException {
+        int[] none = {};
+        List<Policy> policies = List.of(
+                createPolicy(1, new int[] {2}, none),
+                createPolicy(2, none, new int[] {3}, 1, 4),
+                createPolicy(3, none, new int[] {2}, 4, 5),
+                createPolicy(4, new int[] {2, 3}, none),
+                createPolicy(5, new int[] {3}, none));
+        federation = new PrivateFederation(policies, 3, VerifierSettings.DEFAULT, Environment.SYSTEM);
+        federation.getDaemon().whenReady().join();
+        profile = directory.resolve("profile.toml");
+        federation.getProfiles().get(4).save(profile);
+        logExport = directory.resolve("log.export");
+        try (OutputStream output = Files.newOutputStream(logExport)) {
+            output.write(HistoryFormat.encodeHeader(
+                    federation.getLog().getFederation().publicKey()));
+            for (Block block : federation.getLog().getBlocks()) {
+                output.write(HistoryFormat.encodeBlock(block));
+            }
+        }
+        // On a starved machine a cold request can miss the deadline. Afterwards its answers are cached.
+        Path input = writeFile(VALID_PATH + "\n" + LEAKED_PATH + "\n1 0\n");
+        while (runVerify("--input", input).out().contains("unknown")) {
+            Thread.onSpinWait();
+        }
+        do {
+            Path evidence = writeFile("");
+            runVerify("--input", input, "--evidence", evidence);
+            savedEvidence = Files.readString(evidence);
+        } while (savedEvidence.contains("\"timeout\"") || savedEvidence.contains("\"overloaded\""));
+    }
+
+    @AfterAll
+    static void stopFederation() throws IOException {
+        federation.close();
+    }
+
+    private static Path writeFile(String content) throws IOException {
+        return Files.writeString(Files.createTempFile(directory, "input", ".txt"), content);
+    }
+
+    private static CommandOutput runVerify(Object... arguments) {
+        return runCommand(Stream.concat(Stream.of("verify", "--profile", profile), Stream.of(arguments))
+                .toArray());
+    }
+
+    @Test
+    void explainsALeakHopByHop() {
+        CommandOutput output = runVerify("AS3", "4", "2", "1");
+        assertThat(output.status()).isZero();
+        assertThat(output.out())
+                .startsWith("invalid (route_leak): AS4 ")
+                .containsPattern("AS4 -> AS3 .*epoch 1.* leak");
+    }
+
+    @Test
+    void exitsWithTwoForAMalformedPathAndWithOneForAWrongCredential() throws IOException {
+        assertThat(runVerify("3", "0", "1").status()).isEqualTo(2);
+        ClientProfile own = ClientProfile.load(profile);
+        Path stolen = directory.resolve("stolen.toml");
+        new ClientProfile(4, own.streamAddress(), own.httpAddress(), own.hostFingerprint(), own.credential())
+                .save(stolen);
+        CommandOutput output = runCommand("verify", "--profile", stolen, "3");
+        assertThat(output.status()).isEqualTo(1);
+        assertThat(output.out()).contains("credential is not valid for AS4");
+    }
+
+    @Test
+    void refusesOnlyTheMalformedLinesOfAFile() throws IOException {
+        Path input = writeFile("""
+                {"as_path": [3, 2, 1], "neighbor_role": "provider", "prefix": "192.0.2.0/24"}
+
+                {"as_path": [3, "x"]}
+                {"as_path": [3, 2, 1], "verifier": 9}
+                3 0 1
+                AS3, AS4, AS2, AS1 i
+                """);
+        CommandOutput output = runVerify("--input", input, "--json");
+        List<JsonNode> results = parseLines(output.out());
+        assertThat(output.status()).isZero();
+        assertThat(results)
+                .extracting(result -> result.path("verdict").asText())
+                .containsExactly("valid", "refused", "refused", "refused", "invalid");
+        assertThat(results.get(1).path("detail").asText()).contains("line 3", "'x'");
+        assertThat(results.get(2).path("detail").asText()).contains("line 4", "AS9");
+        assertThat(results.get(3).path("detail").asText()).contains("line 5", "AS0");
+    }
+
+    @Test
+    void keepsTheOrderOfALargeFile() throws IOException {
+        Path input = writeFile((VALID_PATH + "\n" + LEAKED_PATH + "\n").repeat(20_000));
+        List<String> lines = runVerify("--input", input)
+                .out()
+                .lines()
+                .filter(line -> !line.startsWith(" "))
+                .toList();
+        assertThat(lines).hasSize(40_000);
+        for (int index = 0; index < lines.size(); index++) {
+            String expected = index % 2 == 0 ? VALID_PATH + ": valid" : LEAKED_PATH + ": invalid";
+            assertThat(lines.get(index)).startsWith((index + 1) + ": " + expected);
+        }
+    }
+
+    @Test
+    void neverOverwritesSavedEvidence() throws IOException {
+        Path evidence = writeFile(savedEvidence);
+        assertThat(runVerify("--evidence", evidence, "3").status()).isEqualTo(2);
+        assertThat(evidence).hasContent(savedEvidence);
+    }
+
+    private static CommandOutput runAudit(String evidence) throws IOException {
+        return runCommand("audit", "--log", logExport, "--evidence", writeFile(evidence));
+    }
+
+    @Test
+    void auditConfirmsSavedEvidence() throws IOException {
+        CommandOutput output = runAudit(savedEvidence);
+        assertThat(output.out()).contains("2 results confirmed", "1 refused", "0 failed");
+        assertThat(output.status()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "\"invalid\",\"reason\":\"route_leak\" | \"valid\",\"reason\":null | its citations give invalid",
+                "\"epoch\":1 | \"epoch\":2 | no commitment in the log",
+                "\"answer\":\"provider\" | \"answer\":\"not_provider\" | not what its proof shows",
+                "\"opening\":\".... | \"opening\":\"AAAA | does not match the root",
+                "\"peer_key\":\"........ | \"peer_key\":\"AAAAAAAA | opens its peer claim",
+                "\"evidence\": | \"ignored\": | has no proof",
+                "\"type\":\"up\" | \"type\":\"down\" | contradicts its citations",
+                "\"as_path\":.3,2,1 | \"as_path\":[3,2,4 | not those of as_path",
+                "\"verifier\":5 | \"verifier\":4 | verifier's commitment"
+            })
+    void auditRejectsAlteredEvidence(String pattern, String replacement, String expectedMessage) throws IOException {
+        CommandOutput output = runAudit(savedEvidence.replaceFirst(pattern, replacement));
+        assertThat(output.out()).contains("1 failed", expectedMessage);
+        assertThat(output.status()).isEqualTo(1);
+    }
+}

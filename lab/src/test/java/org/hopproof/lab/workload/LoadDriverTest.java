@@ -1,0 +1,186 @@
+package org.hopproof.lab.workload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import org.hopproof.core.path.Role;
+import org.hopproof.core.path.Update;
+import org.hopproof.core.policy.Policy;
+import org.hopproof.core.verdict.Reason;
+import org.hopproof.core.verdict.Verdict;
+import org.hopproof.gateway.daemon.NodeDaemon;
+import org.hopproof.gateway.daemon.PrivateFederation;
+import org.hopproof.gateway.stream.ClientProfile;
+import org.hopproof.gateway.stream.StreamServer;
+import org.hopproof.lab.workload.Workload.Operation;
+import org.hopproof.net.Address;
+import org.hopproof.net.Environment;
+import org.hopproof.node.budget.BudgetSettings;
+import org.hopproof.node.budget.BudgetState;
+import org.hopproof.node.host.Host;
+import org.hopproof.node.verifier.VerifierSettings;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** AS1, AS2 and AS3 are customers of AS4. Even updates go to AS2 and odd ones to AS3, all with the path 4 1. */
+@Timeout(180)
+class LoadDriverTest {
+    private static final int[] NONE = {};
+
+    private record TestWorkload(int size, Operation operation) implements Workload {
+        @Override
+        public int getSize() {
+            return size;
+        }
+
+        @Override
+        public long getTimeNanos(int index) {
+            return 10_000L * index;
+        }
+
+        @Override
+        public int getVerifier(int index) {
+            return 2 + index % 2;
+        }
+
+        @Override
+        public void readUpdate(int index, Update update) {
+            update.role = Role.PROVIDER;
+            update.addAsn(4);
+            update.addAsn(1);
+            update.addAsn(1);
+        }
+
+        @Override
+        public Operation getOperation(int index) {
+            return operation;
+        }
+    }
+
+    private PrivateFederation federation;
+    private NodeDaemon daemon;
+
+    @BeforeEach
+    void startFederation() throws IOException {
+        List<Policy> policies = new ArrayList<>();
+        for (int asn = 1; asn <= 3; asn++) {
+            policies.add(new Policy(asn, new int[] {4}, NONE, NONE));
+        }
+        policies.add(new Policy(4, NONE, NONE, new int[] {1, 2, 3}));
+        federation = new PrivateFederation(policies, 0, VerifierSettings.DEFAULT, Environment.SYSTEM);
+        daemon = federation.getDaemon();
+        daemon.whenReady().join();
+    }
+
+    @AfterEach
+    void stopFederation() throws IOException {
+        federation.close();
+    }
+
+    /** Repeats the run until it gives {@code expectedCount}; a starved machine may miss deadlines at first. */
+    private static LoadReport runUntilValid(LoadDriver driver, Workload workload, int expectedCount) {
+        LoadReport report;
+        do {
+            report = driver.run(workload, () -> ResultInspector.NONE);
+        } while (report.getCount(Verdict.VALID) != expectedCount);
+        return report;
+    }
+
+    @Test
+    void reportsEachUpdateOfOverlappingRunsOnce() {
+        AtomicIntegerArray counts = new AtomicIntegerArray(20_000);
+        ResultInspector counter = (index, result, latencyNanos) -> counts.addAndGet(index, latencyNanos >= 0 ? 1 : 9);
+        try (LoadDriver driver = LoadDriver.connect(federation.getProfiles(), 2)) {
+            LoadRun first = driver.start(new TestWorkload(counts.length(), Operation.VERIFY), () -> counter);
+            LoadReport second = driver.run(new TestWorkload(counts.length(), Operation.ANNOUNCE), () -> counter);
+            assertThat(first.awaitReport().getResultCount()).isEqualTo(counts.length());
+            assertThat(second.getResultCount()).isEqualTo(counts.length());
+        }
+        for (int index = 0; index < counts.length(); index++) {
+            assertThat(counts.get(index)).isEqualTo(2);
+        }
+    }
+
+    @Test
+    void refusesTheUpdatesOfAHostThatIsDownAndReconnectsWhenItIsBack() throws IOException {
+        Address address;
+        try (ServerSocket reserved = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            address = new Address("127.0.0.1", reserved.getLocalPort());
+        }
+        ClientProfile up = federation.getProfiles().get(1);
+        ClientProfile down = new ClientProfile(3, address, address, up.hostFingerprint(), "any");
+        Workload workload = new TestWorkload(2, Operation.VERIFY);
+        Host host = daemon.getHost();
+        try (LoadDriver driver = LoadDriver.connect(List.of(up, down), 1, Duration.ofSeconds(30))) {
+            assertThat(runUntilValid(driver, workload, 1).getCount(Reason.UNREACHABLE))
+                    .isEqualTo(1);
+            try (StreamServer server = StreamServer.start(
+                    host.getTransport(),
+                    address,
+                    host.getIdentity(),
+                    (asn, unused) -> host.findNode(asn).getVerifier())) {
+                assertThat(server.getAddress()).isEqualTo(address);
+                runUntilValid(driver, workload, 2);
+            }
+        }
+    }
+
+    @Test
+    void showsPushedChangesToTheInspector() throws InterruptedException {
+        BlockingQueue<String> changes = new LinkedBlockingQueue<>();
+        try (LoadDriver driver = LoadDriver.connect(federation.getProfiles(), 2)) {
+            runUntilValid(driver, new TestWorkload(1, Operation.ANNOUNCE), 1);
+            driver.setChangeInspectors(() -> (asn, routeId, result) -> changes.add(asn + " " + routeId));
+            daemon.getHost()
+                    .findNode(1)
+                    .getProver()
+                    .setPolicy(new Policy(1, NONE, NONE, NONE))
+                    .join();
+            assertThat(changes.take()).isEqualTo("2 0");
+        }
+    }
+
+    @Test
+    void attachesTokensThatOpenATokensOnlyNetwork() {
+        for (int asn : new int[] {1, 4}) {
+            daemon.getHost()
+                    .findNode(asn)
+                    .getBudget()
+                    .setSettings(new BudgetSettings(0, 1, 0, null))
+                    .join();
+        }
+        Workload plain = new TestWorkload(2, Operation.VERIFY);
+        Workload withTokens = new LinkTokenWorkload(
+                plain,
+                (asn, neighbor) -> BudgetState.derive(
+                                federation.getNetworks().get(asn - 1).keys().toBytes())
+                        .createLinkTokens(asn, new int[] {neighbor})[0]);
+        try (LoadDriver driver = LoadDriver.connect(federation.getProfiles(), 1)) {
+            assertThat(driver.run(plain, () -> ResultInspector.NONE).getCount(Verdict.VALID))
+                    .isZero();
+            runUntilValid(driver, withTokens, 2);
+        }
+    }
+
+    @Test
+    void failsTheRunWhenAnInspectorThrows() {
+        try (LoadDriver driver = LoadDriver.connect(federation.getProfiles(), 1)) {
+            assertThatThrownBy(
+                            () -> driver.run(new TestWorkload(10, Operation.VERIFY), () -> (index, result, latency) -> {
+                                throw new IllegalStateException("wrong verdict");
+                            }))
+                    .hasRootCauseMessage("wrong verdict");
+        }
+    }
+}
