@@ -15,6 +15,7 @@ import org.hopproof.net.Fingerprint;
 public final class Directory {
     public static final int MAX_SIZE = 1 << 20;
     public static final int MAX_HOST_COUNT = 1 << 20;
+    static final int MAX_CHANGES_PER_ADMISSION = 1024;
     private static final int FORMAT_VERSION = 1;
 
     final Federation federation;

@@ -23,7 +23,13 @@ public record HostRecord(Address address, Fingerprint fingerprint) {
         output.writeBytes(fingerprint.toBytes());
     }
 
+    /** Accepts only the canonical form, so that whatever one replica decodes, all can encode and decode again. */
     public static HostRecord readFrom(ByteBuf input) {
-        return new HostRecord(Address.parse(Binary.readString(input)), Binary.readFingerprint(input));
+        String text = Binary.readString(input);
+        Address address = Address.parse(text);
+        if (!address.toString().equals(text)) {
+            throw new BadInputException("address '" + text + "' is not in canonical form");
+        }
+        return new HostRecord(address, Binary.readFingerprint(input));
     }
 }

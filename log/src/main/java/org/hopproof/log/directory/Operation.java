@@ -57,6 +57,16 @@ public sealed interface Operation {
                 : Asn.format(asn) + " is at revision " + current + ", but the command follows revision " + revision;
     }
 
+    /** Also limits a member's own changes, since each binding can add a row to the host table. */
+    private static @Nullable String findChangeConflict(DirectoryEditor state, int asn, int revision) {
+        NetworkRecord network = state.getNetwork(asn);
+        if (network.revision() - network.admissionRevision() >= Directory.MAX_CHANGES_PER_ADMISSION) {
+            return Asn.format(asn) + " has changed its host or keys " + Directory.MAX_CHANGES_PER_ADMISSION
+                    + " times; the federation operator must revoke and admit it again";
+        }
+        return findRevisionConflict(state, asn, revision);
+    }
+
     private static @Nullable String findSizeConflict(DirectoryEditor state, int[] asns) {
         long size = state.getSize()
                 + Arrays.stream(asns).filter(asn -> state.findIndex(asn) < 0).count();
@@ -255,7 +265,7 @@ public sealed interface Operation {
             if (state.hosts.getSize() >= Directory.MAX_HOST_COUNT && state.hosts.findIndex(host.fingerprint()) < 0) {
                 return "the directory holds the limit of " + Directory.MAX_HOST_COUNT + " hosts";
             }
-            return findRevisionConflict(state, asn, revision);
+            return findChangeConflict(state, asn, revision);
         }
 
         @Override
@@ -284,7 +294,7 @@ public sealed interface Operation {
 
         @Override
         public @Nullable String findConflict(DirectoryEditor state) {
-            return findRevisionConflict(state, getSignerAsn(), change.revision());
+            return findChangeConflict(state, getSignerAsn(), change.revision());
         }
 
         @Override

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
 import org.hopproof.log.client.RemoteLogClient;
@@ -28,19 +29,16 @@ import org.jspecify.annotations.Nullable;
  * to the leader, so each signature is verified once and that work is spread over the replicas. Thread-safe.
  */
 final class ClientService {
-    private static final int COMMANDS_PER_SECOND = 50;
-    private static final int COMMAND_BURST_COUNT = 1000;
     private static final int MAX_QUEUED_BYTE_COUNT = 32 << 20;
 
-    /** Who is on a connection: the TLS key, and the verified grant for it. */
-    record Client(Fingerprint key, SessionGrant grant) {}
+    /** Who is on a connection: the TLS key, the verified grant for it, and its account in {@link ClientLimits}. */
+    record Client(Fingerprint key, SessionGrant grant, int account) {}
 
     private final Consensus consensus;
     private final DirectoryFeed feed;
     private final ReadBarrier barrier;
     private final Executor verifier;
-    private final RateLimiter networkLimiter;
-    private final RateLimiter wasteLimiter;
+    private final ClientLimits limits;
     private final Semaphore queuedBytes = new Semaphore(MAX_QUEUED_BYTE_COUNT);
 
     /** {@code reader} builds sync responses; {@code verifier} is separate, so that appends never delay a sync. */
@@ -49,63 +47,87 @@ final class ClientService {
         this.feed = feed;
         this.verifier = verifier;
         barrier = new ReadBarrier(consensus, feed, reader);
-        networkLimiter = new RateLimiter(clock, COMMANDS_PER_SECOND, COMMAND_BURST_COUNT);
-        wasteLimiter = new RateLimiter(clock, 4 * COMMANDS_PER_SECOND, 4 * RemoteLogClient.MAX_BATCH_COUNT);
+        limits = new ClientLimits(clock);
     }
 
-    boolean isOperator(Client client) {
-        return client.grant().isFromOperator(feed.getDirectory().getFederation());
-    }
-
+    /** The caller passes the client to {@link #closeSession} when its connection ends. */
     CompletableFuture<Client> openSession(Fingerprint key, byte[] payload) throws RpcException {
-        Client client = new Client(key, Binary.decode(payload, SessionGrant::readFrom));
-        if (!client.grant().hasValidSignature(feed.getDirectory().getFederation(), key)) {
+        SessionGrant grant = Binary.decode(payload, SessionGrant::readFrom);
+        if (!grant.hasValidSignature(feed.getDirectory().getFederation(), key)) {
             throw new RpcException(
                     RpcException.Code.DENIED, "the session grant was signed for another federation or key");
         }
-        return authorizeClient(client).thenApply(ignored -> client);
+        return authorizeKey(key, grant).thenApply(ignored -> {
+            Client client = new Client(key, grant, findAccount(key, grant));
+            limits.addConnection(client.account());
+            return client;
+        });
+    }
+
+    void closeSession(Client client) {
+        limits.removeConnection(client.account());
+    }
+
+    /** A bound host whose grant is out of date gets an account in the range of reserved and private ASNs. */
+    private int findAccount(Fingerprint key, SessionGrant grant) {
+        Directory directory = feed.getDirectory();
+        if (grant.isFromOperator(directory.getFederation())) {
+            return ClientLimits.OPERATOR_ACCOUNT;
+        }
+        return grant.isFromMember(directory) ? grant.asn() : -1 - Math.max(0, directory.findHostIndex(key));
     }
 
     /** Refuses only on a current directory, since this replica may not yet have applied the client's admission. */
-    CompletableFuture<Void> authorizeClient(Client client) {
-        return isAuthorized(client) ? CompletableFuture.completedFuture(null) : authorizeOnCurrentDirectory(client);
+    private CompletableFuture<Void> authorizeKey(Fingerprint key, SessionGrant grant) {
+        return isAuthorized(key, grant) ? CompletableFuture.completedFuture(null) : authorizeWhenCurrent(key, grant);
     }
 
-    private CompletableFuture<Void> authorizeOnCurrentDirectory(Client client) {
+    private CompletableFuture<Void> authorizeWhenCurrent(Fingerprint key, SessionGrant grant) {
         return barrier.waitUntilCurrent().thenRun(() -> {
-            if (!isAuthorized(client)) {
-                int asn = client.grant().asn();
-                throw new CompletionException(new RpcException(
-                        RpcException.Code.DENIED,
-                        asn == 0
-                                ? "the key is neither the federation's nor a bound host's"
-                                : Asn.format(asn)
-                                        + " is not admitted with this key; ask the federation operator to admit it"));
+            if (!isAuthorized(key, grant)) {
+                String cause = grant.asn() == 0
+                        ? "the key is neither the federation's nor a bound host's"
+                        : Asn.format(grant.asn()) + " is not admitted with this key; ask the federation operator";
+                throw new CompletionException(new RpcException(RpcException.Code.DENIED, cause));
             }
         });
     }
 
-    private boolean isAuthorized(Client client) {
-        return isOperator(client)
-                || client.grant().isFromMember(feed.getDirectory())
-                || countHostedNetworks(client) > 0;
+    private boolean isAuthorized(Fingerprint key, SessionGrant grant) {
+        Directory directory = feed.getDirectory();
+        return grant.isFromOperator(directory.getFederation())
+                || grant.isFromMember(directory)
+                || countHostedNetworks(key) > 0;
     }
 
-    private int countHostedNetworks(Client client) {
+    private int countHostedNetworks(Fingerprint key) {
         Directory directory = feed.getDirectory();
-        int hostIndex = directory.findHostIndex(client.key());
+        int hostIndex = directory.findHostIndex(key);
         return hostIndex < 0 ? 0 : directory.getHostedCount(hostIndex);
     }
 
-    CompletableFuture<ByteBuf> syncClient(Client client, byte[] payload) {
+    /** Runs a read that need not be linearizable, if the client is authorized and within its limits. */
+    CompletableFuture<ByteBuf> serveRead(Client client, Supplier<CompletableFuture<ByteBuf>> read) {
+        limits.checkRead(client.account());
+        return authorizeKey(client.key(), client.grant())
+                .thenCompose(ignored -> read.get())
+                .whenComplete((response, failure) ->
+                        limits.chargeRead(client.account(), response == null ? 0 : response.readableBytes()));
+    }
+
+    CompletableFuture<ByteBuf> serveSync(Client client, byte[] payload) {
         ChainHead known = Binary.decode(payload, ChainHead::readFrom);
-        return authorizeOnCurrentDirectory(client).thenApply(ignored -> {
-            try {
-                return feed.createResponse(known.height()).toBuffer();
-            } catch (IOException e) {
-                throw new CompletionException(e);
-            }
-        });
+        return serveRead(
+                client,
+                () -> authorizeWhenCurrent(client.key(), client.grant()).thenApply(ignored -> encodeChanges(known)));
+    }
+
+    private ByteBuf encodeChanges(ChainHead known) {
+        try {
+            return feed.createResponse(known.height()).toBuffer();
+        } catch (IOException e) {
+            throw new CompletionException(e);
+        }
     }
 
     CompletableFuture<List<Outcome>> appendCommands(Client client, byte[] payload) throws RpcException {
@@ -115,44 +137,10 @@ final class ClientService {
         if (!queuedBytes.tryAcquire(payload.length)) {
             throw new RpcException(RpcException.Code.OVERLOADED, "its queue of commands is full");
         }
-        return authorizeClient(client)
+        return authorizeKey(client.key(), client.grant())
                 .thenApplyAsync(ignored -> screenCommands(client, payload), verifier)
-                .thenCompose(screening -> proposeCommands(screening.getPassed())
-                        .thenApply(screening::mergeOutcomes)
-                        .thenApply(outcomes -> chargeCommands(client, screening.getCommands(), outcomes)))
+                .thenCompose(screening -> proposeCommands(client, screening))
                 .whenComplete((outcomes, failure) -> queuedBytes.release(payload.length));
-    }
-
-    /** Charges a network only for applied commands, because anyone who reads the log can send its old ones again. */
-    private List<Outcome> chargeCommands(Client client, List<Command> commands, List<Outcome> outcomes) {
-        int wastedCount = 0;
-        for (int index = 0; index < commands.size(); index++) {
-            int asn = commands.get(index).operation().getSignerAsn();
-            if (outcomes.get(index).status() != Outcome.Status.APPLIED) {
-                wastedCount++;
-            } else if (asn != 0) {
-                networkLimiter.takeTokens(asn, 1);
-            }
-        }
-        if (wastedCount > 0 && !isOperator(client)) {
-            // A host with thousands of networks may repeat one command for each of them when it restarts.
-            wasteLimiter.takeTokens(
-                    getWasteKey(client),
-                    wastedCount / Math.max(1, countHostedNetworks(client) / RemoteLogClient.MAX_BATCH_COUNT));
-        }
-        return outcomes;
-    }
-
-    /** Returns the grant's ASN if its key is current, and otherwise a key for the host, which may name any ASN. */
-    private int getWasteKey(Client client) {
-        Directory directory = feed.getDirectory();
-        return client.grant().isFromMember(directory) ? client.grant().asn() : ~directory.findHostIndex(client.key());
-    }
-
-    private CompletableFuture<List<Outcome>> proposeCommands(List<Command> commands) {
-        return commands.isEmpty()
-                ? CompletableFuture.completedFuture(List.of())
-                : consensus.proposeCommands(DirectoryStateMachine.encodeEntry(commands));
     }
 
     private Screening screenCommands(Client client, byte[] payload) {
@@ -161,27 +149,29 @@ final class ClientService {
             throw new BadInputException(commands.size() + " commands in one request exceed the limit of "
                     + RemoteLogClient.MAX_BATCH_COUNT);
         }
-        if (!isOperator(client) && wasteLimiter.isExhausted(getWasteKey(client))) {
-            throw createOverloaded("too many commands of this host were rejected or duplicates");
-        }
-        for (Command command : commands) {
-            int asn = command.operation().getSignerAsn();
-            if (networkLimiter.isExhausted(asn)) {
-                throw createOverloaded(Asn.format(asn) + " exceeds " + COMMANDS_PER_SECOND + " commands per second");
-            }
-        }
+        limits.checkCommands(client.account(), commands);
         return Screening.verifyCommands(
                 feed.getDirectory().getFederation(), commands, command -> findRefusal(client, command));
     }
 
-    private static CompletionException createOverloaded(String message) {
-        return new CompletionException(new RpcException(RpcException.Code.OVERLOADED, message));
-    }
-
     /** Without this check any member could change the address of another's host. */
-    private @Nullable String findRefusal(Client client, Command command) {
+    private static @Nullable String findRefusal(Client client, Command command) {
         boolean isForeignBinding = command.operation() instanceof Operation.BindHost binding
                 && !binding.host().fingerprint().equals(client.key());
-        return isForeignBinding && !isOperator(client) ? "a binding must be sent by the host that it names" : null;
+        return isForeignBinding && client.account() != ClientLimits.OPERATOR_ACCOUNT
+                ? "a binding must be sent by the host that it names"
+                : null;
+    }
+
+    private CompletableFuture<List<Outcome>> proposeCommands(Client client, Screening screening) {
+        List<Command> passed = screening.getPassed();
+        CompletableFuture<List<Outcome>> executed = passed.isEmpty()
+                ? CompletableFuture.completedFuture(List.of())
+                : consensus.proposeCommands(DirectoryStateMachine.encodeEntry(passed));
+        return executed.thenApply(screening::mergeOutcomes).thenApply(outcomes -> {
+            limits.chargeCommands(
+                    client.account(), countHostedNetworks(client.key()), screening.getCommands(), outcomes);
+            return outcomes;
+        });
     }
 }

@@ -55,6 +55,7 @@ public final class LogReplica implements AutoCloseable {
     private final Recovery recovery;
     private final Maintenance maintenance;
     private final Thread backgroundThread;
+    private volatile List<HostRecord> reportedVoters = List.of();
 
     private LogReplica(ReplicaConfig config, Environment environment, Internals internals, Identity identity)
             throws IOException {
@@ -150,6 +151,12 @@ public final class LogReplica implements AutoCloseable {
 
     private void maintainOnce(RaftNode node) throws IOException, InterruptedException {
         maintenance.repairHistory(feed.getDirectory().getHeight(), getVoters());
+        HostRecord leader = consensus.findLeader();
+        if (leader == null) {
+            reportedVoters = maintenance.discoverVoters(getVoters());
+        } else if (getVoters().contains(leader)) {
+            reportedVoters = List.of();
+        }
         if (stateMachine.isSnapshotDue()) {
             node.takeSnapshot();
         }
@@ -177,9 +184,7 @@ public final class LogReplica implements AutoCloseable {
         if (directory.getReplicaRevision() > 0) {
             replicas.addAll(directory.getFederation().replicas());
         }
-        if (consensus.findLeader() == null) {
-            replicas.addAll(recovery.getKnownReplicas());
-        }
+        replicas.addAll(node == null ? recovery.getKnownReplicas() : reportedVoters);
         return replicas.stream()
                 .filter(replica -> replica.fingerprint().equals(key))
                 .findFirst()

@@ -3,7 +3,10 @@ package org.hopproof.log.replica;
 import io.microraft.MembershipChangeMode;
 import io.microraft.RaftNode;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -56,6 +59,26 @@ final class Maintenance {
     }
 
     /**
+     * Returns the voters in the newest log among {@code replicas}. A replica that was cut off during a replacement needs
+     * them to accept a leader that it has never heard of.
+     */
+    List<HostRecord> discoverVoters(List<HostRecord> replicas) throws InterruptedException {
+        List<ReplicaStatus> statuses = new ArrayList<>();
+        for (CompletableFuture<ReplicaStatus> pending :
+                replicas.stream().map(this::readStatus).toList()) {
+            Optional.ofNullable(awaitResult(pending)).ifPresent(statuses::add);
+        }
+        return statuses.stream()
+                .max(Comparator.comparingInt(ReplicaStatus::lastLogTerm).thenComparingLong(ReplicaStatus::lastLogIndex))
+                .map(ReplicaStatus::voters)
+                .orElse(List.of());
+    }
+
+    private CompletableFuture<ReplicaStatus> readStatus(HostRecord replica) {
+        return peers.getConnection(replica).call(Method.STATUS, new byte[0], ReplicaStatus::readFrom);
+    }
+
+    /**
      * On the leader, moves the Raft configuration one step towards the replica list in {@code directory}: it adds each
      * new replica once that has recovered, and only then removes one.
      */
@@ -69,8 +92,7 @@ final class Maintenance {
                 .filter(peer -> !members.getMembers().contains(peer))
                 .toList();
         for (var peer : missing) {
-            ReplicaStatus status = awaitResult(
-                    peers.getConnection(Peer.toRecord(peer)).call(Method.STATUS, new byte[0], ReplicaStatus::readFrom));
+            ReplicaStatus status = awaitResult(readStatus(Peer.toRecord(peer)));
             if (status != null && status.state() == ReplicaStatus.State.JOINING) {
                 LOGGER.info("adding replica {}", Peer.toRecord(peer).address());
                 awaitResult(leader.changeMembership(

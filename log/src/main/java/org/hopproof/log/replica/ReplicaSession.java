@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class ReplicaSession implements RpcServer.Session {
     private final LogReplica replica;
     private final Fingerprint key;
+    private final CompletableFuture<Void> closed = new CompletableFuture<>();
     private volatile ClientService.@Nullable Client client;
 
     ReplicaSession(LogReplica replica, Fingerprint key) {
@@ -50,6 +51,7 @@ final class ReplicaSession implements RpcServer.Session {
         if (method == Method.HELLO) {
             return replica.clients.openSession(key, payload).thenApply(authorized -> {
                 client = authorized;
+                closed.thenRun(() -> replica.clients.closeSession(authorized));
                 return Unpooled.EMPTY_BUFFER;
             });
         }
@@ -60,14 +62,19 @@ final class ReplicaSession implements RpcServer.Session {
         return handlePeerRequest(peer, method, payload);
     }
 
+    @Override
+    public void closeSession() {
+        closed.complete(null);
+    }
+
     private CompletableFuture<ByteBuf> handleClientRequest(ClientService.Client opened, Method method, byte[] payload)
             throws IOException {
         ClientService clients = replica.clients;
         return switch (method) {
-            case SYNC -> clients.syncClient(opened, payload);
+            case SYNC -> clients.serveSync(opened, payload);
             case APPEND -> encodeResponse(clients.appendCommands(opened, payload), ReplicaSession::writeOutcomes);
-            case READ_BLOCKS -> clients.authorizeClient(opened).thenCompose(ignored -> readBlocks(payload));
-            case STATUS -> clients.authorizeClient(opened).thenCompose(ignored -> readStatus());
+            case READ_BLOCKS -> clients.serveRead(opened, () -> readBlocks(payload));
+            case STATUS -> clients.serveRead(opened, this::readStatus);
             default -> throw new RpcException(RpcException.Code.DENIED, "a client may not send " + method);
         };
     }

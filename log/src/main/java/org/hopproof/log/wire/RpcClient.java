@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  * event loop and fail with {@link RpcException}.
  *
  * <p>A replica that is working sends progress frames. The timeout therefore applies to silence and not to a request's
- * duration: a paused replica is detected quickly, and a large transfer is never cut off. It doubles after each timeout,
- * so that an overloaded machine still gets through.
+ * duration: a paused replica is detected quickly, and a large transfer is never cut off. It doubles after each timeout
+ * on an established connection, so that an overloaded machine still gets through.
  */
 public final class RpcClient implements AutoCloseable {
     private static final long MIN_TIMEOUT_MILLIS = 1500;
@@ -125,7 +125,7 @@ public final class RpcClient implements AutoCloseable {
         silentMillis += CHECK_INTERVAL_MILLIS;
         if (channel != null && !calls.isEmpty() && silentMillis > timeoutMillis) {
             RpcException failure = RpcException.createUnavailable("no response");
-            timeoutMillis = Math.min(MAX_TIMEOUT_MILLIS, 2 * timeoutMillis);
+            timeoutMillis = channel.isActive() ? Math.min(MAX_TIMEOUT_MILLIS, 2 * timeoutMillis) : MIN_TIMEOUT_MILLIS;
             failConnection(channel, failure);
         }
         scheduleCheck();

@@ -43,6 +43,9 @@ public final class RpcServer extends FrameHandler {
 
         /** Returns the response's payload as a heap buffer. */
         CompletableFuture<ByteBuf> handleRequest(Method method, byte[] payload) throws IOException;
+
+        /** Called once, when the connection has ended. */
+        void closeSession();
     }
 
     private static final Logger LOGGER = LoggerFactory.getLogger(RpcServer.class);
@@ -102,7 +105,9 @@ public final class RpcServer extends FrameHandler {
     private Session getSession() {
         if (session == null) {
             try {
-                session = sessions.apply(PinnedTls.getPeerFingerprint(channel));
+                Session opened = sessions.apply(PinnedTls.getPeerFingerprint(channel));
+                channel.closeFuture().addListener(ignored -> opened.closeSession());
+                session = opened;
             } catch (SSLPeerUnverifiedException e) {
                 throw new IllegalStateException("the client presented no key", e);
             }

@@ -272,6 +272,34 @@ class RecoveryTest {
     }
 
     @Test
+    void replicaThatMissedAReplacementAcceptsTheNewReplicaAsLeader() throws IOException {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            int added = group.createReplica();
+            RemoteLogClient client = group.connectOperator(0, 1);
+            group.cutLinks(2, 0, 1, added);
+            List<HostRecord> replicas = List.copyOf(group.records.subList(1, 4));
+            client.appendAll(List.of(Commands.setReplicas(client.sync().join(), group.federationKey, replicas)))
+                    .join();
+            group.start(added);
+            TestGroup.waitUntil(
+                    "the voters are the listed replicas",
+                    () -> group.getReplica(added).getStatus().voters().equals(replicas));
+            group.stop(0);
+            TestGroup.waitUntil("the new replica is the leader", () -> {
+                if (group.getReplica(1).isLeader()) {
+                    group.cutLinks(1, added);
+                } else {
+                    group.healLink(1, added);
+                }
+                return group.getReplica(added).isLeader();
+            });
+            group.healLinks();
+
+            assertThat(group.readFrom(2).getFederation().replicas()).isEqualTo(replicas);
+        }
+    }
+
+    @Test
     void failedFsyncStopsTheReplicaAndIsNeverAcknowledged() throws IOException {
         AtomicBoolean isDiskFull = new AtomicBoolean();
         RaftFile.Syncer syncer = channel -> {

@@ -79,7 +79,7 @@ final class TestGroup implements AutoCloseable {
     /** Picks a port below the ephemeral range, so that no outbound socket takes it while its replica is stopped. */
     private static Address findFreeAddress() throws IOException {
         for (int attempt = 0; ; attempt++) {
-            int port = ThreadLocalRandom.current().nextInt(10_000, 20_000);
+            int port = ThreadLocalRandom.current().nextInt(10_000, 16_000);
             try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
                 return new Address("127.0.0.1", socket.getLocalPort());
             } catch (IOException e) {
@@ -136,6 +136,11 @@ final class TestGroup implements AutoCloseable {
                 channel.close().awaitUninterruptibly();
             }
         });
+    }
+
+    void healLink(int replica, int other) {
+        cutLinks.remove(new Link(replica, records.get(other).address()));
+        cutLinks.remove(new Link(other, records.get(replica).address()));
     }
 
     void healLinks() {

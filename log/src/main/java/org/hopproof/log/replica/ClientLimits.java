@@ -1,0 +1,94 @@
+package org.hopproof.log.replica;
+
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import org.hopproof.core.path.Asn;
+import org.hopproof.log.client.RemoteLogClient;
+import org.hopproof.log.directory.Command;
+import org.hopproof.log.directory.Outcome;
+import org.hopproof.log.wire.RpcException;
+import org.hopproof.net.Clock;
+
+/**
+ * One replica's limits on what a member may use. A client is charged to an account: the ASN that signed its grant, or
+ * its host. Each check throws an {@code OVERLOADED} failure, wrapped for use in a future's stage. Thread-safe.
+ */
+final class ClientLimits {
+    /** The federation operator's account, which has no limits. */
+    static final int OPERATOR_ACCOUNT = 0;
+
+    static final int MAX_CONNECTION_COUNT = 16;
+    static final int COMMAND_BURST_COUNT = 1000;
+    private static final int COMMANDS_PER_SECOND = 50;
+    private static final int WASTED_COMMANDS_PER_SECOND = 200;
+    private static final int READS_PER_SECOND = 1000;
+    private static final int BYTES_PER_READ = 32 << 10;
+
+    private final RateLimiter appliedCommands;
+    private final RateLimiter wastedCommands;
+    private final RateLimiter reads;
+    private final Int2IntOpenHashMap connectionCounts = new Int2IntOpenHashMap();
+
+    ClientLimits(Clock clock) {
+        appliedCommands = new RateLimiter(clock, COMMANDS_PER_SECOND, COMMAND_BURST_COUNT);
+        wastedCommands = new RateLimiter(clock, WASTED_COMMANDS_PER_SECOND, 4 * RemoteLogClient.MAX_BATCH_COUNT);
+        reads = new RateLimiter(clock, READS_PER_SECOND, 4 * READS_PER_SECOND);
+    }
+
+    synchronized void addConnection(int account) {
+        if (account != OPERATOR_ACCOUNT && connectionCounts.get(account) >= MAX_CONNECTION_COUNT) {
+            throw createOverloaded("this member already has " + MAX_CONNECTION_COUNT + " connections");
+        }
+        connectionCounts.addTo(account, 1);
+    }
+
+    synchronized void removeConnection(int account) {
+        connectionCounts.addTo(account, -1);
+    }
+
+    void checkRead(int account) {
+        if (account != OPERATOR_ACCOUNT && reads.isExhausted(account)) {
+            throw createOverloaded("this member exceeds the limit on reads");
+        }
+    }
+
+    void chargeRead(int account, int byteCount) {
+        reads.takeTokens(account, 1 + byteCount / BYTES_PER_READ);
+    }
+
+    void checkCommands(int account, List<Command> commands) {
+        if (account == OPERATOR_ACCOUNT) {
+            return;
+        }
+        if (wastedCommands.isExhausted(account)) {
+            throw createOverloaded("too many commands of this member were rejected or duplicates");
+        }
+        for (Command command : commands) {
+            int asn = command.operation().getSignerAsn();
+            if (asn != 0 && appliedCommands.isExhausted(asn)) {
+                throw createOverloaded(Asn.format(asn) + " exceeds " + COMMANDS_PER_SECOND + " commands per second");
+            }
+        }
+    }
+
+    /**
+     * Charges a network only for its applied commands, because anyone who reads the log can send its old ones again.
+     * The rest go to the sender, with a discount for a host that repeats one command for each of many networks.
+     */
+    void chargeCommands(int account, int hostedCount, List<Command> commands, List<Outcome> outcomes) {
+        int wastedCount = 0;
+        for (int index = 0; index < commands.size(); index++) {
+            if (outcomes.get(index).status() == Outcome.Status.APPLIED) {
+                appliedCommands.takeTokens(commands.get(index).operation().getSignerAsn(), 1);
+            } else {
+                wastedCount++;
+            }
+        }
+        wastedCommands.takeTokens(account, wastedCount / Math.max(1, hostedCount / RemoteLogClient.MAX_BATCH_COUNT));
+    }
+
+    private static CompletionException createOverloaded(String message) {
+        return new CompletionException(new RpcException(RpcException.Code.OVERLOADED, message));
+    }
+}

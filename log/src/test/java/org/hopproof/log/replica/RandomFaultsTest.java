@@ -1,0 +1,125 @@
+package org.hopproof.log.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.hopproof.log.audit.LogHistory;
+import org.hopproof.log.client.ForkException;
+import org.hopproof.log.client.RemoteLogClient;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.log.storage.RaftFile;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Set {@code -Dhopproof.seed} and {@code -Dhopproof.rounds} for another or a longer schedule. */
+@Execution(ExecutionMode.CONCURRENT)
+class RandomFaultsTest {
+    private final AtomicBoolean isDone = new AtomicBoolean();
+    private final AtomicInteger acknowledgedCount = new AtomicInteger();
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void everyReadHoldsAllEarlierAcknowledgedEntries(int replicaCount, @TempDir Path root) throws Exception {
+        Random random = new Random(Long.getLong("hopproof.seed", 1) + replicaCount);
+        int[] all = IntStream.range(0, replicaCount).toArray();
+        try (TestGroup group = new TestGroup(
+                root,
+                replicaCount,
+                new LogReplica.Internals(50, RecoveryRule::decideSafely, RaftFile.Syncer.FDATASYNC))) {
+            List<CompletableFuture<Void>> clients = new ArrayList<>();
+            RemoteLogClient writer = group.getOperator();
+            clients.add(startThread(() -> appendUntilDone(group, writer)));
+            for (int index : all) {
+                group.saveDisk(index);
+                RemoteLogClient reader = group.connectOperator(index);
+                clients.add(startThread(() -> readUntilDone(reader)));
+            }
+            try {
+                for (int round = Integer.getInteger("hopproof.rounds", 6); round > 0; round--) {
+                    injectFaults(group, all, random);
+                    group.waitUntilReady();
+                    int previousCount = acknowledgedCount.get();
+                    TestGroup.waitUntil("appends resume", () -> acknowledgedCount.get() > previousCount + 5);
+                }
+            } finally {
+                isDone.set(true);
+            }
+            clients.forEach(CompletableFuture::join);
+            for (int index : all) {
+                Directory directory = group.readFrom(index);
+                assertThat(directory.getSize()).isGreaterThanOrEqualTo(acknowledgedCount.get());
+                TestGroup.waitUntil(
+                        "the history is complete",
+                        () -> group.getReplica(index).getStatus().historyHeight() >= directory.getHeight());
+                assertThat(LogHistory.load(group.getConfig(index).dataDirectory(), group.federation)
+                                .getDirectory()
+                                .getHead())
+                        .isEqualTo(directory.getHead());
+            }
+        }
+    }
+
+    /** Cuts links, then restarts any number of replicas, of which a minority comes back with an old or empty disk. */
+    private static void injectFaults(TestGroup group, int[] all, Random random) throws Exception {
+        List<Integer> order = new ArrayList<>(IntStream.of(all).boxed().toList());
+        Collections.shuffle(order, random);
+        group.saveDisk(order.get(all.length - 1));
+        group.cutLinks(
+                random.nextInt(all.length),
+                IntStream.of(all).filter(index -> random.nextInt(4) > 0).toArray());
+        TimeUnit.MILLISECONDS.sleep(random.nextInt(2500));
+        List<Integer> restarted = order.subList(0, 1 + random.nextInt(all.length));
+        restarted.forEach(group::stop);
+        for (int index : restarted.subList(0, Math.min(restarted.size(), all.length / 2))) {
+            if (random.nextBoolean()) {
+                group.restoreDisk(index);
+            } else {
+                group.eraseDisk(index);
+            }
+        }
+        for (int index : restarted) {
+            group.start(index);
+            TimeUnit.MILLISECONDS.sleep(random.nextInt(200));
+        }
+        group.healLinks();
+    }
+
+    private static CompletableFuture<Void> startThread(Runnable client) {
+        return CompletableFuture.runAsync(client, task -> new Thread(task).start());
+    }
+
+    private void appendUntilDone(TestGroup group, RemoteLogClient writer) {
+        while (!isDone.get()) {
+            writer.appendAll(group.createListing(acknowledgedCount.get() + 1))
+                    .thenRun(acknowledgedCount::incrementAndGet)
+                    .exceptionally(failure -> null)
+                    .join();
+        }
+    }
+
+    private void readUntilDone(RemoteLogClient reader) {
+        Directory directory = Directory.createEmpty(reader.getFederation());
+        while (!isDone.get()) {
+            int expectedCount = acknowledgedCount.get();
+            try {
+                directory = reader.sync(directory).join();
+                assertThat(directory.getSize()).isGreaterThanOrEqualTo(expectedCount);
+            } catch (CompletionException e) {
+                assertThat(e.getCause()).isNotInstanceOf(ForkException.class).hasMessageContaining("unavailable");
+            }
+        }
+    }
+}

@@ -1,0 +1,118 @@
+package org.hopproof.log.wire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.microraft.model.impl.DefaultRaftModelFactory;
+import io.microraft.model.message.RaftMessage;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Function;
+import org.hopproof.core.BadInputException;
+import org.hopproof.log.client.InMemoryLog;
+import org.hopproof.log.directory.Binary;
+import org.hopproof.log.directory.Command;
+import org.hopproof.log.directory.Commands;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.log.directory.DirectoryEditor;
+import org.hopproof.log.directory.HostRecord;
+import org.hopproof.log.directory.NetworkKeys;
+import org.hopproof.log.storage.Peer;
+import org.hopproof.log.storage.RaftCodec;
+import org.hopproof.log.storage.RaftImage;
+import org.hopproof.net.Address;
+import org.hopproof.net.Fingerprint;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A mutated input is either decoded or refused with {@link BadInputException}. */
+class DecoderFuzzTest {
+    private static final HostRecord HOST = new HostRecord(new Address("::1", 1), new Fingerprint("a".repeat(64)));
+
+    private final InMemoryLog log = new InMemoryLog();
+    private final NetworkKeys keys = NetworkKeys.fromBytes(new byte[NetworkKeys.LENGTH]);
+    private Directory admitted;
+    private List<Command> commands;
+
+    @BeforeEach
+    void appendEveryKindOfCommand() {
+        log.admit(List.of(keys.createAdmission(1), keys.createAdmission(2), keys.createAdmission(3)));
+        admitted = log.getDirectory();
+        commands = List.of(
+                Commands.listAsns(admitted, log.getFederationKey(), 4, 5).get(0),
+                Commands.admit(admitted, log.getFederationKey(), List.of(keys.createAdmission(6)))
+                        .get(0),
+                Commands.bindHost(admitted, 1, keys, HOST),
+                Commands.commit(admitted, 1, keys, 1, 3, new byte[32]),
+                Commands.checkpointLedger(admitted, 1, keys, HOST.fingerprint(), 1),
+                Commands.rotateKeys(admitted, 2, keys, NetworkKeys.generate()),
+                Commands.revoke(admitted, log.getFederationKey(), 3),
+                Commands.setReplicas(admitted, log.getFederationKey(), List.of(HOST)));
+        log.appendAll(commands).join();
+    }
+
+    private static void fuzzDecoder(byte[] valid, Function<ByteBuf, ?> reader) {
+        Binary.decode(valid, reader);
+        Random random = new Random(1);
+        int refusedCount = 0;
+        for (int round = 0; round < 10_000; round++) {
+            byte[] mutated =
+                    Arrays.copyOf(valid, random.nextInt(8) == 0 ? 1 + random.nextInt(valid.length + 4) : valid.length);
+            for (int count = random.nextInt(4); count >= 0; count--) {
+                mutated[random.nextInt(mutated.length)] =
+                        (byte) (random.nextBoolean() ? random.nextInt() : random.nextInt(3) - 1);
+            }
+            try {
+                Binary.decode(mutated, reader);
+            } catch (BadInputException e) {
+                refusedCount++;
+            }
+        }
+        assertThat(refusedCount).isPositive();
+    }
+
+    @Test
+    void everyDecodedCommandIsExecutedWithoutAnExceptionAndEncodesStably() {
+        fuzzDecoder(Binary.encode(output -> Binary.writeList(output, commands, Command::writeTo)), input -> {
+            List<Command> decoded = Binary.readList(input, Command::readFrom);
+            // An entry that the leader cannot decode or execute would stop every replica.
+            byte[] entry = Binary.encode(output -> Binary.writeList(output, decoded, Command::writeTo));
+            try {
+                DirectoryEditor editor = new DirectoryEditor(admitted);
+                editor.executeCommands(Binary.decode(entry, buffer -> Binary.readList(buffer, Command::readFrom)));
+                return Binary.decode(Binary.encode(editor.build()::writeTo), Directory::readFrom);
+            } catch (RuntimeException e) {
+                throw new AssertionError("a decoded command failed later", e);
+            }
+        });
+    }
+
+    @Test
+    void syncResponses() {
+        byte[] delta = Binary.encode(log.getBlocks().get(1).toDelta()::writeTo);
+        SyncResponse response = new SyncResponse(
+                admitted.getHead(), log.getDirectory().getHead(), Binary.encode(admitted::writeTo), List.of(delta));
+        fuzzDecoder(
+                ByteBufUtil.getBytes(response.toBuffer()),
+                input -> SyncResponse.readFrom(input).applyTo(admitted));
+        fuzzDecoder(Binary.encode(log.getDirectory()::writeTo), Directory::readFrom);
+    }
+
+    @Test
+    void raftMessagesAndImages() {
+        Peer peer = new Peer(HOST);
+        RaftMessage message = new DefaultRaftModelFactory()
+                .createAppendEntriesRequestBuilder()
+                .setGroupId(RaftCodec.GROUP_ID)
+                .setSender(peer)
+                .setLogEntries(List.of(RaftCodec.createEntry(1, 1, new byte[8])))
+                .build();
+        fuzzDecoder(
+                Binary.encode(output -> RaftCodec.writeMessage(output, message)),
+                input -> RaftCodec.readMessage(input, peer));
+        fuzzDecoder(
+                Binary.encode(RaftImage.createForced(1, 1, List.of(HOST), new byte[8])::writeTo), RaftImage::readFrom);
+    }
+}
