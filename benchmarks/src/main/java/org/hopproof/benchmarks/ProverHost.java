@@ -3,12 +3,10 @@ package org.hopproof.benchmarks;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.lab.topology.Topology;
 import org.hopproof.lab.topology.TopologyGenerator;
@@ -18,6 +16,7 @@ import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.net.Address;
 import org.hopproof.net.Clock;
+import org.hopproof.net.FileTrees;
 import org.hopproof.net.Identity;
 import org.hopproof.node.budget.BudgetSettings;
 import org.hopproof.node.budget.BudgetState;
@@ -71,10 +70,6 @@ final class ProverHost implements AutoCloseable {
     @Override
     public void close() throws IOException {
         mirror.close();
-        try (Stream<Path> files = Files.walk(dataDirectory)) {
-            for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
-                Files.delete(file);
-            }
-        }
+        FileTrees.delete(dataDirectory);
     }
 }

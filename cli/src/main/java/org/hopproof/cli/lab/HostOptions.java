@@ -40,6 +40,7 @@ final class HostOptions {
             JsonNode tree = Json.TOML.valueToTree(config);
             Json.TOML.readerForUpdating(tree).readValue(String.join("\n", settings));
             Json.TOML.readerForUpdating(config).readValue(Json.TOML.writeValueAsString(tree));
+            config.checkValues("--host-setting");
         } catch (JacksonException e) {
             throw new BadInputException(
                     "--host-setting " + String.join(" ", settings) + ": " + Json.describeError(e), e);

@@ -67,24 +67,29 @@ public final class NodeConfig {
     public static NodeConfig load(Path file) throws IOException {
         NodeConfig config = Json.readFile(Json.TOML, file, NodeConfig.class);
         config.baseDirectory = requireNonNull(file.toAbsolutePath().getParent());
-        checkRange(file, "version", config.version, FORMAT_VERSION, FORMAT_VERSION);
-        checkRange(file, "threads", config.threads, 0, MAX_THREAD_COUNT);
-        checkRange(file, "warm_up_seconds", config.warmUpSeconds, 0, 60);
-        if (config.peerAddress == null && isWildcard(config.peerListen)) {
-            throw new BadInputException(file + ": peer_listen " + config.peerListen
+        config.checkValues(file.toString());
+        return config;
+    }
+
+    /** Rejects a value that is out of range. The message starts with {@code source}. */
+    public void checkValues(String source) {
+        checkRange(source, "version", version, FORMAT_VERSION, FORMAT_VERSION);
+        checkRange(source, "threads", threads, 0, MAX_THREAD_COUNT);
+        checkRange(source, "warm_up_seconds", warmUpSeconds, 0, 60);
+        if (peerAddress == null && isWildcard(peerListen)) {
+            throw new BadInputException(source + ": peer_listen " + peerListen
                     + " is no address that other hosts can dial; set peer_address");
         }
-        return config;
     }
 
     private static boolean isWildcard(Address address) {
         return address.host().matches("[0.:]+");
     }
 
-    private static void checkRange(Path file, String field, int value, int min, int max) {
+    private static void checkRange(String source, String field, int value, int min, int max) {
         if (value < min || value > max) {
             String expected = min == max ? String.valueOf(min) : "between " + min + " and " + max;
-            throw new BadInputException(file + ": " + field + " " + value + " is not " + expected);
+            throw new BadInputException(source + ": " + field + " " + value + " is not " + expected);
         }
     }
 

@@ -4,16 +4,15 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.gateway.http.HttpSettings;
 import org.hopproof.gateway.stream.ClientProfile;
 import org.hopproof.log.client.InMemoryLog;
 import org.hopproof.net.Address;
 import org.hopproof.net.Environment;
+import org.hopproof.net.FileTrees;
 import org.hopproof.net.Identity;
 import org.hopproof.node.store.Provisioning;
 import org.hopproof.node.store.Provisioning.ProvisionedNetwork;
@@ -52,7 +51,7 @@ public final class PrivateFederation implements Closeable {
             config.verifier = settings;
             daemon = NodeDaemon.start(config, Identity.generate(), log, environment);
         } catch (IOException | RuntimeException e) {
-            deleteDirectory();
+            FileTrees.delete(directory);
             throw e;
         }
     }
@@ -80,14 +79,6 @@ public final class PrivateFederation implements Closeable {
     @Override
     public void close() throws IOException {
         daemon.close();
-        deleteDirectory();
-    }
-
-    private void deleteDirectory() throws IOException {
-        try (Stream<Path> paths = Files.walk(directory)) {
-            for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-                Files.delete(path);
-            }
-        }
+        FileTrees.delete(directory);
     }
 }

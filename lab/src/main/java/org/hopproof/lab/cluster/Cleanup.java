@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import org.hopproof.net.FileTrees;
 
 /**
  * Ends a lab when it is closed or when this JVM shuts down. If this JVM is killed instead, the lab's processes notice

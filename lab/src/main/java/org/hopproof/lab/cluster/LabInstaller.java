@@ -13,6 +13,7 @@ import org.hopproof.lab.topology.Topology;
 import org.hopproof.lab.topology.TopologyFiles;
 import org.hopproof.net.Address;
 import org.hopproof.net.DurableFiles;
+import org.hopproof.net.FileTrees;
 
 /** Fills a lab's directory, from a topology or from provisioned process directories. It starts nothing. */
 record LabInstaller(LabFiles files, LabOptions options) {

@@ -36,6 +36,7 @@ import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.Federation;
 import org.hopproof.log.directory.SigningKey;
 import org.hopproof.net.Environment;
+import org.hopproof.net.FileTrees;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;

@@ -1,4 +1,4 @@
-package org.hopproof.lab.cluster;
+package org.hopproof.net;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -6,20 +6,19 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
-import org.hopproof.net.DurableFiles;
 
 /** Operations on a directory with everything below it. Symbolic links are not followed. */
-final class FileTrees {
+public final class FileTrees {
     private FileTrees() {}
 
-    static void delete(Path root) throws IOException {
+    public static void delete(Path root) throws IOException {
         for (Path path : listPaths(root, Comparator.reverseOrder())) {
             Files.delete(path);
         }
     }
 
     /** Copies durably, with modes 0700 and 0600 whatever the modes of {@code source} are. */
-    static void copySecret(Path source, Path target) throws IOException {
+    public static void copySecret(Path source, Path target) throws IOException {
         for (Path path : listPaths(source, Comparator.naturalOrder())) {
             Path copy = target.resolve(source.relativize(path));
             if (Files.isDirectory(path)) {
