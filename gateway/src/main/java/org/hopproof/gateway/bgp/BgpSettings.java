@@ -18,9 +18,7 @@ public record BgpSettings(
         @Nullable Integer maxRoutes,
         @Nullable Long sessionAsn)
         implements ListenerSettings {
-    /** Two ports, because BIRD cannot have two sessions with one address and port. */
-    public static final List<Address> DEFAULT_LISTEN =
-            List.of(new Address("127.0.0.1", 1790), new Address("127.0.0.1", 1791));
+    public static final List<Address> DEFAULT_LISTEN = List.of(new Address("127.0.0.1", 1790));
 
     public BgpSettings {
         ListenerSettings.checkValues(asn, routers, maxRoutes);

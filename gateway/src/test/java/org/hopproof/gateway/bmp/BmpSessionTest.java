@@ -1,0 +1,186 @@
+package org.hopproof.gateway.bmp;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.hopproof.gateway.bgp.message.TestMessages.*;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import org.hopproof.core.path.Role;
+import org.hopproof.core.path.Update;
+import org.hopproof.gateway.bgp.message.ByteReader;
+import org.hopproof.gateway.bgp.message.Family;
+import org.hopproof.gateway.bgp.message.MalformedMessageException;
+import org.hopproof.gateway.bgp.message.OpenMessage;
+import org.hopproof.gateway.bgp.message.TestMessages;
+import org.hopproof.gateway.router.ManualVerifier;
+import org.junit.jupiter.api.Test;
+
+class BmpSessionTest {
+    private static final int ASN = 64510;
+    private static final int POST_POLICY = 0x40;
+    private static final String ROUTE = encodeUpdate("", encodePath(64501, 64500), PREFIX);
+
+    private final ManualVerifier verifier = new ManualVerifier(null);
+    private final EmbeddedChannel channel = new EmbeddedChannel(createSession());
+
+    private BmpSession createSession() {
+        return new BmpSession(
+                new BmpSettings(ASN, null, List.of("127.0.0.1"), null), InetAddress.getLoopbackAddress(), verifier);
+    }
+
+    /** The peer's address is derived from its ASN. */
+    private static String encodePeerMessage(int type, int flags, int peerAsn, String content) {
+        String body = "00%02x".formatted(flags) + encodeInts(0, 0, 0, 0, 0, peerAsn, peerAsn, 1, 0, 0) + content;
+        return "03%08x%02x".formatted(6 + decodeHex(body).length, type) + body;
+    }
+
+    private static String encodePeerUp(int peerAsn, Role ownRole, Role peerRole, int addPathFamilies) {
+        OpenMessage sent = createOpen(ASN, 0, Family.ALL_MASK);
+        OpenMessage received = createOpen(peerAsn, addPathFamilies, 0);
+        sent.role = ownRole;
+        received.role = peerRole;
+        return encodePeerMessage(3, 0, peerAsn, "00".repeat(20) + encodeOpen(sent) + encodeOpen(received));
+    }
+
+    private void send(String hex) {
+        channel.writeInbound(Unpooled.wrappedBuffer(decodeHex(hex)));
+    }
+
+    private void sendUpdate(int flags, int peerAsn, String update) {
+        send(encodePeerMessage(0, flags, peerAsn, update));
+    }
+
+    private Update getLastAnnouncement() {
+        return verifier.announcements.get(verifier.announcements.size() - 1);
+    }
+
+    @Test
+    void dropsRoutesOnWithdrawalPeerDownAndSessionEnd() {
+        for (int peerAsn = 1; peerAsn <= 3; peerAsn++) {
+            sendUpdate(0, peerAsn, encodeUpdate("", encodePath(peerAsn), PREFIX));
+        }
+        sendUpdate(0, 1, encodeUpdate(PREFIX, "", ""));
+        assertThat(verifier.getWatchedRoutes()).containsExactly("192.0.2.0/24 2", "192.0.2.0/24 3");
+        send(encodePeerMessage(2, 0, 2, "04"));
+        assertThat(verifier.getWatchedRoutes()).containsExactly("192.0.2.0/24 3");
+        channel.close();
+        assertThat(verifier.getWatchedRoutes()).isEmpty();
+    }
+
+    @Test
+    void takesTheRoleFromTheRoutersOwnOpenOnly() {
+        send(encodePeerUp(64501, Role.PROVIDER, Role.CUSTOMER, 0));
+        sendUpdate(0, 64501, ROUTE);
+        assertThat(getLastAnnouncement().role).isEqualTo(Role.CUSTOMER);
+        assertThat(getLastAnnouncement().neighborAsn).isEqualTo(64501);
+        send(encodePeerUp(64501, Role.UNSPECIFIED, Role.PROVIDER, 0));
+        sendUpdate(0, 64501, ROUTE);
+        assertThat(getLastAnnouncement().role).isEqualTo(Role.UNSPECIFIED);
+    }
+
+    @Test
+    void verifiesRoutesOfATransparentRouteServerWithAndWithoutItsRole() {
+        sendUpdate(0, 64599, ROUTE);
+        assertThat(getLastAnnouncement().neighborAsn).isZero();
+        send(encodePeerUp(64599, Role.ROUTE_SERVER_CLIENT, Role.ROUTE_SERVER, 0));
+        sendUpdate(0, 64599, ROUTE);
+        assertThat(getLastAnnouncement().role).isEqualTo(Role.ROUTE_SERVER);
+    }
+
+    @Test
+    void skipsInternalRoutesAndRoutesThatTheRouterSent() {
+        sendUpdate(0, ASN, encodeUpdate("", encodePath(), PREFIX));
+        sendUpdate(0x10, 64501, ROUTE);
+        assertThat(verifier.announcements).isEmpty();
+        sendUpdate(0, ASN, ROUTE);
+        assertThat(getLastAnnouncement().neighborAsn).isZero();
+    }
+
+    @Test
+    void prefersPrePolicyRoutesOnceThePeerHasOne() {
+        sendUpdate(POST_POLICY, 64501, encodeUpdate("", encodePath(64501, 64501), PREFIX));
+        sendUpdate(0, 64501, encodeUpdate(PREFIX, "", ""));
+        assertThat(verifier.getWatchedRoutes()).containsExactly("192.0.2.0/24 64501 64501");
+        sendUpdate(0, 64501, ROUTE);
+        sendUpdate(POST_POLICY, 64501, encodeUpdate(PREFIX, "", ""));
+        assertThat(verifier.getWatchedRoutes()).containsExactly("192.0.2.0/24 64501 64500");
+    }
+
+    @Test
+    void readsPathIdentifiersAndToleratesTheirOmission() {
+        send(encodePeerUp(1, Role.UNSPECIFIED, Role.UNSPECIFIED, Family.ALL_MASK));
+        send(encodePeerUp(2, Role.UNSPECIFIED, Role.UNSPECIFIED, Family.ALL_MASK));
+        sendUpdate(0, 1, encodeUpdate("", encodePath(1), "00000001" + PREFIX + "00000002" + PREFIX));
+        sendUpdate(0, 2, encodeUpdate("", encodePath(2), PREFIX));
+        assertThat(verifier.getWatchedRoutes()).containsExactly("192.0.2.0/24 1", "192.0.2.0/24 1", "192.0.2.0/24 2");
+    }
+
+    @Test
+    void readsTwoByteAsnsWhenTheFlagIsSet() {
+        String paths =
+                encodeAttribute(0x40, 2, "0202 0007 5ba0") + encodeAttribute(0xC0, 17, encodeSegment(2, 200_000));
+        sendUpdate(0x20, 7, encodeUpdate("", ORIGIN + NEXT_HOP + paths, PREFIX));
+        assertThat(verifier.getWatchedRoutes()).containsExactly("192.0.2.0/24 7 200000");
+    }
+
+    @Test
+    void skipsAMalformedMessageButClosesOnAMalformedHeader() {
+        sendUpdate(0, 64501, encodeUpdate("", encodePath(7), "ff"));
+        sendUpdate(0, 64501, ROUTE);
+        assertThat(verifier.getWatchedRoutes()).hasSize(1);
+        send("03 7fffffff 00");
+        assertThat(channel.isOpen()).isFalse();
+    }
+
+    @Test
+    void handlesMutatedMessagesWithoutAnUnexpectedException() {
+        List<byte[]> messages = List.of(
+                decodeHex(encodePeerUp(64501, Role.PEER, Role.PEER, Family.IPV6.getMask())),
+                decodeHex(encodePeerMessage(0, 0, 64501, ROUTE)),
+                decodeHex(encodePeerMessage(2, 0, 64501, "04")));
+        BmpSession session = (BmpSession) channel.pipeline().first();
+        Random random = new Random(1);
+        for (int iteration = 0; iteration < 20_000; iteration++) {
+            byte[] mutant = mutateBytes(messages.get(iteration % messages.size()), random);
+            try {
+                session.onMessage(new ByteReader().wrap("message", mutant, mutant.length));
+            } catch (MalformedMessageException e) {
+                assertThat(mutant.length).isLessThan(BmpFormat.HEADER_LENGTH);
+            }
+        }
+        assertThat(verifier.announcements).hasSizeGreaterThan(1000);
+    }
+
+    /** The capture also holds labeled and VPN routes, two internal routes, statistics and three peer-down messages. */
+    @Test
+    void readsTheUnicastRoutesOfACiscoRouter() throws IOException {
+        Path file = Path.of(System.getProperty("hopproof.shared"), "samples", "cisco-bmp-peer-down.pcap");
+        assumeTrue(Files.exists(file), "the samples are absent");
+        ByteBuf capture = Unpooled.wrappedBuffer(Files.readAllBytes(file)).skipBytes(24);
+        while (capture.isReadable()) {
+            int packetLength = capture.getIntLE(capture.readerIndex() + 8);
+            // Each packet is Ethernet, IPv6 and TCP.
+            ByteBuf segment = capture.skipBytes(16).readSlice(packetLength).skipBytes(14 + 40);
+            channel.writeInbound(segment.skipBytes(4 * (segment.getUnsignedByte(segment.readerIndex() + 12) >> 4))
+                    .copy());
+        }
+        assertThat(channel.isOpen()).isTrue();
+        assertThat(verifier.announcements)
+                .filteredOn(route -> route.ipVersion == 4)
+                .hasSize(29);
+        assertThat(verifier.announcements)
+                .filteredOn(route -> route.ipVersion == 6)
+                .hasSize(17);
+        assertThat(verifier.announcements)
+                .map(TestMessages::describeRoute)
+                .anyMatch(route -> route.endsWith(" 64496 4226809929 65000"));
+    }
+}
