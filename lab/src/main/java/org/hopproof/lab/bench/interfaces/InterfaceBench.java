@@ -1,0 +1,162 @@
+package org.hopproof.lab.bench.interfaces;
+
+import io.netty.buffer.ByteBufUtil;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.hopproof.core.BadInputException;
+import org.hopproof.core.Labels;
+import org.hopproof.core.path.Role;
+import org.hopproof.core.path.Update;
+import org.hopproof.core.verdict.Verdict;
+import org.hopproof.gateway.bgp.BgpSettings;
+import org.hopproof.gateway.bmp.BmpSettings;
+import org.hopproof.gateway.http.ApiClient;
+import org.hopproof.lab.bench.ResourceMeter;
+import org.hopproof.lab.bench.ResourceUsage;
+import org.hopproof.lab.cluster.Lab;
+import org.hopproof.lab.cluster.LabOptions;
+import org.hopproof.lab.cluster.PortBlock;
+import org.hopproof.lab.topology.Oracle;
+import org.hopproof.lab.topology.RoutePlanner;
+import org.hopproof.lab.topology.Shuffles;
+import org.hopproof.lab.topology.Topology;
+import org.hopproof.lab.topology.TrafficPatterns;
+import org.hopproof.lab.topology.UpdatePlan;
+import org.hopproof.net.Address;
+
+/**
+ * Times a full table through each interface of a node, from a sender that is limited only by backpressure. Each
+ * interface has a verifier of its own, whose cache is cold. Not thread-safe.
+ */
+public final class InterfaceBench {
+    /** The ways into a node, other than the stream protocol. */
+    public enum Interface {
+        BGP,
+        BMP,
+        HTTP,
+        MRT
+    }
+
+    private static final String LOOPBACK = "127.0.0.1";
+
+    private final Topology topology;
+    private final long seed;
+    private final boolean isShuffled;
+    private final List<String> hopproofCommand;
+    private final RoutePlanner planner;
+
+    /** Network indices; an interface uses the one at its ordinal. */
+    private final int[] verifiers;
+
+    /** {@code hopproofCommand} starts the command line in a new process, which reads the MRT file. */
+    public InterfaceBench(Topology topology, long seed, boolean isShuffled, List<String> hopproofCommand) {
+        this.topology = topology;
+        this.seed = seed;
+        this.isShuffled = isShuffled;
+        this.hopproofCommand = hopproofCommand;
+        planner = new RoutePlanner(topology, seed, RoutePlanner.DEFAULT_LEAK_SHARE);
+        verifiers = topology.getMemberIndices().clone();
+        if (verifiers.length < Interface.values().length) {
+            throw new BadInputException("the topology has " + verifiers.length + " members; each interface needs one");
+        }
+        Shuffles.shufflePrefix(verifiers, Interface.values().length, planner.createRandom(-1, 1));
+    }
+
+    /** Starts a lab with {@code options}, whose host configurer is replaced, runs {@code interfaces} and stops it. */
+    public InterfaceReport runInNewLab(List<Interface> interfaces, LabOptions options) throws IOException {
+        try (PortBlock ports = PortBlock.reserve(2)) {
+            Address bgpAddress = new Address(LOOPBACK, ports.takePort());
+            Address bmpAddress = new Address(LOOPBACK, ports.takePort());
+            options.hostConfigurer = (host, config) -> {
+                if (IntStream.of(host.asns()).anyMatch(asn -> asn == getAsn(Interface.BGP))) {
+                    config.bgp = List.of(BgpSettings.of(getAsn(Interface.BGP), List.of(bgpAddress), List.of(LOOPBACK)));
+                }
+                if (IntStream.of(host.asns()).anyMatch(asn -> asn == getAsn(Interface.BMP))) {
+                    config.bmp = List.of(BmpSettings.of(getAsn(Interface.BMP), List.of(bmpAddress), List.of(LOOPBACK)));
+                }
+            };
+            try (Lab lab = Lab.createTemporary(topology, options)) {
+                List<InterfaceReport.Row> rows = new ArrayList<>();
+                for (Interface kind : interfaces.stream().distinct().toList()) {
+                    options.progress.accept("Sending a table through " + kind);
+                    rows.add(measureInterface(lab, kind, kind == Interface.BGP ? bgpAddress : bmpAddress));
+                }
+                return new InterfaceReport(
+                        InterfaceReport.FORMAT_VERSION,
+                        topology.getSize(),
+                        seed,
+                        lab.getHostCount(),
+                        Runtime.getRuntime().availableProcessors(),
+                        isShuffled ? "shuffled" : "grouped",
+                        rows);
+            }
+        }
+    }
+
+    private int getAsn(Interface kind) {
+        return topology.getAsn(verifiers[kind.ordinal()]);
+    }
+
+    private InterfaceReport.Row measureInterface(Lab lab, Interface kind, Address routerListener) throws IOException {
+        UpdatePlan table = new TrafficPatterns(planner).planFullTable(verifiers[kind.ordinal()], isShuffled);
+        TableEncoder encoder = new TableEncoder(getAsn(kind), table);
+        ApiClient client = new ApiClient(lab.getRouterProfile(encoder.asn()), Transfer.TIMEOUT);
+        Transfer transfer =
+                switch (kind) {
+                    case BGP -> new BgpTransfer(encoder, routerListener);
+                    case BMP -> new BmpTransfer(encoder, routerListener, client);
+                    case HTTP -> createBatchTransfer(encoder, client);
+                    case MRT -> createFileTransfer(encoder, lab);
+                };
+        ResourceMeter meter = new ResourceMeter(List.of(client), lab::getProcesses);
+        meter.start();
+        long startNanos = System.nanoTime();
+        transfer.sendTable();
+        long elapsedNanos = System.nanoTime() - startNanos;
+        ResourceUsage usage = meter.stop(elapsedNanos);
+        VerdictCounts counts = transfer.checkVerdicts(computeVerdicts(table, kind));
+        return new InterfaceReport.Row(
+                Labels.format(kind),
+                table.getSize(),
+                usage.elapsedMillis() / 1e3,
+                Math.round(1e9 * table.getSize() / elapsedNanos),
+                usage.questionCount(),
+                usage.hostCpuMillis() / 1e3,
+                counts.leakCount(),
+                counts.missedCount(),
+                counts.wrongCount());
+    }
+
+    private static Transfer createBatchTransfer(TableEncoder encoder, ApiClient client) throws IOException {
+        byte[] lines = encoder.encodeJsonLines();
+        return new ResultLineTransfer(encoder.table().getSize(), () -> client.postBatch(lines));
+    }
+
+    private Transfer createFileTransfer(TableEncoder encoder, Lab lab) throws IOException {
+        Path file = Files.write(lab.getDirectory().resolve("table.mrt"), ByteBufUtil.getBytes(encoder.encodeMrt()));
+        List<String> command = new ArrayList<>(hopproofCommand);
+        command.addAll(List.of("verify", "--lab", lab.getDirectory().toString(), "--input", file.toString()));
+        command.addAll(List.of("--as", Integer.toUnsignedString(encoder.asn()), "--json"));
+        ProcessBuilder process = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
+        return new ResultLineTransfer(
+                encoder.table().getSize(), () -> process.start().getInputStream());
+    }
+
+    /** An MRT file states no roles. */
+    private byte[] computeVerdicts(UpdatePlan table, Interface kind) {
+        Oracle oracle = new Oracle(topology);
+        byte[] verdicts = new byte[table.getSize()];
+        Update route = new Update();
+        for (int index = 0; index < verdicts.length; index++) {
+            table.readUpdate(index, route);
+            route.role = kind == Interface.MRT ? Role.UNSPECIFIED : route.role;
+            Verdict verdict = oracle.getExpectedVerdict(getAsn(kind), route);
+            verdicts[index] = (byte) verdict.ordinal();
+        }
+        return verdicts;
+    }
+}

@@ -1,0 +1,151 @@
+package org.hopproof.lab.bench.interfaces;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import org.hopproof.core.path.Role;
+import org.hopproof.core.path.Update;
+import org.hopproof.gateway.bgp.RouterCommunities;
+import org.hopproof.gateway.bgp.message.AttributeType;
+import org.hopproof.gateway.bgp.message.Family;
+import org.hopproof.gateway.bgp.message.MessageHeader;
+import org.hopproof.gateway.bgp.message.OpenMessage;
+import org.hopproof.gateway.bgp.message.PeeringRoles;
+import org.hopproof.gateway.bgp.message.RouteDecoder;
+import org.hopproof.gateway.bgp.message.UpdateWriter;
+import org.hopproof.gateway.bmp.BmpFormat;
+import org.hopproof.gateway.format.JsonLines;
+import org.hopproof.gateway.format.UpdateJson;
+import org.hopproof.gateway.format.UpdateLine;
+import org.hopproof.gateway.mrt.MrtReader;
+import org.hopproof.lab.topology.UpdatePlan;
+
+/**
+ * Encodes the table of the network {@code asn} as each interface receives it, before the timing starts. Consecutive
+ * routes with one path share an UPDATE.
+ */
+record TableEncoder(int asn, UpdatePlan table) {
+    private static final int ROUTER_ID = 0xC6336402;
+    private static final byte[] IPV4_NEXT_HOP = ByteBufUtil.decodeHexDump("c6336401");
+    private static final byte[] IPV6_NEXT_HOP = ByteBufUtil.decodeHexDump("20010db8000000000000000000000001");
+    private static final int BMP_PEER_HEADER_LENGTH = 42;
+    private static final int MRT_MESSAGE_AS4 = 4;
+    private static final int MRT_PEER_HEADER_LENGTH = 20;
+
+    /** Returns a whole iBGP session from its OPEN on. Each route's index is its path identifier. */
+    ByteBuf encodeBgp() {
+        ByteBuf output = Unpooled.buffer();
+        OpenMessage open = createOpen(asn, Role.UNSPECIFIED);
+        open.addPathSendFamilies = Family.ALL_MASK;
+        open.addPathReceiveFamilies = Family.ALL_MASK;
+        open.write(output);
+        MessageHeader.finishMessage(output, MessageHeader.startMessage(output, MessageHeader.KEEPALIVE));
+        encodeUpdates(true, (route, message) -> output.writeBytes(message));
+        return output;
+    }
+
+    /** Returns a BMP stream with one peer for each neighbor. */
+    ByteBuf encodeBmp() {
+        ByteBuf output = Unpooled.buffer();
+        Set<Integer> peerAsns = new HashSet<>();
+        encodeUpdates(false, (route, message) -> {
+            if (peerAsns.add(route.path[0])) {
+                ByteBuf peerUp = Unpooled.buffer().writeZero(16 + 2 + 2);
+                createOpen(asn, PeeringRoles.getOpposite(route.role)).write(peerUp);
+                createOpen(route.path[0], route.role).write(peerUp);
+                writeBmpMessage(output, BmpFormat.PEER_UP, route.path[0], peerUp);
+            }
+            writeBmpMessage(output, BmpFormat.ROUTE_MONITORING, route.path[0], message);
+        });
+        return output;
+    }
+
+    /** The peer's ASN doubles as its address and its BGP identifier. */
+    private static void writeBmpMessage(ByteBuf output, int type, int peerAsn, ByteBuf content) {
+        output.writeByte(BmpFormat.VERSION);
+        output.writeInt(BmpFormat.HEADER_LENGTH + BMP_PEER_HEADER_LENGTH + content.readableBytes());
+        output.writeByte(type).writeZero(2 + 8 + 12);
+        output.writeInt(peerAsn).writeInt(peerAsn).writeInt(peerAsn).writeLong(0);
+        output.writeBytes(content);
+    }
+
+    /** Returns an MRT file of BGP4MP updates. */
+    ByteBuf encodeMrt() {
+        ByteBuf output = Unpooled.buffer();
+        encodeUpdates(false, (route, message) -> {
+            output.writeInt(0).writeShort(MrtReader.BGP4MP).writeShort(MRT_MESSAGE_AS4);
+            output.writeInt(MRT_PEER_HEADER_LENGTH + message.readableBytes());
+            output.writeInt(route.path[0]).writeInt(asn).writeShort(0).writeShort(Family.IPV4.afi);
+            output.writeBytes(IPV4_NEXT_HOP).writeInt(ROUTER_ID).writeBytes(message);
+        });
+        return output;
+    }
+
+    byte[] encodeJsonLines() throws IOException {
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        UpdateLine line = new UpdateLine();
+        try (JsonGenerator generator = JsonLines.createGenerator(output)) {
+            for (int index = 0; index < table.getSize(); index++) {
+                table.readUpdate(index, line.update);
+                UpdateJson.write(generator, line);
+                JsonLines.endLine(generator);
+            }
+        }
+        return output.toByteArray();
+    }
+
+    private static OpenMessage createOpen(int senderAsn, Role senderRole) {
+        OpenMessage open = new OpenMessage();
+        open.asn = senderAsn;
+        open.role = senderRole;
+        open.routerId = ROUTER_ID;
+        open.hasFourByteAsns = true;
+        open.families = Family.ALL_MASK;
+        return open;
+    }
+
+    /** Passes each UPDATE to {@code consumer}, with the first of its routes. */
+    private void encodeUpdates(boolean isInternal, BiConsumer<Update, ByteBuf> consumer) {
+        Update first = new Update();
+        Update route = new Update();
+        UpdateWriter writer = new UpdateWriter(
+                MessageHeader.MAX_MESSAGE_LENGTH, isInternal, message -> consumer.accept(first, message));
+        for (int index = 0; index < table.getSize(); index++) {
+            table.readUpdate(index, route);
+            if (route.ipVersion != first.ipVersion
+                    || !Arrays.equals(route.path, 0, route.pathLength, first.path, 0, first.pathLength)) {
+                Family family = Family.ofIpVersion(route.ipVersion);
+                ByteBuf attributes =
+                        writer.startAnnouncements(family, family == Family.IPV4 ? IPV4_NEXT_HOP : IPV6_NEXT_HOP);
+                writeAttributes(attributes, route, isInternal);
+                table.readUpdate(index, first);
+            }
+            writer.addPrefix(route, index);
+        }
+        writer.finishMessage();
+    }
+
+    private void writeAttributes(ByteBuf output, Update route, boolean isInternal) {
+        UpdateWriter.writeAttributeHeader(output, AttributeType.ORIGIN, 1);
+        output.writeByte(0);
+        UpdateWriter.writeAttributeHeader(output, AttributeType.AS_PATH, 2 + 4 * route.pathLength);
+        output.writeByte(RouteDecoder.AS_SEQUENCE).writeByte(route.pathLength);
+        for (int position = 0; position < route.pathLength; position++) {
+            output.writeInt(route.path[position]);
+        }
+        if (isInternal) {
+            UpdateWriter.writeAttributeHeader(output, AttributeType.LOCAL_PREF, 4);
+            output.writeInt(100);
+            UpdateWriter.writeAttributeHeader(output, AttributeType.LARGE_COMMUNITY, 12);
+            output.writeInt(asn).writeInt(RouterCommunities.ROLE_FUNCTION);
+            output.writeInt(PeeringRoles.encodeRole(route.role));
+        }
+    }
+}

@@ -1,0 +1,16 @@
+package org.hopproof.lab.bench.interfaces;
+
+import java.io.IOException;
+import java.time.Duration;
+
+/** One table on its way through one interface. Creating it encodes the table; only {@link #sendTable} is timed. */
+interface Transfer {
+    /** The longest wait for the node. */
+    Duration TIMEOUT = Duration.ofMinutes(5);
+
+    /** Returns when every route has its verdict. */
+    void sendTable() throws IOException;
+
+    /** Compares the verdicts with the oracle's, given as ordinals by route index. */
+    VerdictCounts checkVerdicts(byte[] expectedVerdicts) throws IOException;
+}
