@@ -24,7 +24,10 @@ import org.slf4j.LoggerFactory;
  */
 public abstract class RouterConnection extends ChannelInboundHandlerAdapter {
     /** Reading stops at this many routes without a first verdict. The routes of one message can exceed it. */
-    public static final int MAX_PENDING_ROUTES = 8192;
+    public static final int MAX_PENDING_ROUTES = 65_536;
+
+    /** A route whose path differs from its predecessor's may need questions, and counts as this many routes. */
+    public static final byte NEW_PATH_WEIGHT = 32;
 
     private static final Logger LOG = LoggerFactory.getLogger(RouterConnection.class);
 
@@ -43,7 +46,7 @@ public abstract class RouterConnection extends ChannelInboundHandlerAdapter {
     private boolean isClosed;
 
     /** Maintained by this connection's {@link WatchedRoutes}. */
-    int pendingRouteCount;
+    int pendingWeight;
 
     int routeCount;
 
@@ -118,7 +121,7 @@ public abstract class RouterConnection extends ChannelInboundHandlerAdapter {
 
     private void handleMessages() {
         try {
-            while (!isClosed && pendingRouteCount < MAX_PENDING_ROUTES && readMessage()) {
+            while (!isClosed && pendingWeight < MAX_PENDING_ROUTES && readMessage()) {
                 onMessage(message);
                 if (routeCount > maxRouteCount) {
                     onRouteLimit("the router sent more than max_routes = " + maxRouteCount + " routes");
@@ -129,7 +132,7 @@ public abstract class RouterConnection extends ChannelInboundHandlerAdapter {
         }
         if (!isClosed) {
             input.discardSomeReadBytes();
-            isPaused = pendingRouteCount >= MAX_PENDING_ROUTES;
+            isPaused = pendingWeight >= MAX_PENDING_ROUTES;
             getChannel().config().setAutoRead(!isPaused);
             onMessagesHandled();
         }
@@ -153,7 +156,7 @@ public abstract class RouterConnection extends ChannelInboundHandlerAdapter {
 
     /** Resumes in a separate task, because a verdict listener must not call back into its session. */
     final void resumeIfDrained() {
-        if (isPaused && pendingRouteCount <= MAX_PENDING_ROUTES / 2) {
+        if (isPaused && pendingWeight <= MAX_PENDING_ROUTES / 2) {
             isPaused = false;
             getChannel().eventLoop().execute(this::handleMessages);
         }

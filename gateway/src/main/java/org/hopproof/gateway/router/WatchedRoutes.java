@@ -17,8 +17,12 @@ public final class WatchedRoutes {
     private final RouteTable table = new RouteTable();
     private final RouterConnection connection;
     private final VerifierSession session;
-    private boolean[] isPending = new boolean[16];
-    private int pendingCount;
+
+    /** 0 for a route that has its first verdict. */
+    private byte[] pendingWeights = new byte[16];
+
+    private int pendingWeight;
+    private int lastPathHash;
 
     /** {@code listener} receives first verdicts and changes alike through {@link VerdictListener#onVerdict}. */
     public WatchedRoutes(Verifier verifier, RouterConnection connection, VerdictListener listener) {
@@ -26,7 +30,7 @@ public final class WatchedRoutes {
         session = verifier.openSession(new VerdictListener() {
             @Override
             public void onVerdict(long index, Result result) {
-                setPending((int) index, false);
+                setPendingWeight((int) index, (byte) 0);
                 listener.onVerdict(index, result);
             }
 
@@ -54,8 +58,8 @@ public final class WatchedRoutes {
         if (index == RouteTable.ABSENT) {
             index = table.add(route, pathId);
             connection.routeCount++;
-            if (index == isPending.length) {
-                isPending = Arrays.copyOf(isPending, 2 * index);
+            if (index == pendingWeights.length) {
+                pendingWeights = Arrays.copyOf(pendingWeights, 2 * index);
             }
         }
         return index;
@@ -63,13 +67,18 @@ public final class WatchedRoutes {
 
     /** Verifies and watches {@code route}, replacing the path at {@code index}. The verdict may come during the call. */
     public void watchRoute(int index, Update route) {
-        setPending(index, true);
+        int pathHash = 0;
+        for (int position = 0; position < route.pathLength; position++) {
+            pathHash = 31 * pathHash + route.path[position];
+        }
+        setPendingWeight(index, pathHash == lastPathHash ? 1 : RouterConnection.NEW_PATH_WEIGHT);
+        lastPathHash = pathHash;
         session.announce(index, route);
     }
 
     /** Ends the verdicts for {@code index}, which stays reserved until {@link #removeRoute}. */
     public void unwatchRoute(int index) {
-        setPending(index, false);
+        setPendingWeight(index, (byte) 0);
         session.withdraw(index);
     }
 
@@ -78,18 +87,16 @@ public final class WatchedRoutes {
         connection.routeCount--;
     }
 
-    private void setPending(int index, boolean newValue) {
-        if (isPending[index] != newValue) {
-            isPending[index] = newValue;
-            pendingCount += newValue ? 1 : -1;
-            connection.pendingRouteCount += newValue ? 1 : -1;
-        }
+    private void setPendingWeight(int index, byte weight) {
+        pendingWeight += weight - pendingWeights[index];
+        connection.pendingWeight += weight - pendingWeights[index];
+        pendingWeights[index] = weight;
     }
 
     /** Drops all routes. The instance must not be used afterwards. */
     public void close() {
         session.close();
-        connection.pendingRouteCount -= pendingCount;
+        connection.pendingWeight -= pendingWeight;
         connection.routeCount -= table.getSize();
     }
 }

@@ -236,10 +236,10 @@ class BgpSessionTest {
     @Test
     void stopsReadingWhileTooManyRoutesAwaitAVerdict() {
         Router router = new Router(ALL, ALL);
-        int limit = RouterConnection.MAX_PENDING_ROUTES;
+        int limit = RouterConnection.MAX_PENDING_ROUTES / RouterConnection.NEW_PATH_WEIGHT;
         StringBuilder table = new StringBuilder();
         for (int pathId = 0; pathId < limit + 10; pathId++) {
-            table.append(encodeUpdate("", encodePath(7), encodeInts(pathId) + PREFIX));
+            table.append(encodeUpdate("", encodePath(7, 100 + pathId), encodeInts(pathId) + PREFIX));
         }
         router.send(table.toString());
         assertThat(verifier.announcements).hasSize(limit);

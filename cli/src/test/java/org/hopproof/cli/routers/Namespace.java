@@ -1,0 +1,104 @@
+package org.hopproof.cli.routers;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.hopproof.lab.cluster.Polling;
+
+/**
+ * A private machine for a test: network, process and mount namespaces of its own. Every process in it ends when it is
+ * closed or the test's JVM exits, because its first process then reads the end of its standard input.
+ */
+final class Namespace implements AutoCloseable {
+    static final Duration TIMEOUT = Duration.ofMinutes(3);
+
+    private final Path directory;
+    private final Process holder;
+    private final long initPid;
+
+    /** Commands run in {@code directory}. */
+    Namespace(Path directory) throws IOException {
+        this.directory = directory;
+        holder = new ProcessBuilder(
+                        "unshare", "--net", "--pid", "--fork", "--mount-proc", "--kill-child", "sh", "-c", "echo; read x")
+                .redirectError(ProcessBuilder.Redirect.INHERIT)
+                .start();
+        if (holder.getInputStream().read() < 0) {
+            throw new IOException("unshare could not create the namespaces");
+        }
+        initPid = holder.children().findAny().orElseThrow().pid();
+        runScript("ip link set lo up");
+    }
+
+    /** Returns whether this user can create namespaces and every one of {@code programs} is installed. */
+    static boolean isSupported(String... programs) throws IOException, InterruptedException {
+        String script = "unshare --net true && for program; do command -v \"$program\" || exit 1; done";
+        List<String> command = new ArrayList<>(List.of("sh", "-c", script, "sh"));
+        command.addAll(List.of(programs));
+        return new ProcessBuilder(command).start().waitFor() == 0;
+    }
+
+    /** Joins the two namespaces by a link whose ends are both called {@code linkName}. */
+    void connectTo(Namespace other, String linkName) throws IOException {
+        String script = "ip link add name %1$s netns %2$d type veth peer name %1$s netns %3$d";
+        // The process ids are those of the test's own namespace, so only the network namespace is entered.
+        readOutput(new ProcessBuilder(
+                "nsenter", "--target", "" + initPid, "--net", "sh", "-c", script.formatted(linkName, initPid, other.initPid)));
+        for (Namespace end : List.of(this, other)) {
+            end.runScript("echo 0 >/proc/sys/net/ipv6/conf/%1$s/accept_dad; ip link set %1$s up".formatted(linkName));
+        }
+    }
+
+    /** Runs a shell script to its end and returns its output. A status other than 0 is an error. */
+    String runScript(String script) throws IOException {
+        return readOutput(createProcess(script));
+    }
+
+    /** Starts a program whose output goes to {@code name.log}, and returns its process id in this namespace. */
+    String startProgram(String name, String command) throws IOException {
+        return runScript(command + " >>" + name + ".log 2>&1 </dev/null & echo $!").strip();
+    }
+
+    /** Repeats {@code script} until its output matches {@code pattern} somewhere, and returns that output. */
+    String waitForOutput(String script, String pattern) throws IOException {
+        String[] output = {""};
+        try {
+            Polling.waitUntil("'" + pattern + "' from: " + script, TIMEOUT, () -> {
+                output[0] = runScript("(" + script + ") || true");
+                return output[0].matches("(?s).*?" + pattern + ".*");
+            });
+        } catch (IOException e) {
+            throw new IOException(e.getMessage() + "\nLast output:\n" + output[0] + runScript("tail -n 20 *.log"), e);
+        }
+        return output[0];
+    }
+
+    void writeFile(String name, String content) throws IOException {
+        Files.writeString(directory.resolve(name), content);
+    }
+
+    private ProcessBuilder createProcess(String script) {
+        return new ProcessBuilder(
+                "nsenter", "--target", "" + initPid, "--net", "--pid", "--mount", "--wd=" + directory, "sh", "-ec", script);
+    }
+
+    private static String readOutput(ProcessBuilder builder) throws IOException {
+        Process process = builder.redirectErrorStream(true).start();
+        String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+        if (process.onExit().join().exitValue() != 0) {
+            throw new IOException(builder.command() + " failed: " + output);
+        }
+        return output;
+    }
+
+    @Override
+    public void close() throws IOException {
+        holder.getOutputStream().close();
+        holder.onExit().join();
+    }
+}
