@@ -15,6 +15,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.ssl.SslContext;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.time.Duration;
 import java.util.Map;
@@ -80,6 +81,11 @@ public final class ApiClient {
         return new BufferedReader(new InputStreamReader(call, UTF_8));
     }
 
+    /** Sends updates in JSON Lines and returns the stream of their result lines. The caller closes it. */
+    public InputStream postBatch(byte[] updateLines) throws IOException {
+        return startCall(HttpMethod.POST, "batch", updateLines);
+    }
+
     public Policy getPolicy() throws IOException {
         return PolicyJson.read(get("policy", JsonNode.class));
     }
@@ -131,7 +137,7 @@ public final class ApiClient {
 
     private FullHttpRequest createRequest(HttpMethod method, String path, @Nullable Object body) throws IOException {
         String uri = path.startsWith("/") ? path : "/v1/networks/" + Asn.toLong(profile.asn()) + "/" + path;
-        byte[] content = body == null ? new byte[0] : Json.MAPPER.writeValueAsBytes(body);
+        byte[] content = body == null ? new byte[0] : body instanceof byte[] raw ? raw : Json.MAPPER.writeValueAsBytes(body);
         FullHttpRequest request =
                 new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, method, uri, Unpooled.wrappedBuffer(content));
         request.headers()

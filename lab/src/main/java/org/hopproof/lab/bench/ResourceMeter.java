@@ -13,7 +13,7 @@ import org.hopproof.lab.cluster.ProcessStatus;
 import org.hopproof.node.verifier.VerifierStatistics;
 
 /** Measures the processes of this machine over an interval. Not thread-safe. */
-final class ResourceMeter {
+public final class ResourceMeter {
     private record QuestionCounts(long sentCount, long verifiedCount) {}
 
     private final List<ApiClient> hostClients;
@@ -24,19 +24,19 @@ final class ResourceMeter {
     private long startGcMillis;
 
     /** Reads the counters of {@code hostClients}, one for each host. They must stay idle until {@link #start}. */
-    ResourceMeter(List<ApiClient> hostClients, Bench.ProcessSource processSource) throws IOException {
+    public ResourceMeter(List<ApiClient> hostClients, Bench.ProcessSource processSource) throws IOException {
         this.hostClients = hostClients;
         this.processSource = processSource;
         startQuestions = readQuestionCounts();
     }
 
-    void start() throws IOException {
+    public void start() throws IOException {
         startProcesses = processSource.getProcesses();
         startCpuMillis = readOwnCpuMillis();
         startGcMillis = readOwnGcMillis();
     }
 
-    ResourceUsage stop(long elapsedNanos) throws IOException {
+    public ResourceUsage stop(long elapsedNanos) throws IOException {
         long loadCpuMillis = readOwnCpuMillis() - startCpuMillis;
         long loadGcMillis = readOwnGcMillis() - startGcMillis;
         List<ProcessStatus> processes = processSource.getProcesses();
