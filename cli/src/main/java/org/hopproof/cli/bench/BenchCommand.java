@@ -17,13 +17,13 @@ import picocli.CommandLine.Spec;
         name = "bench",
         description = "Starts a lab, loads it, checks every verdict and stops it.",
         synopsisSubcommandLabel = "SCENARIO",
-        subcommands = {})
+        subcommands = {InterfacesCommand.class})
 public final class BenchCommand {
     @Spec
     private CommandSpec spec;
 
-    /** The options of every load scenario. */
-    static final class RunOptions {
+    /** The options of every scenario that starts a lab. */
+    static class LabRunOptions {
         @Option(names = "--networks", paramLabel = "N", description = "Topology size, 5 to 100000 (default: 40000).")
         int networkCount = Scenario.FULL_NETWORK_COUNT;
 
@@ -41,7 +41,10 @@ public final class BenchCommand {
 
         @Option(names = "--json", description = "Prints the report as one JSON object.")
         boolean isJson;
+    }
 
+    /** The options of every load scenario. */
+    static final class RunOptions extends LabRunOptions {
         @Mixin
         BenchOptions load;
     }

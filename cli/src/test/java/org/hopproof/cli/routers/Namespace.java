@@ -25,7 +25,15 @@ final class Namespace implements AutoCloseable {
     Namespace(Path directory) throws IOException {
         this.directory = directory;
         holder = new ProcessBuilder(
-                        "unshare", "--net", "--pid", "--fork", "--mount-proc", "--kill-child", "sh", "-c", "echo; read x")
+                        "unshare",
+                        "--net",
+                        "--pid",
+                        "--fork",
+                        "--mount-proc",
+                        "--kill-child",
+                        "sh",
+                        "-c",
+                        "echo; read x")
                 .redirectError(ProcessBuilder.Redirect.INHERIT)
                 .start();
         if (holder.getInputStream().read() < 0) {
@@ -48,7 +56,13 @@ final class Namespace implements AutoCloseable {
         String script = "ip link add name %1$s netns %2$d type veth peer name %1$s netns %3$d";
         // The process ids are those of the test's own namespace, so only the network namespace is entered.
         readOutput(new ProcessBuilder(
-                "nsenter", "--target", "" + initPid, "--net", "sh", "-c", script.formatted(linkName, initPid, other.initPid)));
+                "nsenter",
+                "--target",
+                "" + initPid,
+                "--net",
+                "sh",
+                "-c",
+                script.formatted(linkName, initPid, other.initPid)));
         for (Namespace end : List.of(this, other)) {
             end.runScript("echo 0 >/proc/sys/net/ipv6/conf/%1$s/accept_dad; ip link set %1$s up".formatted(linkName));
         }
@@ -61,7 +75,8 @@ final class Namespace implements AutoCloseable {
 
     /** Starts a program whose output goes to {@code name.log}, and returns its process id in this namespace. */
     String startProgram(String name, String command) throws IOException {
-        return runScript(command + " >>" + name + ".log 2>&1 </dev/null & echo $!").strip();
+        return runScript(command + " >>" + name + ".log 2>&1 </dev/null & echo $!")
+                .strip();
     }
 
     /** Repeats {@code script} until its output matches {@code pattern} somewhere, and returns that output. */
@@ -84,7 +99,16 @@ final class Namespace implements AutoCloseable {
 
     private ProcessBuilder createProcess(String script) {
         return new ProcessBuilder(
-                "nsenter", "--target", "" + initPid, "--net", "--pid", "--mount", "--wd=" + directory, "sh", "-ec", script);
+                "nsenter",
+                "--target",
+                "" + initPid,
+                "--net",
+                "--pid",
+                "--mount",
+                "--wd=" + directory,
+                "sh",
+                "-ec",
+                script);
     }
 
     private static String readOutput(ProcessBuilder builder) throws IOException {

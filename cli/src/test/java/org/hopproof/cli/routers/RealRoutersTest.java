@@ -4,25 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
 import java.util.regex.Pattern;
-import org.hopproof.lab.cluster.Polling;
 import org.hopproof.cli.Main;
 import org.hopproof.lab.cluster.JvmOptions;
+import org.hopproof.lab.cluster.Polling;
 import org.hopproof.net.Json;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -101,8 +99,8 @@ class RealRoutersTest {
 
     /** FRR's daemons switch to the user frr, so they get a directory that this user can reach. */
     private void startFrr(Namespace router, String configName) throws IOException {
-        router.runScript("mount -t tmpfs none /run; mount -t tmpfs none /var/tmp; install -d -o frr /run/frr;"
-                + " cp '" + SHIPPED.resolve(configName) + "' /run/frr/bgpd.conf");
+        router.runScript("mount -t tmpfs none /run; mount -t tmpfs none /var/tmp; install -d -o frr /run/frr;" + " cp '"
+                + SHIPPED.resolve(configName) + "' /run/frr/bgpd.conf");
         startRouter(router, "zebra", "/usr/lib/frr/zebra -f /dev/null -P 0 --log stdout");
         router.waitForOutput("ls /run/frr", "zserv.api");
         startRouter(router, "bgpd", "/usr/lib/frr/bgpd -f /run/frr/bgpd.conf -P 0 -M bmp --log stdout");
@@ -198,7 +196,9 @@ class RealRoutersTest {
         List<JsonNode> leaks = new ArrayList<>();
         Polling.waitUntil("three leak events", Namespace.TIMEOUT, () -> {
             leaks.clear();
-            for (String line : runHopproof("events --as 64510 --recent 1000 --json").lines().toList()) {
+            for (String line : runHopproof("events --as 64510 --recent 1000 --json")
+                    .lines()
+                    .toList()) {
                 JsonNode event = Json.MAPPER.readTree(line);
                 if (Instant.parse(event.path("time").asText()).isAfter(start)) {
                     leaks.add(event);
@@ -209,7 +209,9 @@ class RealRoutersTest {
         assertThat(leaks)
                 .map(leak -> leak.path("prefix").asText() + " " + leak.path("as_path"))
                 .containsExactlyInAnyOrder(
-                        "198.18.2.0/24 [64502,64500]", "203.0.113.0/24 [64502,64500]", "2001:db8:100::/48 [64502,64500]");
+                        "198.18.2.0/24 [64502,64500]",
+                        "203.0.113.0/24 [64502,64500]",
+                        "2001:db8:100::/48 [64502,64500]");
         return leaks;
     }
 
@@ -218,7 +220,9 @@ class RealRoutersTest {
         Instant start = Instant.now();
         startNeighbors(node);
         startFrr(node, "frr-bmp.conf");
-        assertThat(waitForLeaks(start)).map(leak -> leak.path("neighbor_role").asText()).containsOnly("customer");
+        assertThat(waitForLeaks(start))
+                .map(leak -> leak.path("neighbor_role").asText())
+                .containsOnly("customer");
     }
 
     @Test

@@ -137,7 +137,8 @@ public final class ApiClient {
 
     private FullHttpRequest createRequest(HttpMethod method, String path, @Nullable Object body) throws IOException {
         String uri = path.startsWith("/") ? path : "/v1/networks/" + Asn.toLong(profile.asn()) + "/" + path;
-        byte[] content = body == null ? new byte[0] : body instanceof byte[] raw ? raw : Json.MAPPER.writeValueAsBytes(body);
+        byte[] content =
+                body == null ? new byte[0] : body instanceof byte[] raw ? raw : Json.MAPPER.writeValueAsBytes(body);
         FullHttpRequest request =
                 new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, method, uri, Unpooled.wrappedBuffer(content));
         request.headers()

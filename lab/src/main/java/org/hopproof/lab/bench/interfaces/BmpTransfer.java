@@ -46,7 +46,8 @@ final class BmpTransfer implements Transfer {
     }
 
     private long getCount(Verdict verdict) {
-        return endCounts.getOrDefault(Labels.format(verdict), 0L) - startCounts.getOrDefault(Labels.format(verdict), 0L);
+        return endCounts.getOrDefault(Labels.format(verdict), 0L)
+                - startCounts.getOrDefault(Labels.format(verdict), 0L);
     }
 
     private static long sumCounts(Map<String, Long> counts) {
@@ -98,7 +99,9 @@ final class BmpTransfer implements Transfer {
         long validSurplus = getCount(Verdict.VALID) - expectedValidCount;
         return new VerdictCounts(
                 leakedPrefixes.size(),
-                Math.max(0, -validSurplus) + expectedLeakCount - Math.min(confirmedLeakCount, getCount(Verdict.INVALID)),
+                Math.max(0, -validSurplus)
+                        + expectedLeakCount
+                        - Math.min(confirmedLeakCount, getCount(Verdict.INVALID)),
                 Math.max(0, validSurplus) + leakedPrefixes.size() - confirmedLeakCount);
     }
 }

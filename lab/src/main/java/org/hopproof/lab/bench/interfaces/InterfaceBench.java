@@ -105,13 +105,12 @@ public final class InterfaceBench {
         UpdatePlan table = new TrafficPatterns(planner).planFullTable(verifiers[kind.ordinal()], isShuffled);
         TableEncoder encoder = new TableEncoder(getAsn(kind), table);
         ApiClient client = new ApiClient(lab.getRouterProfile(encoder.asn()), Transfer.TIMEOUT);
-        Transfer transfer =
-                switch (kind) {
-                    case BGP -> new BgpTransfer(encoder, routerListener);
-                    case BMP -> new BmpTransfer(encoder, routerListener, client);
-                    case HTTP -> createBatchTransfer(encoder, client);
-                    case MRT -> createFileTransfer(encoder, lab);
-                };
+        Transfer transfer = switch (kind) {
+            case BGP -> new BgpTransfer(encoder, routerListener);
+            case BMP -> new BmpTransfer(encoder, routerListener, client);
+            case HTTP -> createBatchTransfer(encoder, client);
+            case MRT -> createFileTransfer(encoder, lab);
+        };
         ResourceMeter meter = new ResourceMeter(List.of(client), lab::getProcesses);
         meter.start();
         long startNanos = System.nanoTime();

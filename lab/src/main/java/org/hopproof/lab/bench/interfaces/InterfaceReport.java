@@ -4,7 +4,13 @@ import java.util.List;
 
 /** The outcome of {@link InterfaceBench}. {@code order} is {@code shuffled} or {@code grouped}. */
 public record InterfaceReport(
-        int formatVersion, int networkCount, long seed, int hostCount, int coreCount, String order, List<Row> interfaces) {
+        int formatVersion,
+        int networkCount,
+        long seed,
+        int hostCount,
+        int coreCount,
+        String order,
+        List<Row> interfaces) {
     public static final int FORMAT_VERSION = 1;
 
     /**

@@ -34,7 +34,8 @@ final class ResultLineTransfer implements Transfer {
 
     @Override
     public void sendTable() throws IOException {
-        try (BufferedReader lines = new BufferedReader(new InputStreamReader(starter.startTransfer(), UTF_8), 1 << 16)) {
+        try (BufferedReader lines =
+                new BufferedReader(new InputStreamReader(starter.startTransfer(), UTF_8), 1 << 16)) {
             for (int index = 0; index < verdicts.length; index++) {
                 String line = lines.readLine();
                 if (line == null) {
