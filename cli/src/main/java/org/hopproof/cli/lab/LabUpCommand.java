@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.hopproof.lab.cluster.Lab;
 import org.hopproof.lab.cluster.LabOptions;
+import org.hopproof.lab.topology.Topology;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -40,16 +41,21 @@ final class LabUpCommand implements Callable<Integer> {
     @Mixin
     private HostOptions hostOptions;
 
+    @Mixin
+    private RouterOptions routerOptions;
+
     @Override
     public Integer call() throws IOException {
         LabOptions options = new LabOptions();
         options.hostCount = hostCount;
         options.replicaCount = replicaCount;
         options.jvmOptions = jvmOptions;
-        options.hostConfigurer = hostOptions.createConfigurer();
         options.isDetached = true;
         options.progress = spec.commandLine().getErr()::println;
-        Lab lab = Lab.create(common.directory, topologyOptions.loadTopology(), options);
+        Topology topology = topologyOptions.loadTopology();
+        options.hostConfigurer =
+                hostOptions.createConfigurer().andThen(routerOptions.createConfigurer(topology, options.progress));
+        Lab lab = Lab.create(common.directory, topology, options);
         ProcessTable.print(lab.getProcesses(), common.isJson, spec.commandLine().getOut());
         return ExitCode.OK;
     }

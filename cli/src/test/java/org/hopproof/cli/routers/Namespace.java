@@ -15,7 +15,7 @@ import org.hopproof.lab.cluster.Polling;
  * closed or the test's JVM exits, because its first process then reads the end of its standard input.
  */
 final class Namespace implements AutoCloseable {
-    static final Duration TIMEOUT = Duration.ofMinutes(3);
+    static final Duration TIMEOUT = Duration.ofSeconds(Long.getLong("t", 180));
 
     private final Path directory;
     private final Process holder;
