@@ -51,7 +51,7 @@ final class Namespace implements AutoCloseable {
         return new ProcessBuilder(command).start().waitFor() == 0;
     }
 
-    /** Joins the two namespaces by a link whose ends are both called {@code linkName}. */
+    /** Joins the two namespaces by a link whose ends are called {@code linkName} and have no address. */
     void connectTo(Namespace other, String linkName) throws IOException {
         String script = "ip link add name %1$s netns %2$d type veth peer name %1$s netns %3$d";
         // The process ids are those of the test's own namespace, so only the network namespace is entered.
@@ -64,7 +64,7 @@ final class Namespace implements AutoCloseable {
                 "-c",
                 script.formatted(linkName, initPid, other.initPid)));
         for (Namespace end : List.of(this, other)) {
-            end.runScript("echo 0 >/proc/sys/net/ipv6/conf/%1$s/accept_dad; ip link set %1$s up".formatted(linkName));
+            end.runScript("echo 0 >/proc/sys/net/ipv6/conf/%1$s/accept_dad; ip link set %1$s addrgenmode none up".formatted(linkName));
         }
     }
 

@@ -35,7 +35,6 @@ class RealRoutersTest {
     private static Path directory;
 
     private static Namespace node;
-    private static int linkCount;
 
     private final Deque<AutoCloseable> cleanups = new ArrayDeque<>();
     private Namespace neighbors;
@@ -78,18 +77,17 @@ class RealRoutersTest {
 
     /** Links {@code router} to three new neighbors. */
     private void startNeighbors(Namespace router) throws IOException {
-        String linkName = "link" + linkCount++;
         neighbors = new Namespace(directory);
-        router.connectTo(neighbors, linkName);
-        for (int offset = 0; offset < 12; offset += 4) {
-            neighbors.runScript("ip address add 198.51.100.%d/30 dev %s".formatted(offset + 1, linkName));
-            router.runScript("ip address add 198.51.100.%d/30 dev %s".formatted(offset + 2, linkName));
-        }
-        neighbors.runScript("for host in 1 5 9; do ip address add 2001:db8::$host/64 dev " + linkName + "; done");
-        router.runScript("ip address add 2001:db8::2/64 dev " + linkName);
-        neighbors.startProgram("neighbors", "bird -f -c neighbors.conf -s neighbors.ctl");
         cleanups.push(neighbors);
-        cleanups.push(() -> router.runScript("ip link delete " + linkName));
+        for (int host = 1; host < 12; host += 4) {
+            String linkName = "link" + host;
+            router.connectTo(neighbors, linkName);
+            cleanups.push(() -> router.runScript("ip link delete " + linkName));
+            String script = "ip address add 198.51.100.%1$d/30 dev %2$s; ip address add 2001:db8::%1$x/126 dev %2$s";
+            neighbors.runScript(script.formatted(host, linkName));
+            router.runScript(script.formatted(host + 1, linkName));
+        }
+        neighbors.startProgram("neighbors", "bird -f -c neighbors.conf -s neighbors.ctl");
     }
 
     private void startRouter(Namespace router, String name, String command) throws IOException {

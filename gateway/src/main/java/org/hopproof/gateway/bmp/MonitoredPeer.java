@@ -1,5 +1,6 @@
 package org.hopproof.gateway.bmp;
 
+import java.util.Arrays;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.gateway.bgp.message.ByteReader;
@@ -18,6 +19,7 @@ import org.hopproof.node.verifier.Verifier;
  * its import policy, only the former are watched, so that a leak is reported once. Runs on the verifier's event loop.
  */
 final class MonitoredPeer {
+    private final int ownAsn;
     private final int peerAsn;
     private final Verifier verifier;
     private final RouterConnection connection;
@@ -27,7 +29,11 @@ final class MonitoredPeer {
     private Role role = Role.UNSPECIFIED;
     private boolean hasPrePolicyRoutes;
 
+    /** By route index. Routers report an unchanged route again, which must not repeat its leak event. */
+    private long[] contentHashes = new long[16];
+
     MonitoredPeer(int ownAsn, int peerAsn, Verifier verifier, RouterConnection connection) {
+        this.ownAsn = ownAsn;
         this.peerAsn = peerAsn;
         this.verifier = verifier;
         this.connection = connection;
@@ -81,9 +87,10 @@ final class MonitoredPeer {
                 hasPrePolicyRoutes = true;
                 routes.close();
                 routes = createRoutes(verifier, connection);
+                Arrays.fill(contentHashes, 0);
             }
             if (isVerified) {
-                routes.watchRoute(routes.addRoute(route, parser.getPathId()), route);
+                announceRoute(route, parser.getPathId());
             } else {
                 withdrawRoute(route, parser.getPathId());
             }
@@ -92,15 +99,33 @@ final class MonitoredPeer {
 
     /** Without a role, a first AS that is not the peer's is taken as a client of a transparent route server. */
     private void describeNeighbor(Update route) {
+        // FRR 8 encodes a received route as if it were sending it, with its own ASN in front.
+        if (route.path[0] == ownAsn && route.pathLength > 1) {
+            route.pathLength--;
+            System.arraycopy(route.path, 1, route.path, 0, route.pathLength);
+        }
         route.role = role;
         if (role != Role.UNSPECIFIED || route.path[0] == peerAsn) {
             route.neighborAsn = peerAsn;
         }
     }
 
+    private void announceRoute(Update route, int pathId) {
+        int index = routes.addRoute(route, pathId);
+        if (index == contentHashes.length) {
+            contentHashes = Arrays.copyOf(contentHashes, 2 * index);
+        }
+        long contentHash = routes.getTable().hashContent(route);
+        if (contentHashes[index] != contentHash) {
+            contentHashes[index] = contentHash;
+            routes.watchRoute(index, route);
+        }
+    }
+
     private void withdrawRoute(Update route, int pathId) {
         int index = routes.getTable().find(route, pathId);
         if (index != RouteTable.ABSENT) {
+            contentHashes[index] = 0;
             routes.unwatchRoute(index);
             routes.removeRoute(index);
         }

@@ -112,6 +112,18 @@ public final class RouteTable {
         target.ipVersion = (int) (entries[offset + QUALIFIER] >>> 40);
     }
 
+    /** Returns a keyed hash of everything that a verdict on {@code route} depends on. */
+    public long hashContent(Update route) {
+        long hash = mixBits(seed ^ ((long) route.pathLength << 32 | route.role.ordinal() << 1 | (route.hasAsSet ? 1 : 0)));
+        for (int position = 0; position < route.pathLength; position++) {
+            hash = mixBits(hash + route.path[position]);
+        }
+        for (int offset = 0; offset < 3 * route.communityCount; offset++) {
+            hash = mixBits(hash + route.communities[offset]);
+        }
+        return hash;
+    }
+
     private static long packQualifier(Update route, int pathId) {
         return (long) (route.ipVersion << 8 | route.prefixLength) << 32 | Integer.toUnsignedLong(pathId);
     }

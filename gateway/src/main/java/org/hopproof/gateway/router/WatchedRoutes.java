@@ -22,7 +22,7 @@ public final class WatchedRoutes {
     private byte[] pendingWeights = new byte[16];
 
     private int pendingWeight;
-    private int lastPathHash;
+    private long lastPathHash;
 
     /** {@code listener} receives first verdicts and changes alike through {@link VerdictListener#onVerdict}. */
     public WatchedRoutes(Verifier verifier, RouterConnection connection, VerdictListener listener) {
@@ -67,10 +67,7 @@ public final class WatchedRoutes {
 
     /** Verifies and watches {@code route}, replacing the path at {@code index}. The verdict may come during the call. */
     public void watchRoute(int index, Update route) {
-        int pathHash = 0;
-        for (int position = 0; position < route.pathLength; position++) {
-            pathHash = 31 * pathHash + route.path[position];
-        }
+        long pathHash = table.hashContent(route);
         setPendingWeight(index, pathHash == lastPathHash ? 1 : RouterConnection.NEW_PATH_WEIGHT);
         lastPathHash = pathHash;
         session.announce(index, route);

@@ -96,6 +96,16 @@ class BmpSessionTest {
     }
 
     @Test
+    void removesTheOwnAsnThatFrrPrependsAndIgnoresRepeatedRoutes() {
+        sendUpdate(0, 64501, encodeUpdate("", encodePath(ASN, 64501, 64500), PREFIX));
+        sendUpdate(0, 64501, ROUTE);
+        assertThat(verifier.announcements).map(TestMessages::describeRoute).containsExactly("192.0.2.0/24 64501 64500");
+        sendUpdate(0, 64501, encodeUpdate(PREFIX, "", ""));
+        sendUpdate(0, 64501, ROUTE);
+        assertThat(verifier.getWatchedRoutes()).containsExactly("192.0.2.0/24 64501 64500");
+    }
+
+    @Test
     void skipsInternalRoutesAndRoutesThatTheRouterSent() {
         sendUpdate(0, ASN, encodeUpdate("", encodePath(), PREFIX));
         sendUpdate(0x10, 64501, ROUTE);
