@@ -15,7 +15,7 @@ import org.hopproof.lab.cluster.Polling;
  * closed or the test's JVM exits, because its first process then reads the end of its standard input.
  */
 final class Namespace implements AutoCloseable {
-    static final Duration TIMEOUT = Duration.ofSeconds(Long.getLong("t", 180));
+    static final Duration TIMEOUT = Duration.ofMinutes(3);
 
     private final Path directory;
     private final Process holder;
@@ -64,7 +64,8 @@ final class Namespace implements AutoCloseable {
                 "-c",
                 script.formatted(linkName, initPid, other.initPid)));
         for (Namespace end : List.of(this, other)) {
-            end.runScript("echo 0 >/proc/sys/net/ipv6/conf/%1$s/accept_dad; ip link set %1$s addrgenmode none up".formatted(linkName));
+            end.runScript("echo 0 >/proc/sys/net/ipv6/conf/%1$s/accept_dad; ip link set %1$s addrgenmode none up"
+                    .formatted(linkName));
         }
     }
 

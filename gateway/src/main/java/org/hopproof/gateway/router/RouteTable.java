@@ -114,7 +114,8 @@ public final class RouteTable {
 
     /** Returns a keyed hash of everything that a verdict on {@code route} depends on. */
     public long hashContent(Update route) {
-        long hash = mixBits(seed ^ ((long) route.pathLength << 32 | route.role.ordinal() << 1 | (route.hasAsSet ? 1 : 0)));
+        long hash =
+                mixBits(seed ^ ((long) route.pathLength << 32 | route.role.ordinal() << 1 | (route.hasAsSet ? 1 : 0)));
         for (int position = 0; position < route.pathLength; position++) {
             hash = mixBits(hash + route.path[position]);
         }
