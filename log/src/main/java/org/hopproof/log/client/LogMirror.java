@@ -12,6 +12,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.hopproof.log.directory.Directory;
+import org.hopproof.log.wire.RpcException;
 import org.hopproof.net.Clock;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +35,7 @@ public final class LogMirror implements AutoCloseable {
     private final CompletableFuture<LogView> firstSync = new CompletableFuture<>();
     private volatile LogView view;
     private volatile boolean isClosed;
+    private volatile boolean isDenied;
     private String lastFailure = "";
 
     private LogMirror(LogClient client, Clock clock) {
@@ -62,6 +64,11 @@ public final class LogMirror implements AutoCloseable {
     /** Returns the newest view: one volatile read. Before the first sync it is empty and not usable. */
     public LogView getView() {
         return view;
+    }
+
+    /** Returns whether the log has refused this host since the last sync: it then speaks for no member. */
+    public boolean isDenied() {
+        return isDenied;
     }
 
     /**
@@ -138,6 +145,7 @@ public final class LogMirror implements AutoCloseable {
         }
         LogView synced = new LogView(directory, sendNanos, sendMillis);
         view = synced;
+        isDenied = false;
         for (Consumer<LogView> listener : listeners) {
             try {
                 listener.accept(synced);
@@ -150,6 +158,9 @@ public final class LogMirror implements AutoCloseable {
     }
 
     private void reportFailure(Throwable failure, List<CompletableFuture<LogView>> batch) {
+        if (RpcException.from(failure).getCode() == RpcException.Code.DENIED) {
+            isDenied = true;
+        }
         String message = String.valueOf(failure.getMessage());
         if (!message.equals(lastFailure)) {
             LOGGER.warn("log sync failed: {}", message);

@@ -69,6 +69,16 @@ final class Committer {
         networks.values().forEach(network -> network.failRequests(cause));
     }
 
+    /** Stops all provers while the log denies this host, which then cannot read the revocation or move behind that. */
+    boolean stopIfDenied() {
+        boolean isDenied = mirror.isDenied();
+        if (isDenied) {
+            networks.values().forEach(network -> network.stopAnswering(ProverStatus.State.ACCESS_DENIED));
+            isIdle = false;
+        }
+        return isDenied;
+    }
+
     /** Rebuilds the stored trees in parallel. The mirror must be synced. */
     void rebuildTrees() throws IOException {
         Round round = startRound();
@@ -92,7 +102,7 @@ final class Committer {
         if (store.readDataVersion() != dataVersion) {
             reloadNetworks();
         }
-        if (isIdle) {
+        if (stopIfDenied() || isIdle) {
             return false;
         }
         Map<Step, List<NetworkState>> steps = networks.values().stream()

@@ -203,7 +203,7 @@ final class NetworkState {
         pendingRequest = null;
     }
 
-    private Step stopAnswering(State state) {
+    Step stopAnswering(State state) {
         ProverStatus status = ProverStatus.of(state, 0);
         prover.publish(status, null, List.of());
         failRequests(status.describeCause());

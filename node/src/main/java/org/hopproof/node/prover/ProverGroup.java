@@ -166,12 +166,13 @@ public final class ProverGroup implements QuestionHandler, Closeable {
 
     private void runCommitter() {
         try {
-            openBudgets(mirror.whenSynced().get().directory());
+            waitForFirstSync();
+            openBudgets(mirror.getView().directory());
             committer.rebuildTrees();
             runRounds();
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
-        } catch (IOException | ExecutionException | RuntimeException e) {
+        } catch (IOException | RuntimeException e) {
             if (!isStopped) {
                 LOGGER.error("the committer failed, so this host commits nothing until it restarts", e);
             }
@@ -181,6 +182,14 @@ public final class ProverGroup implements QuestionHandler, Closeable {
             ready.completeExceptionally(new ProverUnavailableException(STOPPED));
             drainRequests();
             committer.failRequests(STOPPED);
+        }
+    }
+
+    private void waitForFirstSync() throws InterruptedException {
+        while (!mirror.getView().isSynced()) {
+            drainRequests();
+            committer.stopIfDenied();
+            wakeups.tryAcquire(POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         }
     }
 

@@ -15,6 +15,8 @@ public record ProverStatus(State state, int epoch, @Nullable String operatorActi
         READY(null),
         NOT_ADMITTED(
                 "the directory does not list this network as a member; send its admission request to the federation operator"),
+        ACCESS_DENIED(
+                "the log refuses this host, so the network is not admitted yet, was revoked, or runs elsewhere with newer keys; send its admission request to the federation operator, or restore a newer backup"),
         NO_POLICY("no policy is committed; run 'hopproof policy set'"),
         INITIAL_POLICY_REJECTED(
                 "the initial policy names an ASN that the directory does not list; ask the federation operator to list it, or run 'hopproof policy set'"),

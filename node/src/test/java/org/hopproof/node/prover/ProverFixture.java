@@ -175,7 +175,7 @@ final class ProverFixture implements AutoCloseable {
         final Path dataDirectory;
         HostRecord record;
         volatile Function<List<Command>, CompletableFuture<List<Outcome>>> appender = log::append;
-        volatile boolean isSyncBlocked;
+        volatile IOException syncFailure;
         ProverGroup group;
         private LogMirror mirror;
 
@@ -223,7 +223,7 @@ final class ProverFixture implements AutoCloseable {
             Files.createDirectories(dataDirectory);
             Files.write(dataDirectory.resolve(NodeStore.FILE_NAME), storeFile);
             appender = log::append;
-            isSyncBlocked = false;
+            syncFailure = null;
             start();
         }
 
@@ -277,7 +277,8 @@ final class ProverFixture implements AutoCloseable {
 
         @Override
         public CompletableFuture<Directory> sync(Directory known) {
-            return isSyncBlocked ? CompletableFuture.failedFuture(new IOException("sync timeout")) : log.sync(known);
+            IOException failure = syncFailure;
+            return failure == null ? log.sync(known) : CompletableFuture.failedFuture(failure);
         }
 
         @Override

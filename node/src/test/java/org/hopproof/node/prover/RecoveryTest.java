@@ -24,6 +24,7 @@ import org.hopproof.core.policy.Policy;
 import org.hopproof.log.directory.Commands;
 import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.directory.NetworkKeys;
+import org.hopproof.log.wire.RpcException;
 import org.hopproof.net.Address;
 import org.hopproof.node.prover.ProverFixture.TestHost;
 import org.hopproof.node.prover.ProverStatus.State;
@@ -134,7 +135,7 @@ class RecoveryTest {
     void resolvesAnIndeterminateAppendToExactlyOneEpoch(boolean reachesLog) throws IOException {
         TestHost host = fixture.startHost(OLD_POLICY);
         AtomicInteger attemptCount = new AtomicInteger();
-        host.isSyncBlocked = true;
+        host.syncFailure = new IOException("sync timeout");
         host.appender = commands -> {
             if (reachesLog) {
                 fixture.log.append(commands);
@@ -148,7 +149,7 @@ class RecoveryTest {
         assertThat(first).isNotDone();
 
         host.appender = fixture.log::append;
-        host.isSyncBlocked = false;
+        host.syncFailure = null;
         assertThat(first.join()).isEqualTo(2);
         assertThat(second.join()).isEqualTo(3);
         assertProves(host, 3, withProviders(1, 4));
@@ -270,6 +271,22 @@ class RecoveryTest {
 
         target.getProver(1).getBudget().reset().join();
         assertProves(target, 1, OLD_POLICY);
+    }
+
+    @Test
+    void answersThroughALogOutageButNotWhileTheLogDeniesTheHost() throws IOException {
+        TestHost host = fixture.startHost(OLD_POLICY);
+        host.syncFailure = new IOException("sync timeout");
+        host.getProver(1).setPolicy(OLD_POLICY).join();
+        assertProves(host, 1, OLD_POLICY);
+
+        host.syncFailure = new RpcException(RpcException.Code.DENIED, "not admitted");
+        host.waitForState(1, State.ACCESS_DENIED);
+        assertThat(host.ask(1, 2).refusal()).isEqualTo(Refusal.UNAVAILABLE);
+
+        host.syncFailure = null;
+        host.waitForState(1, State.READY);
+        assertProves(host, 1, OLD_POLICY);
     }
 
     @Test
