@@ -3,9 +3,12 @@ package org.hopproof.cli.bench;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import org.hopproof.core.Labels;
 import org.hopproof.lab.bench.Bench;
 import org.hopproof.lab.bench.BenchParameters;
 import org.hopproof.lab.bench.Scenario;
+import org.hopproof.node.verifier.Questioning;
+import org.hopproof.node.verifier.VerifierSettings;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -38,6 +41,12 @@ public final class BenchCommand {
 
         @Option(names = "--jvm-option", paramLabel = "OPTION", description = "An extra JVM option for every process.")
         List<String> jvmOptions;
+
+        @Option(
+                names = "--questioning",
+                paramLabel = "STRATEGY",
+                description = "adaptive (default), customer-first or both-ends.")
+        String questioning = Labels.format(VerifierSettings.DEFAULT.questioning());
 
         @Option(names = "--json", description = "Prints the report as one JSON object.")
         boolean isJson;
@@ -101,6 +110,7 @@ public final class BenchCommand {
         parameters.hostCount = options.hostCount;
         parameters.replicaCount = options.replicaCount;
         parameters.jvmOptions = options.jvmOptions == null ? List.of() : options.jvmOptions;
+        parameters.questioning = Labels.parse(Questioning.class, "--questioning", options.questioning);
         parameters.hasControl = hasControl;
         parameters.progress = spec.commandLine().getErr()::println;
         return ReportPrinter.printReport(

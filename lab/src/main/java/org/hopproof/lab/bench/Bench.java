@@ -37,6 +37,8 @@ public final class Bench {
         options.replicaCount = parameters.replicaCount;
         options.jvmOptions = parameters.jvmOptions;
         options.progress = parameters.progress;
+        options.hostConfigurer =
+                (host, config) -> config.verifier = new VerifierSettings(parameters.questioning, false);
         BenchReport report;
         try (Lab lab = Lab.createTemporary(topology, options)) {
             report = runWorker(lab, lab::getProcesses, parameters, 0);
@@ -44,8 +46,7 @@ public final class Bench {
         if (parameters.scenario != Scenario.HUB_CHANGE || !parameters.hasControl) {
             return report;
         }
-        options.hostConfigurer = options.hostConfigurer.andThen(
-                (host, config) -> config.verifier = new VerifierSettings(config.verifier.questioning(), true));
+        options.hostConfigurer = (host, config) -> config.verifier = new VerifierSettings(parameters.questioning, true);
         try (Lab lab = Lab.createTemporary(topology, options)) {
             BenchRun control = new BenchRun(lab, lab::getProcesses, parameters, 0);
             HubChange.run(control, true);

@@ -5,6 +5,8 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.hopproof.core.BadInputException;
 import org.hopproof.lab.topology.UpdatePlan;
+import org.hopproof.node.verifier.Questioning;
+import org.hopproof.node.verifier.VerifierSettings;
 
 /** What a benchmark runs. Set the fields before passing it to {@link Bench}. Not thread-safe. */
 public final class BenchParameters {
@@ -41,6 +43,9 @@ public final class BenchParameters {
     public int loadThreadCount;
 
     public boolean hasLinkTokens;
+
+    /** The strategy of the verifiers in a new lab. */
+    public Questioning questioning = VerifierSettings.DEFAULT.questioning();
 
     /** The length of the load generator's warm-up before each phase. */
     public double warmUpSeconds = 2;
@@ -79,6 +84,9 @@ public final class BenchParameters {
                 throw new BadInputException("variant '" + variant + "' is unknown; " + scenario.getName() + " has "
                         + (scenario.getVariants().isEmpty() ? "none" : String.join(", ", scenario.getVariants())));
             }
+        }
+        if (scenario == Scenario.HUB_CHANGE && !lostHosts.isEmpty()) {
+            throw new BadInputException("hub-change cannot run with the lost hosts " + lostHosts);
         }
         if (scenario == Scenario.RESET_FAILURE && hostCount > 0 && hostCount < 3) {
             throw new BadInputException(

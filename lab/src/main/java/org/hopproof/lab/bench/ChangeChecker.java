@@ -30,6 +30,9 @@ final class ChangeChecker {
     /** The state of a route without a result, or whose last result says that a proof was unavailable. */
     private static final byte UNPROVEN = -1;
 
+    /** The state of a route whose announcement was refused, so that it is not watched. */
+    private static final byte REFUSED = -2;
+
     private final ChangeSchedule schedule;
     private final UpdatePlan watched;
     private final byte[] initialVerdicts;
@@ -74,6 +77,9 @@ final class ChangeChecker {
     ChangeInspector createChangeInspector() {
         Update update = new Update();
         return (verifier, routeId, result) -> {
+            if (routeId >= LoadSession.FIRST_WARM_UP_ROUTE_ID) {
+                return;
+            }
             pushCount.increment();
             recordRouteResult((int) routeId, result, update);
             if (states[(int) routeId] == UNPROVEN) {
@@ -87,7 +93,8 @@ final class ChangeChecker {
         boolean isProven = result.verdict.isDecided()
                 || result.reason == Reason.PEERING_UNCONFIRMED
                 || result.reason == Reason.ROLE_CONFLICT;
-        byte state = isProven ? (byte) result.verdict.ordinal() : UNPROVEN;
+        byte unprovenState = result.verdict == Verdict.REFUSED ? REFUSED : UNPROVEN;
+        byte state = isProven ? (byte) result.verdict.ordinal() : unprovenState;
         if (state != states[index]) {
             stateNanos[index] = System.nanoTime();
             states[index] = state;
@@ -127,9 +134,13 @@ final class ChangeChecker {
 
     /** Returns the number of watched routes that have no proven result at present. */
     long countUnprovenRoutes() {
+        return countRoutes(UNPROVEN);
+    }
+
+    private long countRoutes(byte countedState) {
         long count = 0;
         for (byte state : states) {
-            count += state == UNPROVEN ? 1 : 0;
+            count += state == countedState ? 1 : 0;
         }
         return count;
     }
@@ -143,14 +154,14 @@ final class ChangeChecker {
         long maxDelayNanos = 0;
         for (int index = 0; index < states.length; index++) {
             byte state = states[index];
-            if (initialVerdicts[index] != finalVerdicts[index]) {
+            if (state != REFUSED && initialVerdicts[index] != finalVerdicts[index]) {
                 affectedCount++;
                 if (state == finalVerdicts[index]) {
                     updatedCount++;
                     maxDelayNanos = Math.max(maxDelayNanos, stateNanos[index] - lastChangeNanos);
                 }
             }
-            if (isOverdue && state != UNPROVEN && state != finalVerdicts[index]) {
+            if (isOverdue && state != UNPROVEN && state != REFUSED && state != finalVerdicts[index]) {
                 checker.recordError(
                         watched,
                         index,
@@ -159,7 +170,8 @@ final class ChangeChecker {
             }
         }
         sums.put("affected_routes", affectedCount);
-        sums.put("updated_routes", updatedCount);
+        sums.put("outdated_routes", affectedCount - updatedCount);
+        sums.put("refused_routes", countRoutes(REFUSED));
         sums.put("unproven_routes_at_end", countUnprovenRoutes());
         sums.put("pushed_verdicts", pushCount.sum());
         sums.put("pushed_unproven_verdicts", unprovenPushCount.sum());

@@ -24,6 +24,7 @@ final class HubChange {
     private static final int WATCHING_ROUTER_COUNT = 1_000;
     private static final int LOADING_RATE = 250_000;
     private static final int MIN_LOADING_RATE = 10_000;
+    private static final long MAX_ROUTE_UPDATE_MILLIS = 20_000;
 
     /** Longer than an epoch stays usable, so a refresh that every change postpones would show. */
     private static final int REPEATED_CHANGE_COUNT = 31;
@@ -84,6 +85,8 @@ final class HubChange {
             }
             Phase phase = new Phase(run, name + ", change", during);
             checker.attachTo(phase);
+            phase.limits.put("outdated_routes", 0L);
+            phase.limits.put("last_route_update_ms", MAX_ROUTE_UPDATE_MILLIS);
             phase.sums.put("unproven_routes_at_start", checker.countUnprovenRoutes());
             phase.action = startNanos -> {
                 schedule.start(startNanos);
@@ -106,7 +109,7 @@ final class HubChange {
         int routeCount = run.scaleToTopology(WATCHED_ROUTE_COUNT);
         UpdatePlan plan = run.patterns.planRoutesVia(run.keepLocal(routers), 1 + routeCount / routers.length, hub);
         double seconds = (double) routeCount / Math.max(MIN_LOADING_RATE, run.scaleToTopology(LOADING_RATE));
-        return new Traffic("watched routes", plan, Operation.ANNOUNCE, 0, seconds, false);
+        return new Traffic("watched routes", plan, Operation.ANNOUNCE, 0, seconds, 0);
     }
 
     /** Separates the updates whose verdict the change alters; many of those rightly become Unknown. */
@@ -117,7 +120,7 @@ final class HubChange {
         UpdatePlan other = plan.filterUpdates(index -> initialVerdicts[index] == finalVerdicts[index]);
         UpdatePlan affected = plan.filterUpdates(index -> initialVerdicts[index] != finalVerdicts[index]);
         Traffic traffic = Traffic.of("other traffic", other, Operation.VERIFY, seconds);
-        return List.of(traffic, traffic.derive("affected traffic", affected, false));
+        return List.of(traffic, traffic.derive("affected traffic", affected, 0, other.getSize()));
     }
 
     /** Learns the hub's epoch from a verdict, since only one worker has a credential for the hub. */

@@ -17,6 +17,9 @@ import org.hopproof.lab.workload.Workload.Operation;
 
 /** The routers' open sessions for one or more phases. Closing it drops their watched routes. Not thread-safe. */
 final class LoadSession implements AutoCloseable {
+    /** Above every index of a plan, so that pushed verdicts of warm-up routes can be told apart. */
+    static final long FIRST_WARM_UP_ROUTE_ID = 1L << 32;
+
     private static final int CORES_PER_THREAD = 6;
     private static final int WARM_UP_RATE_PER_THREAD = 10_000;
 
@@ -71,7 +74,8 @@ final class LoadSession implements AutoCloseable {
     /** Runs the load generator's own code until it is compiled, without a question from any measured verifier. */
     void warmUp(Operation operation, VerdictChecker checker) throws IOException {
         if (warmUpPlan.getSize() > 0) {
-            Traffic traffic = Traffic.of("warm-up", warmUpPlan, operation, run.parameters.warmUpSeconds);
+            Traffic traffic = new Traffic(
+                    "warm-up", warmUpPlan, operation, 0, run.parameters.warmUpSeconds, 0, FIRST_WARM_UP_ROUTE_ID);
             runTraffic(traffic, checker.createInspectors(traffic));
         }
     }

@@ -34,6 +34,7 @@ final class Phase {
 
     final Map<String, Long> sums = new LinkedHashMap<>();
     final Map<String, Long> maxima = new LinkedHashMap<>();
+    final Map<String, Long> limits = new LinkedHashMap<>();
     final VerdictChecker checker;
     Function<Traffic, Supplier<ResultInspector>> inspectorFactory;
     Action action = startNanos -> {};
@@ -60,14 +61,10 @@ final class Phase {
         List<Traffic> parts = new ArrayList<>();
         for (Traffic part : traffic) {
             UpdatePlan plan = part.plan();
-            parts.add(part.derive(
-                    part.name() + " avoiding lost hosts",
-                    plan.filterUpdates(index -> !plan.hasAsn(index, isLost)),
-                    part.isScored()));
-            parts.add(part.derive(
-                    part.name() + " crossing lost hosts",
-                    plan.filterUpdates(index -> plan.hasAsn(index, isLost)),
-                    false));
+            UpdatePlan avoiding = plan.filterUpdates(index -> !plan.hasAsn(index, isLost));
+            UpdatePlan crossing = plan.filterUpdates(index -> plan.hasAsn(index, isLost));
+            parts.add(part.derive(part.name() + " avoiding lost hosts", avoiding, part.passingShare(), 0));
+            parts.add(part.derive(part.name() + " crossing lost hosts", crossing, 0, avoiding.getSize()));
         }
         return parts;
     }
@@ -114,7 +111,7 @@ final class Phase {
                 .mapToObj(index -> TrafficReport.of(traffic.get(index), loadReports.get(index)))
                 .toList();
         PhaseReport report = new PhaseReport(
-                name, trafficReports, usage, checker.getWrongCount(), checker.getExamples(), sums, maxima);
+                name, trafficReports, usage, checker.getWrongCount(), checker.getExamples(), sums, maxima, limits);
         run.parameters.progress.accept("Finished " + ReportFormat.summarizePhase(report));
         run.reports.add(report);
     }

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
  * @param wrongExamples descriptions of the first wrong verdicts
  * @param sums figures of the scenario that add up over workers
  * @param maxima figures of the scenario for which the largest value of any worker counts
+ * @param limits the highest passing values of some of those figures
  */
 public record PhaseReport(
         String name,
@@ -18,14 +19,20 @@ public record PhaseReport(
         long wrongCount,
         List<String> wrongExamples,
         Map<String, Long> sums,
-        Map<String, Long> maxima) {
+        Map<String, Long> maxima,
+        Map<String, Long> limits) {
 
-    /** Returns whether no verdict was wrong and each scored traffic had 99.9% of its updates decided in time. */
+    /** Returns whether no verdict was wrong, each traffic reached its passing share, and no limit was exceeded. */
     public boolean hasPassed() {
         return wrongCount == 0
-                && traffic.stream()
-                        .filter(TrafficReport::scored)
-                        .allMatch(report -> report.computeDecidedShare() >= TrafficReport.PASSING_SHARE);
+                && traffic.stream().allMatch(report -> report.computeDecidedShare() >= report.passingShare())
+                && limits.entrySet().stream()
+                        .allMatch(limit -> collectFigures().getOrDefault(limit.getKey(), 0L) <= limit.getValue());
+    }
+
+    /** Returns the sums and the maxima. */
+    public Map<String, Long> collectFigures() {
+        return Merges.mergeMaps(sums, maxima, Long::max);
     }
 
     public long sumOfferedCounts() {
@@ -42,6 +49,7 @@ public record PhaseReport(
                         .limit(VerdictChecker.MAX_EXAMPLE_COUNT)
                         .toList(),
                 Merges.mergeMaps(sums, other.sums, Long::sum),
-                Merges.mergeMaps(maxima, other.maxima, Long::max));
+                Merges.mergeMaps(maxima, other.maxima, Long::max),
+                limits);
     }
 }

@@ -2,7 +2,6 @@ package org.hopproof.lab.bench;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -22,8 +21,10 @@ import org.hopproof.lab.workload.Workload.Operation;
 final class QuestionFlood {
     private static final int MIN_VERIFIER_COUNT = 1_000;
 
-    /** A peering needs the answers of both ends; a transit link needs only the customer's. */
-    private record Link(int sender, int receiver, int minQuestionCount) {}
+    /** A path of one hop gives no hint of its direction, so a verifier asks both ends. */
+    private static final int QUESTIONS_PER_LINK = 2;
+
+    private record Link(int sender, int receiver) {}
 
     private QuestionFlood() {}
 
@@ -46,7 +47,7 @@ final class QuestionFlood {
     }
 
     private static Stream<Link> listPeerings(RoutingGraph graph, int network, IntPredicate peerFilter) {
-        return IntStream.of(graph.getPeers(network)).filter(peerFilter).mapToObj(peer -> new Link(network, peer, 2));
+        return IntStream.of(graph.getPeers(network)).filter(peerFilter).mapToObj(peer -> new Link(network, peer));
     }
 
     /** Lists each link once, mutual transit included. */
@@ -57,7 +58,7 @@ final class QuestionFlood {
                         listPeerings(graph, network, peer -> peer > network),
                         IntStream.of(graph.getProviders(network))
                                 .filter(provider -> provider > network || !graph.isProvider(network, provider))
-                                .mapToObj(provider -> new Link(network, provider, 1))))
+                                .mapToObj(provider -> new Link(network, provider))))
                 .toArray(Link[]::new);
     }
 
@@ -65,8 +66,7 @@ final class QuestionFlood {
     private static UpdatePlan planFlood(BenchRun run, Link[] links, double questionCount, int remainingCount) {
         int[] order = IntStream.range(0, links.length).toArray();
         Shuffles.shufflePrefix(order, order.length, run.planner.createRandom(-1, 2));
-        double questionsPerVerifier =
-                Arrays.stream(links).mapToInt(Link::minQuestionCount).sum();
+        double questionsPerVerifier = QUESTIONS_PER_LINK * (double) links.length;
         int verifierCount = run.parameters.routerCount > 0
                 ? run.parameters.routerCount
                 : (int) Math.max(MIN_VERIFIER_COUNT, Math.ceil(2 * questionCount / questionsPerVerifier));
@@ -85,7 +85,7 @@ final class QuestionFlood {
                 int linkIndex = order[(offsets[slot] + step) % links.length];
                 Link link = links[linkIndex];
                 if (plannedCounts[slot] < quota && link.sender != local[slot] && link.receiver != local[slot]) {
-                    plannedCounts[slot] += link.minQuestionCount;
+                    plannedCounts[slot] += QUESTIONS_PER_LINK;
                     updateVerifiers.add(local[slot]);
                     updateLinks.add(linkIndex);
                 }

@@ -3,7 +3,6 @@ package org.hopproof.lab.bench;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -39,7 +38,7 @@ public final class ReportFormat {
         json.put("questions_per_update", divide(usage.questionCount(), phase.sumOfferedCounts()));
         json.put("cpu_us_per_question", usage.computeCpuMicrosPer(usage.questionCount()));
         json.put("cpu_us_per_update", usage.computeCpuMicrosPer(phase.sumOfferedCounts()));
-        getFigures(phase).forEach(json::put);
+        phase.collectFigures().forEach(json::put);
         return json;
     }
 
@@ -67,7 +66,8 @@ public final class ReportFormat {
             lines.add(phase.name());
             phase.traffic().forEach(traffic -> addTraffic(traffic, lines));
             addUsage(phase, lines);
-            getFigures(phase).forEach((name, value) -> lines.add(format("  %s: %,d", name.replace('_', ' '), value)));
+            phase.collectFigures()
+                    .forEach((name, value) -> lines.add(format("  %s: %,d", name.replace('_', ' '), value)));
             phase.wrongExamples().forEach(example -> lines.add("  WRONG: " + example));
         }
         lines.add("");
@@ -144,12 +144,6 @@ public final class ReportFormat {
             parts.add(formatCounts(phase.maxima()));
         }
         return phase.name() + (phase.hasPassed() ? " passed: " : " missed: ") + String.join("; ", parts);
-    }
-
-    private static Map<String, Long> getFigures(PhaseReport phase) {
-        Map<String, Long> figures = new LinkedHashMap<>(phase.sums());
-        figures.putAll(phase.maxima());
-        return figures;
     }
 
     /** Returns the share of updates that got any result, Unknown and refused included, by the deadline. */

@@ -12,6 +12,9 @@ import org.hopproof.lab.workload.Workload.Operation;
 final class ResetScenarios {
     static final int OVERLOAD_FACTOR = 3;
 
+    /** The share of its capacity that an overloaded federation must still decide in time. */
+    private static final double OVERLOAD_CAPACITY_SHARE = 0.8;
+
     private static final int MIN_ROUTER_COUNT = 200;
     private static final double RECOVERY_SECONDS = 1;
     private static final double NORMAL_SECONDS = 3;
@@ -70,9 +73,15 @@ final class ResetScenarios {
             UpdatePlan normal = run.planChurn(normalVerifiers, normalRate * NORMAL_SECONDS);
             Operation operation = variant.equals("announce") ? Operation.ANNOUNCE : Operation.VERIFY;
             List<Traffic> traffic = List.of(
-                    new Traffic("overload", resets, operation, 0, seconds, false),
-                    new Traffic("first second after", recovery, Operation.VERIFY, seconds, RECOVERY_SECONDS, false),
-                    new Traffic("normal", normal, Operation.VERIFY, seconds + RECOVERY_SECONDS, NORMAL_SECONDS, true));
+                    new Traffic("overload", resets, operation, 0, seconds, OVERLOAD_CAPACITY_SHARE / OVERLOAD_FACTOR),
+                    new Traffic("first second after", recovery, Operation.VERIFY, seconds, RECOVERY_SECONDS, 0),
+                    new Traffic(
+                            "normal",
+                            normal,
+                            Operation.VERIFY,
+                            seconds + RECOVERY_SECONDS,
+                            NORMAL_SECONDS,
+                            Traffic.NORMAL_PASSING_SHARE));
             new Phase(run, name, traffic).run();
         });
     }

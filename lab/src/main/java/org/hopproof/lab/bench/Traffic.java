@@ -6,9 +6,9 @@ import org.hopproof.lab.workload.Workload;
 
 /**
  * The updates of {@code plan}, evenly spaced over an interval of a phase. Each traffic has its own line in the report.
- * A route's id is its index in the plan.
+ * Route ids count up from {@code firstRouteId}.
  *
- * @param isScored whether it counts towards passing; false where the scenario itself causes misses
+ * @param passingShare the share that must be decided in time; 0 where the scenario itself causes misses
  */
 record Traffic(
         String name,
@@ -16,16 +16,30 @@ record Traffic(
         Operation operation,
         double startSeconds,
         double durationSeconds,
-        boolean isScored)
+        double passingShare,
+        long firstRouteId)
         implements Workload {
 
+    static final double NORMAL_PASSING_SHARE = 0.999;
+
+    Traffic(
+            String name,
+            UpdatePlan plan,
+            Operation operation,
+            double startSeconds,
+            double durationSeconds,
+            double passingShare) {
+        this(name, plan, operation, startSeconds, durationSeconds, passingShare, 0);
+    }
+
     static Traffic of(String name, UpdatePlan plan, Operation operation, double durationSeconds) {
-        return new Traffic(name, plan, operation, 0, durationSeconds, true);
+        return new Traffic(name, plan, operation, 0, durationSeconds, NORMAL_PASSING_SHARE);
     }
 
     /** Returns traffic with the same interval and operation. */
-    Traffic derive(String newName, UpdatePlan newPlan, boolean isNewScored) {
-        return new Traffic(newName, newPlan, operation, startSeconds, durationSeconds, isNewScored);
+    Traffic derive(String newName, UpdatePlan newPlan, double newPassingShare, long newFirstRouteId) {
+        return new Traffic(
+                newName, newPlan, operation, startSeconds, durationSeconds, newPassingShare, newFirstRouteId);
     }
 
     @Override
@@ -51,5 +65,10 @@ record Traffic(
     @Override
     public Operation getOperation(int index) {
         return operation;
+    }
+
+    @Override
+    public long getRouteId(int index) {
+        return firstRouteId + index;
     }
 }

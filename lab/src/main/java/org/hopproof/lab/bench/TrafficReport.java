@@ -15,23 +15,20 @@ import org.hopproof.lab.workload.LoadReport;
 /**
  * The outcome of one kind of traffic in a phase.
  *
- * @param scored whether it counts towards passing; false where the scenario itself causes misses
+ * @param passingShare the share that must be decided in time; 0 where the scenario itself causes misses
  * @param newHopCount the distinct pairs of a verifier and a link on its paths
  * @param misses counts by reason, with {@code late} for a decided verdict after the deadline
  * @param latencyMicros a compressed HdrHistogram of all results, from their scheduled times
  */
 public record TrafficReport(
         String name,
-        boolean scored,
+        double passingShare,
         double durationSeconds,
         long offeredCount,
         long decidedInTimeCount,
         long newHopCount,
         Map<String, Long> misses,
         byte[] latencyMicros) {
-
-    /** The share of updates that must be decided in time. */
-    public static final double PASSING_SHARE = 0.999;
 
     static TrafficReport of(Traffic traffic, LoadReport load) {
         Map<String, Long> misses = new TreeMap<>();
@@ -42,10 +39,11 @@ public record TrafficReport(
         }
         long decidedCount = load.getCount(Verdict.VALID) + load.getCount(Verdict.INVALID);
         misses.put("late", decidedCount - load.getDecidedInTimeCount());
+        misses.put("no_result", traffic.getSize() - load.getResultCount());
         misses.values().removeIf(count -> count == 0);
         return new TrafficReport(
                 traffic.name(),
-                traffic.isScored(),
+                traffic.passingShare(),
                 traffic.durationSeconds(),
                 traffic.getSize(),
                 load.getDecidedInTimeCount(),
@@ -84,7 +82,7 @@ public record TrafficReport(
         latencies.add(other.decodeLatencyMicros());
         return new TrafficReport(
                 name,
-                scored,
+                passingShare,
                 Math.max(durationSeconds, other.durationSeconds),
                 offeredCount + other.offeredCount,
                 decidedInTimeCount + other.decidedInTimeCount,

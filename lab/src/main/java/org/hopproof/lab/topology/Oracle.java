@@ -8,6 +8,7 @@ import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.core.verdict.Answer;
+import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.core.verdict.Verdict;
 import org.jspecify.annotations.Nullable;
@@ -68,11 +69,14 @@ public final class Oracle {
     /**
      * Judges a result against the policies of the epochs that it cites, whether or not they are current. Each citation
      * must be true in its epoch, a network must be cited in one epoch only, and a decided verdict must follow from
-     * the citations. Unknown and refused results are checked for their citations alone.
+     * the citations. Unknown and refused results are checked for their citations and their reason.
      *
      * @return a description of the first error, or null
      */
     public @Nullable String findError(int verifier, Update update, Result result, PolicyHistory history) {
+        if (result.verdict == Verdict.UNKNOWN && (result.reason == Reason.NONE || result.reason == Reason.ROUTE_LEAK)) {
+            return "the verdict is unknown with the reason " + Labels.format(result.reason);
+        }
         String citationError = findCitationError(result, history);
         if (citationError != null || !result.verdict.isDecided()) {
             return citationError;

@@ -21,7 +21,7 @@ class BenchReportTest {
         latencies.recordValueWithCount(300_000, lateCount);
         TrafficReport traffic = new TrafficReport(
                 "updates",
-                true,
+                0.999,
                 2,
                 1_000,
                 1_000 - lateCount,
@@ -35,7 +35,8 @@ class BenchReportTest {
                 wrongCount,
                 List.of(),
                 Map.of("routers", 10L),
-                Map.of("start_delay_ms", lateCount));
+                Map.of("start_delay_ms", lateCount),
+                Map.of("routers", 15L));
         return new BenchReport(BenchReport.FORMAT_VERSION, "steady", 100, seed, 2, false, 1, 4, List.of(phase));
     }
 
@@ -72,6 +73,12 @@ class BenchReportTest {
                 .contains("1 wrong", "missed");
         assertThat(createReport(1, 0, 0).merge(createReport(1, 0, 1)).hasWrongVerdict())
                 .isTrue();
+    }
+
+    @Test
+    void limitAppliesToMergedFigure() {
+        assertThat(createReport(1, 0, 0).phases()).allMatch(PhaseReport::hasPassed);
+        assertThat(createReport(1, 0, 0).merge(createReport(1, 0, 0)).phases()).noneMatch(PhaseReport::hasPassed);
     }
 
     @Test

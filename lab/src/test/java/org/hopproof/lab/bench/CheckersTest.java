@@ -74,7 +74,7 @@ class CheckersTest {
                 .onVerdictChange(3, 0, createResult(Verdict.INVALID, Answer.NOT_PROVIDER, 2));
         changeChecker.checkFinalStates(figures, figures);
         assertThat(checker.getExamples()).isEmpty();
-        assertThat(figures).containsEntry("affected_routes", 1L).containsEntry("updated_routes", 1L);
+        assertThat(figures).containsEntry("affected_routes", 1L).containsEntry("outdated_routes", 0L);
         assertThat(figures.get("last_route_update_ms")).isGreaterThanOrEqualTo(38_000);
     }
 
@@ -82,7 +82,7 @@ class CheckersTest {
     void missingPushIsWrongAfterThirtySeconds() {
         announceThenChange(40);
         changeChecker.checkFinalStates(figures, figures);
-        assertThat(figures).containsEntry("updated_routes", 0L);
+        assertThat(figures).containsEntry("outdated_routes", 1L);
         assertThat(checker.getExamples()).singleElement().asString().contains("still valid, expected invalid");
     }
 

@@ -9,6 +9,7 @@ import org.hopproof.core.path.Update;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.core.verdict.Answer;
 import org.hopproof.core.verdict.HopType;
+import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.core.verdict.Verdict;
 import org.junit.jupiter.api.Test;
@@ -115,6 +116,8 @@ class OracleTest {
     void rejectsFalseCitationEvenInUnknownResult() {
         Result result = createLeakResult();
         result.verdict = Verdict.UNKNOWN;
+        assertThat(findError(result)).contains("with the reason none");
+        result.reason = Reason.TIMEOUT;
         result.setHop(1, HopType.UNLISTED, Answer.NOT_PROVIDER, 1, Answer.NOT_PROVIDER, 1);
         assertThat(findError(result)).contains("AS3 is cited with not_provider about AS2");
     }

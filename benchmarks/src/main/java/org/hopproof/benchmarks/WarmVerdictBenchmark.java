@@ -1,0 +1,129 @@
+package org.hopproof.benchmarks;
+
+import java.io.IOException;
+import java.util.Objects;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.hopproof.core.path.Update;
+import org.hopproof.core.verdict.Result;
+import org.hopproof.gateway.daemon.PrivateFederation;
+import org.hopproof.lab.topology.Oracle;
+import org.hopproof.lab.topology.RoutePlanner;
+import org.hopproof.lab.topology.Topology;
+import org.hopproof.lab.topology.TopologyGenerator;
+import org.hopproof.lab.topology.TrafficPatterns;
+import org.hopproof.lab.topology.UpdatePlan;
+import org.hopproof.net.Environment;
+import org.hopproof.node.verifier.VerdictListener;
+import org.hopproof.node.verifier.Verifier;
+import org.hopproof.node.verifier.VerifierSession;
+import org.hopproof.node.verifier.VerifierSettings;
+import org.openjdk.jmh.annotations.Benchmark;
+import org.openjdk.jmh.annotations.BenchmarkMode;
+import org.openjdk.jmh.annotations.Measurement;
+import org.openjdk.jmh.annotations.Mode;
+import org.openjdk.jmh.annotations.OperationsPerInvocation;
+import org.openjdk.jmh.annotations.OutputTimeUnit;
+import org.openjdk.jmh.annotations.Param;
+import org.openjdk.jmh.annotations.Setup;
+import org.openjdk.jmh.annotations.TearDown;
+import org.openjdk.jmh.annotations.Warmup;
+
+/**
+ * Paths per second on one core, for a real verifier that has cached the answers of its full table. The table is
+ * shuffled. The time includes filling each {@link Update} and comparing each verdict with the oracle's; a verdict that
+ * differs, or that is not given from the cache, fails the benchmark.
+ */
+@BenchmarkMode(Mode.Throughput)
+@OutputTimeUnit(TimeUnit.SECONDS)
+@Warmup(iterations = 3, time = 1)
+@Measurement(iterations = 5, time = 1)
+@SuppressWarnings("NullAway.Init") // JMH calls setUp first.
+public class WarmVerdictBenchmark extends Microbenchmark implements VerdictListener {
+    private static final int BATCH_SIZE = 65_536;
+    private static final int LOADING_BATCH_SIZE = 256;
+    private static final int MAX_LOADING_PASSES = 5;
+
+    @Param("40000")
+    public int networkCount;
+
+    private final Update update = new Update();
+    private final Semaphore loadedResults = new Semaphore(0);
+    private PrivateFederation federation;
+    private Verifier verifier;
+    private VerifierSession session;
+    private UpdatePlan table;
+    private byte[] expectedVerdicts;
+
+    // Written on the verifier's event loop; a future or the semaphore orders the reads of the JMH thread.
+    private int nextIndex;
+    private long correctCount;
+
+    @Setup
+    public void setUp() throws IOException {
+        Topology topology = TopologyGenerator.generate(networkCount, 1);
+        int verifierIndex = 0;
+        table = new TrafficPatterns(new RoutePlanner(topology, 1, RoutePlanner.DEFAULT_LEAK_SHARE))
+                .planFullTable(verifierIndex, true);
+        expectedVerdicts = table.computeVerdicts(new Oracle(topology));
+        federation =
+                new PrivateFederation(topology.getMemberPolicies(), 0, VerifierSettings.DEFAULT, Environment.SYSTEM);
+        federation.getDaemon().whenReady().join();
+        verifier = Objects.requireNonNull(federation.getDaemon().getHost().findNode(topology.getAsn(verifierIndex)))
+                .getVerifier();
+        loadAnswers();
+        session = verifier.openSession(this);
+    }
+
+    /** Verifies the table in small batches, and again if a pause made a question time out. */
+    private void loadAnswers() {
+        VerifierSession loadingSession = verifier.openSession((requestId, result) -> {
+            onVerdict(requestId, result);
+            loadedResults.release();
+        });
+        for (int pass = 0; pass < MAX_LOADING_PASSES && correctCount < table.getSize(); pass++) {
+            correctCount = 0;
+            for (int start = 0; start < table.getSize(); start += LOADING_BATCH_SIZE) {
+                int count = Math.min(LOADING_BATCH_SIZE, table.getSize() - start);
+                verifier.getEventLoop().execute(() -> verifyPaths(loadingSession, count));
+                loadedResults.acquireUninterruptibly(count);
+            }
+        }
+    }
+
+    /** Returns the number of correct verdicts that were given during the calls. */
+    private long verifyPaths(VerifierSession target, int count) {
+        long initialCount = correctCount;
+        for (int step = 0; step < count; step++) {
+            table.readUpdate(nextIndex, update);
+            target.verify(nextIndex, update, false);
+            nextIndex = nextIndex + 1 == table.getSize() ? 0 : nextIndex + 1;
+        }
+        return correctCount - initialCount;
+    }
+
+    @Override
+    public void onVerdict(long requestId, Result result) {
+        if (result.verdict.ordinal() == expectedVerdicts[(int) requestId]) {
+            correctCount++;
+        }
+    }
+
+    @Benchmark
+    @OperationsPerInvocation(BATCH_SIZE)
+    public void verifyCachedPaths() {
+        long count = verifier.getEventLoop()
+                .submit(() -> verifyPaths(session, BATCH_SIZE))
+                .syncUninterruptibly()
+                .getNow();
+        if (count != BATCH_SIZE) {
+            throw new IllegalStateException(
+                    count + " of " + BATCH_SIZE + " paths got a correct verdict from the cache");
+        }
+    }
+
+    @TearDown
+    public void tearDown() throws IOException {
+        federation.close();
+    }
+}

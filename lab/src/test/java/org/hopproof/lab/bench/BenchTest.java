@@ -1,0 +1,155 @@
+package org.hopproof.lab.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.hopproof.core.BadInputException;
+import org.hopproof.core.policy.Policy;
+import org.hopproof.lab.cluster.Cluster;
+import org.hopproof.lab.cluster.Lab;
+import org.hopproof.lab.cluster.LabOptions;
+import org.hopproof.lab.topology.Topology;
+import org.hopproof.lab.topology.TopologyGenerator;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Runs the scenarios against one small lab of real processes. Misses depend on the machine and are not asserted. */
+class BenchTest {
+    private static final Topology TOPOLOGY = TopologyGenerator.generate(120, 5);
+    private static Lab lab;
+
+    @BeforeAll
+    static void startLab() throws IOException {
+        LabOptions options = LabOptions.createLightweight();
+        options.hostCount = 2;
+        lab = Lab.createTemporary(TOPOLOGY, options);
+    }
+
+    @AfterAll
+    static void stopLab() throws IOException {
+        lab.close();
+    }
+
+    private static BenchParameters createParameters(Scenario scenario, Integer... rates) {
+        BenchParameters parameters = new BenchParameters(scenario);
+        parameters.rates = List.of(rates);
+        parameters.durationSeconds = 0.5;
+        parameters.warmUpSeconds = 0.1;
+        parameters.loadThreadCount = 2;
+        return parameters;
+    }
+
+    /** Returns the lab with the method {@code methodName} replaced by {@code replacement}. */
+    private static Cluster overrideMethod(String methodName, Function<Object[], Object> replacement) {
+        return (Cluster) Proxy.newProxyInstance(
+                Cluster.class.getClassLoader(),
+                new Class<?>[] {Cluster.class},
+                (proxy, method, arguments) -> method.getName().equals(methodName)
+                        ? replacement.apply(arguments)
+                        : method.invoke(lab, arguments));
+    }
+
+    private static BenchReport runScenario(Cluster cluster, BenchParameters parameters) throws IOException {
+        BenchReport report = Bench.runWorker(cluster, lab::getProcesses, parameters, 0);
+        for (PhaseReport phase : report.phases()) {
+            assertThat(phase.wrongExamples()).isEmpty();
+            for (TrafficReport traffic : phase.traffic()) {
+                long missCount = traffic.misses().values().stream()
+                        .mapToLong(count -> count)
+                        .sum();
+                assertThat(traffic.misses()).doesNotContainKey("no_result");
+                assertThat(traffic.decidedInTimeCount() + missCount)
+                        .as("%s", traffic)
+                        .isEqualTo(traffic.offeredCount());
+            }
+        }
+        return report;
+    }
+
+    @Test
+    void steadyOffersEachRateWithLinkTokens() throws IOException {
+        BenchParameters parameters = createParameters(Scenario.STEADY, 400, 1_000);
+        parameters.hasLinkTokens = true;
+        assertThat(runScenario(lab, parameters).phases())
+                .extracting(PhaseReport::sumOfferedCounts)
+                .containsExactly(200L, 500L);
+    }
+
+    @Test
+    void workersTogetherOfferTheLoadOfOneRun() throws IOException {
+        BenchParameters parameters = createParameters(Scenario.MASS_RESET, 4_000);
+        parameters.routerCount = 40;
+        BenchReport[] reports = new BenchReport[2];
+        for (int host = 0; host < reports.length; host++) {
+            int hostIndex = host;
+            reports[host] = runScenario(
+                    overrideMethod("isLocal", arguments -> TOPOLOGY.getHostIndex((int) arguments[0], 2) == hostIndex),
+                    parameters);
+        }
+        TrafficReport whole =
+                runScenario(lab, parameters).phases().get(0).traffic().get(0);
+        TrafficReport merged =
+                reports[0].merge(reports[1]).phases().get(0).traffic().get(0);
+        assertThat(reports[0].phases().get(0).sumOfferedCounts()).isBetween(500L, 1_500L);
+        assertThat(merged.offeredCount()).isEqualTo(whole.offeredCount()).isEqualTo(2_000);
+        assertThat(merged.newHopCount()).isEqualTo(whole.newHopCount());
+    }
+
+    @Test
+    void questionFloodRepeatsNoLink() throws IOException {
+        BenchParameters parameters = createParameters(Scenario.QUESTION_FLOOD, 2_000);
+        parameters.variants = Scenario.QUESTION_FLOOD.getVariants();
+        assertThat(runScenario(lab, parameters).phases()).hasSize(2).allSatisfy(phase -> {
+            assertThat(phase.traffic().get(0).newHopCount()).isEqualTo(phase.sumOfferedCounts());
+            assertThat(phase.usage().questionCount()).isPositive();
+        });
+    }
+
+    @Test
+    void singleResetCountsPathsOfLostHostsApart() throws IOException {
+        BenchParameters parameters = createParameters(Scenario.SINGLE_RESET, 10_000, 10_000);
+        parameters.lostHosts = Set.of("host-1");
+        assertThat(runScenario(lab, parameters).phases())
+                .hasSize(4)
+                .anySatisfy(phase ->
+                        assertThat(phase.traffic()).hasSize(2).allMatch(traffic -> traffic.offeredCount() > 0));
+    }
+
+    @Test
+    void hubChangeFindsAffectedRoutesAndCountsTheHubsQuestions() throws IOException {
+        BenchParameters parameters = createParameters(Scenario.HUB_CHANGE, 200);
+        List<PhaseReport> phases = runScenario(lab, parameters).phases();
+        Map<String, Long> sums = phases.get(2).sums();
+        assertThat(phases.get(0).sumOfferedCounts()).isGreaterThanOrEqualTo(15_000);
+        assertThat(sums.get("affected_routes")).isPositive();
+        assertThat(sums).containsKey("hub_questions");
+    }
+
+    @Test
+    void verdictsOfAnotherTopologyFailTheRun() throws IOException {
+        int[] none = {};
+        // The oracle takes every link for a peering, so the hosts' true answers contradict it.
+        Topology misleading = new Topology(TOPOLOGY.getMemberPolicies().stream()
+                .map(policy -> new Policy(policy.asn(), none, policy.getNeighbors(), none))
+                .toList());
+        BenchParameters parameters = createParameters(Scenario.STEADY, 1_000);
+        BenchReport report = Bench.runWorker(
+                overrideMethod("getTopology", arguments -> misleading), lab::getProcesses, parameters, 0);
+        assertThat(report.hasWrongVerdict()).isTrue();
+        assertThat(ReportFormat.toLines(report)).anyMatch(line -> line.contains("WRONG"));
+    }
+
+    @Test
+    void rejectsBadParametersBeforeStartingAnything() {
+        assertThatThrownBy(() -> Bench.runInNewLab(createParameters(Scenario.MASS_RESET, 2_000_000_000)))
+                .isInstanceOf(BadInputException.class)
+                .hasMessageContaining("rate 2000000000");
+    }
+}
