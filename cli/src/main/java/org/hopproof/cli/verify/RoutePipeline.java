@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -24,7 +25,7 @@ import org.hopproof.gateway.stream.VerifyClient;
  * large one idle. Used by one thread.
  */
 final class RoutePipeline implements AutoCloseable {
-    private static final int MAX_BATCHES_IN_FLIGHT = 4;
+    private static final int MAX_BATCHES_IN_FLIGHT = 8;
     private static final int MIN_BATCH_SIZE = 16;
     private static final int MAX_BATCH_SIZE = 1024;
     private static final long TARGET_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
@@ -44,6 +45,7 @@ final class RoutePipeline implements AutoCloseable {
     private final Queue<CompletableFuture<Void>> inFlight = new ArrayDeque<>();
     private CompletableFuture<Void> lastDelivery = CompletableFuture.completedFuture(null);
     private List<Route> batch = new ArrayList<>();
+    private boolean isFailed;
     private volatile int batchSize = MIN_BATCH_SIZE;
 
     RoutePipeline(VerifyClient client, boolean withEvidence, Sink sink) {
@@ -66,7 +68,7 @@ final class RoutePipeline implements AutoCloseable {
             return;
         }
         if (inFlight.size() == MAX_BATCHES_IN_FLIGHT) {
-            inFlight.remove().join();
+            awaitDelivery(inFlight.remove());
         }
         List<Route> routes = batch;
         batch = new ArrayList<>();
@@ -76,6 +78,15 @@ final class RoutePipeline implements AutoCloseable {
                 .thenRun(() -> adjustBatchSize(routes.size(), System.nanoTime() - sentNanos));
         lastDelivery = lastDelivery.runAfterBothAsync(verified, () -> deliverRoutes(routes), outputThread);
         inFlight.add(lastDelivery);
+    }
+
+    private void awaitDelivery(CompletableFuture<Void> delivery) {
+        try {
+            delivery.join();
+        } catch (CompletionException e) {
+            isFailed = true;
+            throw e;
+        }
     }
 
     private CompletableFuture<Void> verifyRoutes(List<Route> routes, int attempt) {
@@ -114,8 +125,10 @@ final class RoutePipeline implements AutoCloseable {
     @Override
     public void close() {
         try {
-            sendBatch();
-            lastDelivery.join();
+            if (!isFailed) {
+                sendBatch();
+                awaitDelivery(lastDelivery);
+            }
         } finally {
             outputThread.shutdown();
         }

@@ -2,6 +2,7 @@ package org.hopproof.lab.workload;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.hopproof.core.path.Update;
@@ -10,11 +11,11 @@ import org.hopproof.gateway.stream.ResultCodec;
 import org.hopproof.gateway.stream.UpdateCodec;
 
 /**
- * Millions of updates or results in their wire form, with no object for each. One thread adds them; afterwards any
+ * Millions of updates or results in their wire form, outside the heap, where they cause no GC pause. One thread adds them; afterwards any
  * number of threads may read updates, and one thread may read results.
  */
 final class RecordPool {
-    private static final int CHUNK_BYTES = 8 << 20;
+    private static final int CHUNK_BYTES = 4 << 20;
     private static final int MAX_RECORD_BYTES = 256 << 10;
 
     private final List<ByteBuf> chunks = new ArrayList<>();
@@ -46,7 +47,8 @@ final class RecordPool {
     /** A location is a chunk's index and an offset in it. The four bytes before that offset hold the record's end. */
     private long beginRecord() {
         if (chunks.isEmpty() || chunks.get(chunks.size() - 1).writableBytes() < MAX_RECORD_BYTES) {
-            chunks.add(Unpooled.wrappedBuffer(new byte[CHUNK_BYTES]).clear());
+            chunks.add(Unpooled.wrappedBuffer(ByteBuffer.allocateDirect(CHUNK_BYTES))
+                    .clear());
         }
         int chunkIndex = chunks.size() - 1;
         return (long) chunkIndex << 32 | chunks.get(chunkIndex).writeInt(0).writerIndex();

@@ -16,6 +16,8 @@ import org.slf4j.LoggerFactory;
 /** Sends a file of updates on its own schedule, applies a file of events beside it, and records what came back. */
 public final class Replay {
     private static final Logger LOG = LoggerFactory.getLogger(Replay.class);
+    private static final int THREAD_COUNT =
+            Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 4));
 
     /**
      * @param defaultVerifier the verifier of updates that name none, or 0
@@ -52,6 +54,7 @@ public final class Replay {
                     .toList();
             ReplayOutput output = new ReplayOutput(recorded);
             try (OutputStream file = Files.newOutputStream(options.outputFile())) {
+                DriverWarmUp.runWorkload(profiles, workload, THREAD_COUNT, new ReplayOutput(recorded)::createInspector);
                 LoadReport report = sendWorkload(profiles, workload, output, player);
                 LOG.info("writing {}", options.outputFile());
                 output.writeLines(file, player.getAcknowledgements());
@@ -81,8 +84,7 @@ public final class Replay {
     private static LoadReport sendWorkload(
             List<ClientProfile> profiles, Workload workload, ReplayOutput output, EventPlayer player)
             throws InterruptedException {
-        int threadCount = Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 4));
-        try (LoadDriver driver = LoadDriver.connect(profiles, threadCount)) {
+        try (LoadDriver driver = LoadDriver.connect(profiles, THREAD_COUNT)) {
             long durationNanos = workload.getSize() == 0 ? 0 : workload.getTimeNanos(workload.getSize() - 1);
             LOG.info(
                     "sending {} updates to {} verifiers over {} ms",

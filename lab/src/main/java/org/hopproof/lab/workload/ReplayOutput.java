@@ -3,6 +3,7 @@ package org.hopproof.lab.workload;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.ArrayList;
 import java.util.List;
 import org.hopproof.core.path.Asn;
 import org.hopproof.core.verdict.Reason;
@@ -17,22 +18,25 @@ import org.hopproof.lab.workload.EventPlayer.Acknowledgement;
  */
 final class ReplayOutput {
     private final RecordedWorkload workload;
-    private final RecordPool[] pools;
+    private final List<RecordPool> pools = new ArrayList<>();
+    private final byte[] poolIndices;
     private final long[] locations;
     private final long[] latencies;
 
     ReplayOutput(RecordedWorkload workload) {
         this.workload = workload;
-        pools = new RecordPool[workload.getEntryCount()];
-        locations = new long[pools.length];
-        latencies = new long[pools.length];
+        poolIndices = new byte[workload.getEntryCount()];
+        locations = new long[poolIndices.length];
+        latencies = new long[poolIndices.length];
     }
 
     ResultInspector createInspector() {
         RecordPool pool = new RecordPool();
+        byte poolIndex = (byte) pools.size();
+        pools.add(pool);
         return (index, result, latencyNanos) -> {
             int entry = workload.getEntry(index);
-            pools[entry] = pool;
+            poolIndices[entry] = poolIndex;
             locations[entry] = pool.addResult(result);
             latencies[entry] = latencyNanos;
         };
@@ -42,7 +46,7 @@ final class ReplayOutput {
     void writeLines(OutputStream output, List<Acknowledgement> acknowledgements) throws IOException {
         try (JsonGenerator generator = JsonLines.createGenerator(output)) {
             Result result = new Result();
-            for (int entry = 0; entry < pools.length; entry++) {
+            for (int entry = 0; entry < poolIndices.length; entry++) {
                 writeResult(generator, entry, result);
             }
             for (Acknowledgement acknowledgement : acknowledgements) {
@@ -54,7 +58,7 @@ final class ReplayOutput {
     private void writeResult(JsonGenerator generator, int entry, Result result) throws IOException {
         String error = workload.findError(entry);
         if (error == null) {
-            pools[entry].readResult(locations[entry], result);
+            pools.get(poolIndices[entry]).readResult(locations[entry], result);
         } else {
             result.setRefused(Reason.MALFORMED_PATH, error);
         }
