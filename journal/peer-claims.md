@@ -1,0 +1,47 @@
+# Review of the peer claim construction
+
+## Problem
+
+A leaf must prove "peer" to a verifier that both ends answered, and to nobody else. The starting design masked the peer
+key with a pad from the pair's X25519 secret, and was marked as untested. This review is the implementing model's own,
+by argument and by `PeerClaimTest`. It is not a proof, and no cryptographer has read it.
+
+## What holds
+
+- **Soundness.** A lock that is not a hash of a known key needs a 128-bit preimage to open. A prover that finds two keys
+  for one lock gains nothing, since either says "peer". The claim binds in one direction only: a prover can always send
+  garbage, and the hop is then Unknown.
+- **One answer shows nothing.** Its two fields are different halves of one hash, one of them masked.
+- **Colluders cannot combine answers.** The pads depend on the querier, so one member must be admitted by both ends.
+- **Copying a key gains nothing.** The directory has no proof of possession for X25519 keys, so Y can publish Z's key.
+  X's raw secret with Y then equals that with Z, but both ASNs are in the pad's input.
+- **A low-order key** gives a known pair secret. It exposes only claims about its owner, who could publish them anyway.
+
+## What the review changed
+
+| Defect | Change |
+|---|---|
+| Random fields for a non-peer differ when a question is repeated; a peer's do not | A decoy secret from the seed runs through the same code |
+| When either end rotates its key, only a peer's fields would change for the same epochs. Asking before and after one rotation would identify a peering from one end | The decoy secret depends on both public keys, and all entries switch in one step |
+| A prover that has not yet seen a new member's key would use the decoy, and the verifier would cache a claim that never opens | It refuses a question that names an epoch of a subject that it knows as a non-member. That depends on public data only |
+| The same happens while a rotation propagates, and there is no public sign of it in a question | The rotating network commits a new epoch 10 s later, which replaces those answers |
+| A stranger's opening takes 80 µs and a customer's 20 ns. Repeating one question 1,000 times costs one guess and makes that 80 ms | The first admitted question stores an entry, which later epochs keep. The computation runs on another thread while the answer waits for the ledger |
+| A closed budget refuses without limit, so even a hit or miss of the entry table could be averaged out of the noise | The budget looks the relation up only after its guess limits |
+
+The first plan for a stranger was to compute before asking the budget. That would have made refusals slow for strangers
+only, and given any member 80 µs of CPU for each refused question.
+
+## What remains
+
+None of these was measured.
+
+- Y knows the pair secret, so Y and any querier can test whether X lists Y. That is Y's own link.
+- The querier chooses the subject's epoch in its question. It can collect Y's pad for a future epoch of X, and later
+  open X's claim while Y's old epoch is no longer answered. Y did admit a question about X from that querier.
+- The first question about a stranger costs the event loop one task submission, and is late if the worker needs longer
+  than the ledger's commit. That is one sample for each subject and process start, and it costs a guess.
+- With a `disclosure_limit`, the lookup precedes some refusals.
+- After a rotation, a prover switches its fields one X25519 operation later if the rotating network is its peer.
+- A prover that is cut off from the log for more than 10 s during a peer's rotation gives claims that do not open. A
+  verifier that caches them has Unknown until either epoch changes.
+- The leaf proves "X lists Y" to anyone whom the verifier shows it. Evidence is transferable by design.
