@@ -91,7 +91,7 @@ public final class HostLinks {
     }
 
     /** Returns the monotonic time in milliseconds. It wraps, so only differences have a meaning. */
-    int getNowMillis() {
+    public int getNowMillis() {
         return (int) (clock.getMonotonicNanos() / 1_000_000);
     }
 

@@ -1,0 +1,168 @@
+package org.hopproof.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.hopproof.core.policy.Policy;
+import org.hopproof.gateway.daemon.PrivateFederation;
+import org.hopproof.gateway.http.ApiClient;
+import org.hopproof.gateway.http.ApiException;
+import org.hopproof.net.Environment;
+import org.hopproof.net.Json;
+import org.hopproof.node.budget.BudgetReport;
+import org.hopproof.node.budget.BudgetSettings;
+import org.hopproof.node.budget.LinkTokenList;
+import org.hopproof.node.verifier.VerifierSettings;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The owner's only provider is AS1. AS2 to AS5 verify paths that the owner originates. */
+class BudgetCommandsTest {
+    private static final int OWNER = (int) 4_200_000_000L;
+
+    @TempDir
+    private Path directory;
+
+    private PrivateFederation federation;
+
+    @BeforeEach
+    void startFederation() throws Exception {
+        List<Policy> policies = new ArrayList<>(List.of(new Policy(OWNER, new int[] {1}, new int[0], new int[0])));
+        for (int asn = 1; asn <= 5; asn++) {
+            policies.add(new Policy(asn, new int[0], new int[0], new int[] {OWNER}));
+        }
+        federation = new PrivateFederation(policies, 0, VerifierSettings.DEFAULT, Environment.SYSTEM);
+        federation.getDaemon().whenReady().get(2, TimeUnit.MINUTES);
+        federation.getProfiles().get(0).save(directory.resolve("operator.toml"));
+    }
+
+    @AfterEach
+    void stopFederation() throws IOException {
+        federation.close();
+    }
+
+    /** Returns the standard output and error together. */
+    private String runCommand(int expectedStatus, String command) {
+        StringWriter output = new StringWriter();
+        int status = Main.createCommandLine()
+                .setOut(new PrintWriter(output))
+                .setErr(new PrintWriter(output))
+                .execute((command + " --profile " + directory.resolve("operator.toml")).split(" "));
+        assertThat(status).as(output.toString()).isEqualTo(expectedStatus);
+        return output.toString();
+    }
+
+    private BudgetReport runForReport(String command) throws IOException {
+        return Json.MAPPER.readValue(runCommand(0, command + " --json"), BudgetReport.class);
+    }
+
+    /** Returns the reason, or the verdict if there is none. A loaded machine may miss the deadline, so it retries. */
+    private String verifyPath(int verifier, int neighbor, String... communities) throws IOException {
+        Map<String, Object> update = Map.of(
+                "neighbor_role",
+                "observer",
+                "as_path",
+                List.of(neighbor, 4_200_000_000L),
+                "large_communities",
+                communities);
+        ApiClient client = new ApiClient(federation.getProfiles().get(verifier));
+        String outcome = "timeout";
+        for (int attempt = 0; attempt < 200 && List.of("timeout", "unreachable").contains(outcome); attempt++) {
+            JsonNode result = client.post("verify", update, JsonNode.class);
+            outcome = result.path(result.hasNonNull("reason") ? "reason" : "verdict")
+                    .asText();
+        }
+        return outcome;
+    }
+
+    private String exportCommunity() throws IOException {
+        return Json.MAPPER
+                .readValue(runCommand(0, "tokens export --json"), LinkTokenList.class)
+                .links()
+                .get(0)
+                .exportCommunity();
+    }
+
+    @Test
+    void showNamesTheQuerierAndResetForgetsIt() throws IOException {
+        verifyPath(2, 3);
+        assertThat(runCommand(0, "budget show")).contains("AS4200000000: open", "AS2 guessed AS3");
+        assertThat(runForReport("budget reset").queriers()).isEmpty();
+    }
+
+    @Test
+    void blockRefusesOneQuerierUntilUnblock() throws IOException {
+        assertThat(runForReport("budget block AS2").blockedQueriers()).containsExactly(2L);
+        assertThat(verifyPath(2, 1)).isEqualTo("budget_exceeded");
+        assertThat(verifyPath(3, 1)).isEqualTo("valid");
+        assertThat(runForReport("budget unblock 2").blockedQueriers()).isEmpty();
+    }
+
+    @Test
+    void exportedCommunityOpensATokensOnlyBudgetUntilItsKeyEnds() throws IOException {
+        runCommand(0, "budget set --guess-limit 0");
+        String community = exportCommunity();
+        assertThat(verifyPath(2, 1)).isEqualTo("budget_exceeded");
+        assertThat(runCommand(0, "tokens rotate --overlap 36h")).contains("work until");
+        assertThat(verifyPath(3, 1, community)).isEqualTo("valid");
+        community = exportCommunity();
+        assertThat(runCommand(0, "tokens rotate --overlap 0")).contains("no longer work");
+        assertThat(verifyPath(4, 1, community)).isEqualTo("budget_exceeded");
+        assertThat(verifyPath(5, 1, exportCommunity())).isEqualTo("valid");
+    }
+
+    @Test
+    void setChangesOnlyTheNamedLimits() throws IOException {
+        runCommand(0, "budget set --disclosure-limit 5 --public-threshold 0");
+        assertThat(runForReport("budget set --guess-limit 4").settings()).isEqualTo(new BudgetSettings(4, 8, 0, 5));
+        assertThat(runForReport("budget set --disclosure-limit none").settings().disclosureLimit())
+                .isNull();
+        assertThat(runForReport("budget set --from-config").settings()).isEqualTo(BudgetSettings.DEFAULT);
+    }
+
+    @Test
+    void exportWritesASecretFile() throws IOException {
+        Path file = directory.resolve("tokens.frr");
+        runCommand(0, "tokens export --format frr --output " + file);
+        assertThat(file).content().contains("set large-community " + exportCommunity());
+        assertThat(Files.getPosixFilePermissions(file)).isEqualTo(PosixFilePermissions.fromString("rw-------"));
+    }
+
+    @Test
+    void routerCredentialOpensNeitherBudgetNorTokens() {
+        ApiClient router = new ApiClient(federation
+                .getDaemon()
+                .createProfile(OWNER, federation.getNetworks().get(0).routerCredential()));
+        assertThatThrownBy(() -> router.get("budget", BudgetReport.class)).isInstanceOf(ApiException.class);
+        assertThatThrownBy(() -> router.get("tokens", LinkTokenList.class)).isInstanceOf(ApiException.class);
+        assertThatThrownBy(() -> router.post("budget/reset", null, BudgetReport.class))
+                .isInstanceOf(ApiException.class);
+    }
+
+    @Test
+    void badInputExitsWith2AndChangesNothing() throws IOException {
+        String community = exportCommunity();
+        assertThat(runCommand(2, "budget set")).contains("at least one limit");
+        assertThat(runCommand(2, "budget set --guess-limit -1")).contains("guess_limit -1");
+        assertThat(runCommand(2, "budget set --disclosure-limit many")).contains("'many'");
+        assertThat(runCommand(2, "budget block 0")).contains("AS0");
+        assertThat(runCommand(2, "tokens rotate --overlap 7")).contains("'7' is not a duration");
+        assertThat(runCommand(2, "tokens rotate --overlap 400d")).contains("365 days");
+        assertThat(runCommand(2, "tokens export --output " + directory)).contains("not a regular file");
+        assertThat(runForReport("budget show").hasSettingsOverride()).isFalse();
+        assertThat(exportCommunity()).isEqualTo(community);
+    }
+}

@@ -1,0 +1,204 @@
+package org.hopproof.lab.collusion;
+
+import io.netty.channel.EventLoop;
+import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.hopproof.core.Labels;
+import org.hopproof.core.verdict.Reason;
+import org.hopproof.gateway.daemon.NodeConfig;
+import org.hopproof.lab.cluster.HostSpec;
+import org.hopproof.lab.cluster.Lab;
+import org.hopproof.log.client.LogClient;
+import org.hopproof.log.client.RemoteLogClient;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.log.directory.Federation;
+import org.hopproof.log.directory.SigningKey;
+import org.hopproof.net.Clock;
+import org.hopproof.net.Environment;
+import org.hopproof.net.Identity;
+import org.hopproof.net.Transport;
+import org.hopproof.node.transport.AnswerListener;
+import org.hopproof.node.transport.HostLinks;
+import org.hopproof.node.transport.Question;
+
+/**
+ * Sends hop questions as the members of a lab, each over a connection with the key of the member's own host. One
+ * thread at a time may call it.
+ */
+final class QuestionClient implements AutoCloseable {
+    /** Stays below the number of answers that a prover's event loop holds back for the ledger. */
+    static final int MAX_WINDOW = 16_384;
+
+    static final int DEFAULT_WINDOW = 1_024;
+
+    private static final long RETRY_DELAY_MILLIS = 20;
+    private static final long TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(5);
+
+    /** {@code bytes} holds the peer fields and the opening, and is empty if the budget refused the question. */
+    record Reply(Question question, byte[] bytes, long latencyNanos) {
+        boolean isAnswered() {
+            return bytes.length > 0;
+        }
+    }
+
+    private final Lab lab;
+    private final LogClient log;
+    private final Transport transport = new Transport("coalition", 1, Transport.Interceptor.NONE);
+    private final EventLoop eventLoop = transport.getNextEventLoop();
+    private final Map<String, HostLinks> linksByHost = new HashMap<>();
+    private volatile Directory directory;
+    private volatile Batch batch = new Batch(List.of(), 1);
+
+    QuestionClient(Lab lab) throws IOException {
+        this.lab = lab;
+        log = RemoteLogClient.createForOperator(
+                Federation.load(lab.getFederationFile()),
+                SigningKey.load(lab.getFederationKeyFile()),
+                Environment.SYSTEM);
+        directory = log.sync().join();
+        AnswerListener listener = new AnswerListener() {
+            @Override
+            public void onAnswer(int tag, long answerToken, byte[] bytes, int offset, int openingLength) {
+                batch.addReply(tag, Arrays.copyOfRange(bytes, offset, offset + PEER_FIELDS_LENGTH + openingLength));
+            }
+
+            @Override
+            public void onFailure(int tag, Reason reason) {
+                batch.addFailure(tag, reason);
+            }
+        };
+        for (HostSpec host : lab.getHosts()) {
+            HostLinks links = new HostLinks(
+                    transport,
+                    eventLoop,
+                    HostLinks.createTlsContext(loadIdentity(lab, host), this::getDirectory),
+                    Clock.SYSTEM,
+                    this::getDirectory,
+                    listener);
+            linksByHost.put(host.name(), links);
+            eventLoop.execute(links::start);
+        }
+    }
+
+    private static Identity loadIdentity(Lab lab, HostSpec host) throws IOException {
+        return Identity.load(lab.getDataDirectory(host.name()).resolve(NodeConfig.IDENTITY_FILE_NAME));
+    }
+
+    Directory getDirectory() {
+        return directory;
+    }
+
+    void syncDirectory() {
+        directory = log.sync(directory).join();
+    }
+
+    /** Returns a question without tokens for the current epochs. */
+    Question createQuestion(int querier, int prover, int subject) {
+        Question question = new Question();
+        question.querier = querier;
+        question.prover = prover;
+        question.subject = subject;
+        question.proverEpoch = directory.getEpoch(directory.findIndex(prover));
+        question.subjectEpoch = directory.getEpoch(directory.findIndex(subject));
+        return question;
+    }
+
+    /**
+     * Sends the questions in order, at most {@code window} at a time, and returns their replies in the same order. A
+     * question that fails for any reason but the budget is sent again.
+     */
+    List<Reply> askAll(List<Question> questions, int window) {
+        Batch started = new Batch(questions, window);
+        batch = started;
+        eventLoop.execute(started::sendQuestions);
+        return started.result.join();
+    }
+
+    @Override
+    public void close() {
+        transport.close();
+        log.close();
+    }
+
+    /** The state of one call, confined to the event loop. */
+    private final class Batch {
+        final CompletableFuture<List<Reply>> result = new CompletableFuture<>();
+        final IntArrayFIFOQueue unsent = new IntArrayFIFOQueue();
+        final long deadlineNanos = System.nanoTime() + TIMEOUT_NANOS;
+        final List<Question> questions;
+        final int window;
+        final Reply[] replies;
+        final long[] sendNanos;
+        int outstandingCount;
+        boolean isSendScheduled;
+
+        Batch(List<Question> questions, int window) {
+            this.questions = questions;
+            this.window = window;
+            replies = new Reply[questions.size()];
+            sendNanos = new long[questions.size()];
+            IntStream.range(0, questions.size()).forEach(unsent::enqueue);
+        }
+
+        void sendQuestions() {
+            isSendScheduled = false;
+            while (!unsent.isEmpty() && outstandingCount < window) {
+                int tag = unsent.firstInt();
+                Question question = questions.get(tag);
+                HostLinks links = Objects.requireNonNull(linksByHost.get(lab.getHostName(question.querier)));
+                sendNanos[tag] = System.nanoTime();
+                Reason reason = links.getLink(directory, directory.getHostIndex(directory.findIndex(question.prover)))
+                        .ask(question, tag, links.getNowMillis());
+                if (reason != Reason.NONE) {
+                    scheduleRetry(reason);
+                    return;
+                }
+                unsent.dequeueInt();
+                outstandingCount++;
+            }
+            if (outstandingCount == 0) {
+                result.complete(Arrays.asList(replies));
+            }
+        }
+
+        void addReply(int tag, byte[] bytes) {
+            replies[tag] = new Reply(questions.get(tag), bytes, System.nanoTime() - sendNanos[tag]);
+            outstandingCount--;
+            scheduleSend(0);
+        }
+
+        void addFailure(int tag, Reason reason) {
+            if (reason == Reason.BUDGET_EXCEEDED) {
+                addReply(tag, new byte[0]);
+                return;
+            }
+            outstandingCount--;
+            unsent.enqueue(tag);
+            scheduleRetry(reason);
+        }
+
+        void scheduleRetry(Reason reason) {
+            if (System.nanoTime() - deadlineNanos > 0) {
+                result.completeExceptionally(
+                        new IOException("questions to the lab keep failing: " + Labels.format(reason)));
+            } else {
+                scheduleSend(RETRY_DELAY_MILLIS);
+            }
+        }
+
+        void scheduleSend(long delayMillis) {
+            if (!isSendScheduled) {
+                isSendScheduled = true;
+                eventLoop.schedule(this::sendQuestions, delayMillis, TimeUnit.MILLISECONDS);
+            }
+        }
+    }
+}
