@@ -1,6 +1,7 @@
 package org.hopproof.lab.cluster;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
@@ -39,10 +40,14 @@ final class Cleanup implements AutoCloseable {
 
     /** Starts a process, unless the lab has ended: the shutdown hook runs beside the launcher. */
     synchronized void startProcess(ProcessControl control) throws IOException {
-        if (hasEnded) {
-            throw new IOException("the start of the lab was interrupted");
-        }
+        checkNotInterrupted();
         control.start();
+    }
+
+    synchronized void checkNotInterrupted() throws IOException {
+        if (hasEnded) {
+            throw new InterruptedIOException("the start of the lab was interrupted, and its processes were stopped");
+        }
     }
 
     /** Lets the processes outlive this JVM. */

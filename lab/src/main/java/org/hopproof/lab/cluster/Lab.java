@@ -88,6 +88,7 @@ public final class Lab implements Cluster, AutoCloseable {
                 }
                 return lab;
             } catch (IOException | RuntimeException e) {
+                cleanup.checkNotInterrupted();
                 cleanup.close();
                 throw e;
             }

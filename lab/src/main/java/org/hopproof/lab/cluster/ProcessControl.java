@@ -29,6 +29,10 @@ record ProcessControl(LabFiles files, Launch launch) {
     }
 
     void start() throws IOException {
+        if (files.readOwner().filter(owner -> !owner.checkAlive()).isPresent()) {
+            // The file of a killed owner would end the new process at once.
+            files.deleteOwner();
+        }
         List<String> command = new ArrayList<>();
         if (launch.detached() && Files.isExecutable(SETSID)) {
             // In its own session, the process gets no signal that is meant for the terminal's jobs.

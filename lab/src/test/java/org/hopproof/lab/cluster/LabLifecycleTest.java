@@ -77,6 +77,15 @@ class LabLifecycleTest {
         Lab.open(directory).pause("host-0");
         owner.destroyForcibly();
         Polling.waitUntil("the processes to exit", TIMEOUT, () -> countLiveProcesses() == 0);
+
+        Lab lab = Lab.open(directory);
+        try {
+            assertThat(lab.restart("log-0"))
+                    .as("a restart outlives the killed owner")
+                    .isTrue();
+        } finally {
+            lab.stop();
+        }
     }
 
     @Test
