@@ -30,8 +30,14 @@ mirror shows every commitment and the mesh is complete. Otherwise the first verd
 | 64 hosts (`-Xmx256m`, one thread each), 5 replicas, 4,000 networks, on loopback addresses | Ready in 40 s, 200 MiB a host |
 | There: `mass-reset --link-tokens`, 5,000/s then 15,000/s for 3 s | No wrong verdict; 98.87% and 99.94% decided in time |
 | There: 5,000/s for 10 s, 3 machines stopped after 2 s, one with a replica | No wrong verdict; paths that avoid them 99.99% in time; the others all answered in time |
+| 6 hosts and a machine with only a replica, 1,000 networks: `question-flood`, `hub-change`; then one network per host: `steady`, `mass-reset` | No wrong verdict, after the fix below |
 
 The 64-host runs had 133 JVMs on 32 cores and a load average of 170. They test the procedure and say nothing about
 capacity. In the first phase some load generators started up to 5.8 s late, so 35 s of lead time was too short there.
 The hosts used 20 cores at either rate. The likely cause, not profiled, is compilation: the warm-up is limited to 4 s of
 wall time, in which a host had half a core. On one-core machines, raise it with `--host-setting warm_up_seconds=30`.
+
+**A wrong guess.** The first distributed `hub-change` reported 20,928 wrong results, among them stale watched routes, and
+the suspect was the hub's worker undoing its change before the others had checked. A single lab failed too, which ruled
+that out. The load generator's warm-up announced routes under the ids of the watched ones. With separate ids, the same
+seeds gave no wrong result, and all 44,585 affected routes were updated within 0.4 s.
