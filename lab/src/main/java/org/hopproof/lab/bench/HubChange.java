@@ -109,7 +109,7 @@ final class HubChange {
         int routeCount = run.scaleToTopology(WATCHED_ROUTE_COUNT);
         UpdatePlan plan = run.patterns.planRoutesVia(run.keepLocal(routers), 1 + routeCount / routers.length, hub);
         double seconds = (double) routeCount / Math.max(MIN_LOADING_RATE, run.scaleToTopology(LOADING_RATE));
-        return new Traffic("watched routes", plan, Operation.ANNOUNCE, 0, seconds, 0);
+        return Traffic.of("watched routes", plan, Operation.ANNOUNCE, seconds);
     }
 
     /** Separates the updates whose verdict the change alters; many of those rightly become Unknown. */
