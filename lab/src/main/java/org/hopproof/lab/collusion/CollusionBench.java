@@ -13,6 +13,7 @@ import org.hopproof.core.policy.Relation;
 import org.hopproof.lab.cluster.Lab;
 import org.hopproof.lab.cluster.LabOptions;
 import org.hopproof.lab.collusion.CollusionReport.LockOut;
+import org.hopproof.lab.collusion.CollusionReport.Outcome;
 import org.hopproof.lab.collusion.CollusionReport.Service;
 import org.hopproof.lab.collusion.CollusionReport.Share;
 import org.hopproof.lab.collusion.CollusionReport.TargetSize;
@@ -115,19 +116,24 @@ public final class CollusionBench {
 
     private void measureService(Setting setting, Target target) throws IOException {
         for (boolean isAttacked : new boolean[] {false, true}) {
-            target.resetBudget(setting.limits());
-            if (isAttacked) {
-                Coalition coalition = new Coalition(testbed, target, testbed.maxColluderCount);
-                Strategy.EXACT_LIST.run(coalition);
-                Strategy.BLIND.run(coalition);
-            }
             service.add(new Service(
                     setting.name(),
                     target.name(),
                     isAttacked,
-                    traffic.send(traffic.planRoutesVia(target), false),
-                    traffic.send(traffic.planRoutesVia(target), true)));
+                    sendHonestRoutes(setting, target, isAttacked, false),
+                    sendHonestRoutes(setting, target, isAttacked, true)));
         }
+    }
+
+    private Outcome sendHonestRoutes(Setting setting, Target target, boolean isAttacked, boolean hasLinkTokens)
+            throws IOException {
+        target.resetBudget(setting.limits());
+        if (isAttacked) {
+            Coalition coalition = new Coalition(testbed, target, testbed.maxColluderCount);
+            Strategy.EXACT_LIST.run(coalition);
+            Strategy.BLIND.run(coalition);
+        }
+        return traffic.send(traffic.planRoutesVia(target), hasLinkTokens);
     }
 
     private void runTrials(Setting setting, Target target) throws IOException {

@@ -28,7 +28,7 @@ final class Testbed implements AutoCloseable {
     final RoutePlanner planner;
     final SplittableRandom random;
 
-    /** A stub, a mid-size transit network and a hub: the largest network that has both providers and peers. */
+    /** A stub, a mid-size transit network and a hub: of the networks with peers, the one with most customers. */
     final List<Target> targets;
 
     /** Every other member. Coalitions are taken from the start, and honest verifiers from the end. */
@@ -61,14 +61,12 @@ final class Testbed implements AutoCloseable {
     }
 
     private static List<Target> selectTargets(Lab lab, List<Policy> bySize) {
-        List<Policy> withProviders =
-                bySize.stream().filter(policy -> policy.providers().length > 0).toList();
-        Policy hub = withProviders.stream()
+        Policy hub = bySize.stream()
                 .filter(policy -> policy.peers().length > 0)
                 .findFirst()
                 .orElseThrow();
-        List<Policy> candidates = withProviders.stream()
-                .filter(policy -> policy.asn() != hub.asn())
+        List<Policy> candidates = bySize.stream()
+                .filter(policy -> policy.asn() != hub.asn() && policy.providers().length > 0)
                 .toList();
         Policy stub = selectByPeerCount(candidates, policy -> policy.customers().length == 0);
         Policy transit = selectByPeerCount(
