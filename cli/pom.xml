@@ -122,6 +122,7 @@
               <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
               <redirectTestOutputToFile>true</redirectTestOutputToFile>
               <systemPropertyVariables>
+                <hopproof.root>${maven.multiModuleProjectDirectory}</hopproof.root>
                 <hopproof.archive>${project.build.directory}/hopproof-${project.version}.tar.gz</hopproof.archive>
               </systemPropertyVariables>
             </configuration>

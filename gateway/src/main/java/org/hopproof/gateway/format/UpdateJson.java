@@ -86,10 +86,11 @@ public final class UpdateJson {
     }
 
     private static double readTime(JsonParser parser) throws IOException {
-        if (!parser.currentToken().isNumeric() || !Double.isFinite(parser.getDoubleValue())) {
+        double millis = parser.currentToken().isBoolean() ? Double.NaN : parser.getValueAsDouble(Double.NaN);
+        if (!Double.isFinite(millis)) {
             throw rejectValue(parser, "time_ms", "a number");
         }
-        return parser.getDoubleValue();
+        return millis;
     }
 
     private static Role readRole(String text) {

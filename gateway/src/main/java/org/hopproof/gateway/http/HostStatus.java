@@ -75,20 +75,21 @@ public record HostStatus(
     /** Returns why the host cannot both verify routes and answer for all its networks; empty when it is ready. */
     static List<String> findProblems(Host host) {
         LogView view = host.getMirror().getView();
-        if (!view.isSynced()) {
-            return List.of("no sync with the log yet; check the replicas that the federation file names");
-        }
         List<String> problems = new ArrayList<>();
-        if (!view.isUsable(host.getClock())) {
+        if (view.isSynced() && !view.isUsable(host.getClock())) {
             problems.add("the last sync with the log was " + view.getAgeMillis(host.getClock()) / 1000
                     + " s ago; verdicts are unknown (stale_log)");
         }
         for (Node node : host.getNodes()) {
             ProverStatus status = node.getProver().getStatus();
-            if (status.state() != ProverStatus.State.READY && problems.size() < MAX_PROBLEM_COUNT) {
-                problems.add(Asn.format(node.getAsn()) + ": "
-                        + (status.operatorAction() == null ? "starting" : status.operatorAction()));
+            boolean isStarting = view.isSynced() && status.state() == ProverStatus.State.STARTING;
+            if ((isStarting || status.operatorAction() != null) && problems.size() < MAX_PROBLEM_COUNT) {
+                problems.add(Asn.format(node.getAsn()) + ": " + (isStarting ? "starting" : status.operatorAction()));
             }
+        }
+        // A host that the log denies has no sync either; its networks' states above give that cause.
+        if (problems.isEmpty() && !view.isSynced()) {
+            problems.add("no sync with the log yet; check the replicas that the federation file names");
         }
         CompletableFuture<Void> started = host.whenReady();
         if (problems.isEmpty() && (!started.isDone() || started.isCompletedExceptionally())) {

@@ -14,6 +14,7 @@ import org.hopproof.node.verifier.Verifier;
  */
 final class LeakHistory implements Verifier.LeakListener {
     static final int SUBSCRIBED_CAPACITY = 1 << 16;
+    private static final int MAX_VERBATIM_PATH_LENGTH = 64;
 
     private final int asn;
     private final int idleCapacity;
@@ -34,8 +35,23 @@ final class LeakHistory implements Verifier.LeakListener {
 
     @Override
     public void onLeak(Update route, Result result) {
-        addEvent(route.copy(), result.copy());
+        addEvent(copyRoute(route), result.copy());
         subscribers.forEach(Runnable::run);
+    }
+
+    /** Leaves out the communities and the prepends of a long path, whose sizes the announcing network chooses. */
+    private static Update copyRoute(Update route) {
+        Update copy = Update.of(route.role);
+        copy.neighborAsn = route.neighborAsn;
+        copy.copyPrefix(route);
+        for (int index = 0; index < route.pathLength; index++) {
+            if (route.pathLength <= MAX_VERBATIM_PATH_LENGTH
+                    || index == 0
+                    || route.path[index] != route.path[index - 1]) {
+                copy.addAsn(route.path[index]);
+            }
+        }
+        return copy;
     }
 
     private synchronized void addEvent(Update route, Result result) {

@@ -58,8 +58,9 @@ record PolicyEndpoints(ProverGroup provers) {
             return previewChange(node, change, query.getCount("limit", DEFAULT_PREVIEW_COUNT, MAX_PREVIEW_COUNT));
         }
         Prover prover = node.getProver();
-        AtomicReference<Policy> base = new AtomicReference<>(findBasePolicy(prover, change));
-        CompletableFuture<Integer> epoch = prover.getStatus().epoch() == 0
+        ProverStatus status = prover.getStatus();
+        AtomicReference<Policy> base = new AtomicReference<>(findBasePolicy(prover, status, change));
+        CompletableFuture<Integer> epoch = status.epoch() == 0
                 ? prover.setPolicy(change.apply(requireNonNull(base.get())))
                 : prover.updatePolicy(current -> {
                     base.set(current);
@@ -77,12 +78,14 @@ record PolicyEndpoints(ProverGroup provers) {
      * Returns the policy to which {@code change} applies. A node that cannot read its policy takes only a change that
      * gives every list, unless it never had one: the omitted lists would be erased.
      */
-    private static Policy findBasePolicy(Prover prover, PolicyChange change) {
-        ProverStatus status = prover.getStatus();
-        boolean isFirstPolicy =
-                status.state() == ProverStatus.State.NO_POLICY && change.isReplaced(PolicyList.PROVIDERS);
-        if (status.epoch() == 0 && (isFirstPolicy || isComplete(change))) {
+    private static Policy findBasePolicy(Prover prover, ProverStatus status, PolicyChange change) {
+        boolean isFirstPolicy = status.state() == ProverStatus.State.NO_POLICY;
+        if (status.epoch() == 0 && (isFirstPolicy ? change.isReplaced(PolicyList.PROVIDERS) : isComplete(change))) {
             return new Policy(prover.getAsn(), new int[0], new int[0], new int[0]);
+        }
+        if (isFirstPolicy) {
+            throw new BadInputException(Asn.format(prover.getAsn())
+                    + " has no policy to edit yet; the first one must set providers, if only to the empty list");
         }
         if (status.state() == ProverStatus.State.COMMITMENT_LOST
                 || status.state() == ProverStatus.State.INITIAL_POLICY_REJECTED) {
@@ -93,13 +96,13 @@ record PolicyEndpoints(ProverGroup provers) {
     }
 
     private CompletableFuture<ObjectNode> previewChange(Node node, PolicyChange change, int maxRouteCount) {
-        int epoch = node.getProver().getStatus().epoch();
-        Policy base = findBasePolicy(node.getProver(), change);
+        ProverStatus status = node.getProver().getStatus();
+        Policy base = findBasePolicy(node.getProver(), status, change);
         Policy proposed = change.apply(base);
         provers.checkListed(proposed);
         return node.getVerifier()
                 .previewPolicy(proposed, maxRouteCount)
-                .thenApplyAsync(preview -> addPreview(createReport(base, change, epoch, true), preview));
+                .thenApplyAsync(preview -> addPreview(createReport(base, change, status.epoch(), true), preview));
     }
 
     private static ObjectNode createReport(Policy base, PolicyChange change, int epoch, boolean isDryRun) {

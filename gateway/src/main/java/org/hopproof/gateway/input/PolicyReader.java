@@ -27,7 +27,8 @@ public final class PolicyReader {
         return parseFile(file, reader -> {
             StringWriter text = new StringWriter();
             reader.transferTo(text);
-            return PolicyFile.parse(text.toString(), owner);
+            // Text pasted from a web page or a mail has no-break spaces, which TOML and JSON reject.
+            return PolicyFile.parse(text.toString().replace('\u00A0', ' '), owner);
         });
     }
 

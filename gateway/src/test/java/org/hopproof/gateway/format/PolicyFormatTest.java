@@ -53,7 +53,7 @@ class PolicyFormatTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "providers = [7, 65546]",
+                "providers\u00A0= [7, 65546]",
                 "\uFEFF# transit\r\nasn = \"AS64500\"\r\n\r\nproviders = [\r\n  \"AS7\", # primary\r\n  \"1.10\",\r\n]\r\n",
                 "\uFEFF {\"providers\": [7, 65546], \"peers\": null}",
                 "{\"asn\": 1, \"providers\": []}\n{\"asn\": 64500, \"providers\": [65546, 7, 7]}\n"

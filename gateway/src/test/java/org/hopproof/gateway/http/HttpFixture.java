@@ -50,11 +50,14 @@ final class HttpFixture implements AutoCloseable {
 
     final InMemoryLog log = new InMemoryLog();
     final AtomicLong wallOffsetMillis = new AtomicLong();
-    final Host host;
-    final HttpServer server;
+    Host host;
+    HttpServer server;
+    private final Identity identity = Identity.generate();
+    private final Path directory;
     private final List<ProvisionedNetwork> networks;
 
     HttpFixture(Path directory) throws Exception {
+        this.directory = directory;
         networks = Provisioning.provisionHost(
                 directory,
                 List.of(
@@ -65,6 +68,10 @@ final class HttpFixture implements AutoCloseable {
                         new Policy(VERIFIER, new int[] {64502}, NONE, NONE)));
         log.listAsns(64500, 64501, 64502, LEAKER, VERIFIER, 64998, 64999);
         log.admit(networks.stream().map(ProvisionedNetwork::admission).toList());
+        startHost();
+    }
+
+    void startHost() throws Exception {
         Clock clock = new Clock() {
             @Override
             public long getMonotonicNanos() {
@@ -78,13 +85,7 @@ final class HttpFixture implements AutoCloseable {
         };
         host = Host.start(
                 new HostSettings(
-                        directory,
-                        Identity.generate(),
-                        FREE_PORT,
-                        null,
-                        1,
-                        BudgetSettings.DEFAULT,
-                        VerifierSettings.DEFAULT),
+                        directory, identity, FREE_PORT, null, 1, BudgetSettings.DEFAULT, VerifierSettings.DEFAULT),
                 log,
                 new Environment(clock, Transport.Interceptor.NONE));
         server = HttpServer.start(HttpSettings.of(FREE_PORT), host);

@@ -7,6 +7,8 @@ import static org.hopproof.gateway.http.HttpFixture.VERIFIER;
 import static org.hopproof.gateway.http.HttpFixture.waitUntil;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -22,6 +24,7 @@ import org.hopproof.core.verdict.Result;
 import org.hopproof.core.verdict.Verdict;
 import org.hopproof.gateway.format.PolicyChange;
 import org.hopproof.gateway.format.PolicyList;
+import org.hopproof.node.store.NodeStore;
 import org.hopproof.node.verifier.VerdictListener;
 import org.hopproof.node.verifier.Verifier;
 import org.junit.jupiter.api.Test;
@@ -81,6 +84,24 @@ class HttpPolicyTest extends HttpTestBase {
         }
         assertThat(client.getPolicy()).isEqualTo(original);
         assertThat(client.getNetworkStatus().epoch()).isEqualTo(1);
+    }
+
+    @Test
+    void aNodeWithAnOldDiskSaysSoAndTakesOnlyACompletePolicy() throws Exception {
+        Path storeFile = directory.resolve(NodeStore.FILE_NAME);
+        byte[] oldStore = Files.readAllBytes(storeFile);
+        fixture.createOperator(VERIFIER).changePolicy(new PolicyChange().add(PolicyList.PEERS, 64501));
+        Policy current = fixture.createOperator(VERIFIER).getPolicy();
+        fixture.close();
+        Files.write(storeFile, oldStore);
+        fixture.startHost();
+
+        ApiClient client = fixture.createOperator(VERIFIER);
+        assertThat(client.getHostStatus().problems()).singleElement().asString().contains("AS64510", "old disk");
+        assertThatThrownBy(() -> client.changePolicy(new PolicyChange().set(PolicyList.PROVIDERS, 64502)))
+                .hasMessageContaining("set providers, peers and customers together");
+        assertThat(client.changePolicy(PolicyChange.replaceAll(current))).isEqualTo(3);
+        assertThat(client.getHostStatus().ready()).isTrue();
     }
 
     @Test

@@ -172,6 +172,29 @@ class HttpVerdictTest extends HttpTestBase {
     }
 
     @Test
+    void keepsALongLeakedPathWithoutItsPrepends() throws Exception {
+        fixture.awaitVerdict(LEAKED_PATH + ",64500".repeat(500));
+        assertThat(fixture.sendAsOperator("GET", "events?recent=1&follow=false", "")
+                        .body())
+                .contains("\"as_path\":[" + LEAKED_PATH + "]");
+    }
+
+    @Test
+    void limitsOpenBatchesAndFreesThemWhenTheClientDisconnects() throws Exception {
+        List<Socket> sockets = new ArrayList<>();
+        for (int index = 0; index < 8; index++) {
+            sockets.add(startRequest("POST", "batch", 1 << 20));
+            openBody(sockets.get(index));
+        }
+        assertThat(fixture.sendAsOperator("POST", "batch", VALID_LINE).statusCode())
+                .isEqualTo(429);
+        for (Socket socket : sockets) {
+            socket.close();
+        }
+        waitUntil(() -> fixture.sendAsOperator("POST", "batch", VALID_LINE).statusCode(), status -> status == 200);
+    }
+
+    @Test
     void limitsOpenStreamsAndFreesThemOnClose() throws Exception {
         ApiClient client = fixture.createOperator(VERIFIER);
         List<BufferedReader> streams = new ArrayList<>();

@@ -37,7 +37,7 @@ class PageTest extends HttpTestBase {
                 .setBinary(chromium.get())
                 .addArguments("--headless", "--disable-gpu", "--disable-quic", "--disable-dev-shm-usage")
                 .addArguments("--disable-background-networking", "--disable-component-update", "--disable-sync")
-                .addArguments("--no-first-run", "--hide-scrollbars", "--window-size=1200,940");
+                .addArguments("--no-first-run", "--hide-scrollbars", "--window-size=1200,975");
         if (System.getProperty("user.name").equals("root")) {
             options.addArguments("--no-sandbox");
         }

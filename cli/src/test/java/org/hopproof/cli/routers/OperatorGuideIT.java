@@ -1,0 +1,59 @@
+package org.hopproof.cli.routers;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.hopproof.lab.cluster.JvmOptions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Follows the operator guide from the release archive, without privileges and in namespaces of its own. It runs the
+ * guide's {@code sh} blocks as one script, and expects its {@code output} blocks in order; "..." stands for any text
+ * within a line.
+ */
+class OperatorGuideIT {
+    private static final Path ARCHIVE = Path.of(System.getProperty("hopproof.archive"));
+    private static final Path GUIDE = Path.of(System.getProperty("hopproof.root"), "docs", "operations.md");
+
+    @TempDir
+    private Path directory;
+
+    @Test
+    void theTutorialGetsFromTheArchiveToADroppedLeak() throws Exception {
+        assumeTrue(Namespace.isSupported("ip", "bird", "setpriv"), "needs root, iproute2 and bird2");
+        String guide = Files.readString(GUIDE);
+        Files.copy(ARCHIVE, directory.resolve(ARCHIVE.getFileName()));
+        String output;
+        try (Namespace machine = new Namespace(directory)) {
+            machine.writeFile("guide.sh", String.join("", findBlocks(guide, "sh")));
+            output = machine.runScript("""
+                    cd '%s'
+                    env -i PATH=/usr/bin:/bin JAVA_HOME='%s' HOPPROOF_JAVA_OPTIONS='%s' \\
+                      setpriv --bounding-set=-all timeout 600 bash -e guide.sh >guide.log 2>&1 \\
+                      || { tail -n 40 ./*.log; exit 1; }
+                    cat guide.log
+                    """.formatted(
+                            directory, System.getProperty("java.home"), String.join(" ", JvmOptions.QUICK_START)));
+        }
+        List<String> expectedBlocks = findBlocks(guide, "output");
+        assertThat(expectedBlocks).anyMatch(block -> block.contains("unreachable"));
+        assertThat(output)
+                .containsPattern(expectedBlocks.stream()
+                        .map(block -> Pattern.quote(block).replace("...", "\\E.*\\Q"))
+                        .collect(Collectors.joining("(?s:.*)")));
+    }
+
+    private static List<String> findBlocks(String markdown, String language) {
+        return Pattern.compile("(?ms)^```" + language + "\n(.*?)^```")
+                .matcher(markdown)
+                .results()
+                .map(block -> block.group(1))
+                .toList();
+    }
+}
