@@ -4,12 +4,17 @@ import java.io.IOException;
 import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.hopproof.core.policy.Policy;
 import org.hopproof.net.Environment;
+import org.hopproof.node.budget.BudgetSettings;
+import org.hopproof.node.host.Host;
+import org.hopproof.node.host.Node;
 import org.hopproof.node.verifier.VerifierSettings;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,13 +22,19 @@ import org.slf4j.LoggerFactory;
 /**
  * Has the JIT compiler compile the hot path before real traffic needs it, by loading a {@link PrivateFederation} until
  * the compiler goes quiet or the time is up. A failure costs only the warm-up. Thread-safe.
+ *
+ * <p>Each round has a new federation. The compiler omits branches that it has not seen taken, and those for a first
+ * connection, an empty cache or a growing table would otherwise run only before profiling has begun.
  */
 final class WarmUp implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
     private static final int NON_MEMBER_COUNT = 800;
-    private static final long POLL_MILLIS = 250;
-    private static final long QUIET_COMPILATION_MILLIS = POLL_MILLIS / 10;
+    private static final long ROUND_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long QUIET_COMPILATION_MILLIS = 500;
     private static final long MIN_DECIDED_COUNT = 100_000;
+
+    /** Lets links become public although the federation is small. */
+    private static final BudgetSettings CORE_BUDGET = new BudgetSettings(32, 8, 100, null);
 
     private final Duration timeLimit;
     private final VerifierSettings settings;
@@ -55,9 +66,9 @@ final class WarmUp implements AutoCloseable {
         LOG.info("warming up on a private federation for at most {} s", timeLimit.toSeconds());
         try {
             long startNanos = System.nanoTime();
-            long decidedCount = runLoad();
+            long decidedCount = runRounds();
             LOG.info("warmed up with {} verdicts in {} ms", decidedCount, (System.nanoTime() - startNanos) / 1_000_000);
-        } catch (IOException | ExecutionException | InterruptedException | TimeoutException | RuntimeException e) {
+        } catch (IOException | ExecutionException | InterruptedException | RuntimeException e) {
             LOG.warn("the warm-up failed, so the first updates may be slow: {}", e.toString());
         } finally {
             finished.complete(null);
@@ -65,24 +76,42 @@ final class WarmUp implements AutoCloseable {
     }
 
     /** Returns the number of Valid and Invalid verdicts. */
-    long runLoad() throws IOException, ExecutionException, InterruptedException, TimeoutException {
+    private long runRounds() throws IOException, ExecutionException, InterruptedException {
         long endNanos = System.nanoTime() + timeLimit.toNanos();
+        long decidedCount = 0;
+        long compilationMillis;
+        do {
+            long previousMillis = readCompilationMillis();
+            decidedCount += runRound(endNanos);
+            compilationMillis = readCompilationMillis() - previousMillis;
+        } while (endNanos - System.nanoTime() > ROUND_NANOS / 2
+                && closed.getCount() > 0
+                && (compilationMillis > QUIET_COMPILATION_MILLIS || decidedCount < MIN_DECIDED_COUNT));
+        return decidedCount;
+    }
+
+    private long runRound(long endNanos) throws IOException, ExecutionException, InterruptedException {
         try (PrivateFederation federation =
                 new PrivateFederation(WarmUpTopology.createPolicies(), NON_MEMBER_COUNT, settings, environment)) {
-            federation.getDaemon().whenReady().get(endNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+            Host host = federation.getDaemon().getHost();
+            host.whenReady().get(endNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+            WarmUpTopology.getCoreAsns()
+                    .forEach(asn -> getNode(host, asn).getBudget().setSettings(CORE_BUDGET));
             try (WarmUpLoad load = new WarmUpLoad(federation)) {
-                long previousMillis = readCompilationMillis();
-                while (endNanos - System.nanoTime() > 0 && !closed.await(POLL_MILLIS, TimeUnit.MILLISECONDS)) {
-                    long millis = readCompilationMillis();
-                    if (millis - previousMillis < QUIET_COMPILATION_MILLIS
-                            && load.getDecidedCount() >= MIN_DECIDED_COUNT) {
-                        break;
-                    }
-                    previousMillis = millis;
-                }
+                long halfNanos = Math.min(ROUND_NANOS, endNanos - System.nanoTime()) / 2;
+                closed.await(halfNanos, TimeUnit.NANOSECONDS);
+                Policy changed = WarmUpTopology.createChangedPolicy();
+                getNode(host, changed.asn()).getProver().setPolicy(changed);
+                closed.await(halfNanos, TimeUnit.NANOSECONDS);
                 return load.getDecidedCount();
             }
+        } catch (TimeoutException timeIsUp) {
+            return 0;
         }
+    }
+
+    private static Node getNode(Host host, int asn) {
+        return Objects.requireNonNull(host.findNode(asn));
     }
 
     private static long readCompilationMillis() {

@@ -20,6 +20,7 @@ import org.hopproof.node.budget.BudgetState;
 final class WarmUpLoad implements AutoCloseable {
     private static final int WINDOW_SIZE = 4096;
     private static final int MAX_BURST_SIZE = 2048;
+    private static final int CONNECT_INTERVAL_MILLIS = 300;
     private static final int ROUTE_IDS_PER_VERIFIER = 128;
 
     private final Transport transport = new Transport("warm-up-load", 1, Transport.Interceptor.NONE);
@@ -40,10 +41,12 @@ final class WarmUpLoad implements AutoCloseable {
                 .map(network -> BudgetState.derive(network.keys().toBytes()).createLinkTokens(network.asn(), neighbors))
                 .toArray(long[][]::new);
         List<ClientProfile> profiles = federation.getProfiles();
-        eventLoop.execute(() -> openSessions(profiles));
+        eventLoop.scheduleWithFixedDelay(
+                () -> openSessions(profiles), 0, CONNECT_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         eventLoop.scheduleWithFixedDelay(this::sendBurst, 1, 1, TimeUnit.MILLISECONDS);
     }
 
+    /** Earlier connections stay open, with their watched routes. */
     private void openSessions(List<ClientProfile> profiles) {
         ClientProfile first = profiles.get(0);
         StreamClient client = new StreamClient(
@@ -86,7 +89,7 @@ final class WarmUpLoad implements AutoCloseable {
         for (int index = 1; index < update.pathLength; index++) {
             int sender = update.path[index];
             int receiver = update.path[index - 1];
-            if (sender != receiver) {
+            if (sender != receiver && sender >= 1 && sender <= tokens.length) {
                 LinkTokens.attachToken(update, sender, LinkTokens.EXPORT_MARKER, tokens[sender - 1][receiver]);
                 LinkTokens.attachToken(update, receiver, LinkTokens.IMPORT_MARKER, tokens[receiver - 1][sender]);
             }

@@ -44,6 +44,16 @@ final class WarmUpTopology {
                 .toList();
     }
 
+    static IntStream getCoreAsns() {
+        return IntStream.rangeClosed(1, CORE_COUNT);
+    }
+
+    /** Returns the policy of the first transit network without one of its providers. */
+    static Policy createChangedPolicy() {
+        Policy policy = createPolicies().get(CORE_COUNT);
+        return new Policy(policy.asn(), new int[] {policy.providers()[0]}, policy.peers(), policy.customers());
+    }
+
     /** Fills the cleared {@code update} with a route of any role, leaked one time in ten, and returns its verifier. */
     static int drawRoute(SplittableRandom random, Update update) {
         // The chain runs from the verifier up to the core and down to the origin.
@@ -60,7 +70,9 @@ final class WarmUpTopology {
             update.addAsn(origin);
         }
         if (random.nextInt(10) == 0) {
-            update.addAsn(getProvider(origin, transit == getProvider(origin, 0) ? 1 : 0));
+            int otherProvider = getProvider(origin, transit == getProvider(origin, 0) ? 1 : 0);
+            update.addAsn(otherProvider);
+            addIrregularHops(random, otherProvider, update);
         }
         Role role = verifier > CORE_COUNT ? Role.PROVIDER : core == top ? Role.CUSTOMER : Role.PEER;
         int variant = random.nextInt(16);
@@ -70,6 +82,26 @@ final class WarmUpTopology {
         update.prefixLength = update.ipVersion == 0 ? 0 : 24;
         update.prefixHigh = update.ipVersion == 0 ? 0 : random.nextLong() << 40;
         return verifier;
+    }
+
+    /** Adds what is rare in a real table: a long path, an ASN that runs no node, a link that nobody lists, AS 0. */
+    private static void addIrregularHops(SplittableRandom random, int lastAsn, Update update) {
+        switch (random.nextInt(40)) {
+            case 0 -> update.addAsn(MEMBER_COUNT + 1);
+            case 1 -> update.addAsn(0);
+            case 2 -> {
+                update.pathLength = 0;
+                update.addAsn(MEMBER_COUNT - random.nextInt(4));
+                update.addAsn(MEMBER_COUNT - 4 - random.nextInt(40));
+            }
+            case 3, 4, 5 -> {
+                int core = climbToCore(random, lastAsn, update);
+                for (int count = random.nextInt(16); count > 0; count--) {
+                    update.addAsn(1 + (core + count) % CORE_COUNT);
+                }
+            }
+            default -> {}
+        }
     }
 
     private static int climbToCore(SplittableRandom random, int start, Update update) {
