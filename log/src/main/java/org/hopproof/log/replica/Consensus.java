@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -33,12 +34,15 @@ import org.hopproof.log.wire.RpcException;
 import org.hopproof.net.Clock;
 import org.hopproof.net.Fingerprint;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A replica's Raft node and its message transport. The node does not exist until {@link #activate} is called, so a
  * recovering replica cannot vote, acknowledge or confirm a leader. Thread-safe.
  */
 final class Consensus implements Transport, AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Consensus.class);
     private static final int MAX_UNACKNOWLEDGED_MESSAGE_COUNT = 64;
     private static final long COMMIT_TIMEOUT_SECONDS = 10;
 
@@ -53,6 +57,7 @@ final class Consensus implements Transport, AutoCloseable {
     private final VoteFence fence = new VoteFence();
     private final Map<RaftEndpoint, AtomicInteger> unacknowledgedCounts = new ConcurrentHashMap<>();
     private volatile @Nullable RaftNode node;
+    private @Nullable RaftEndpoint loggedLeader;
 
     /** {@code stopped} fails on a fatal error, and completes when this replica is removed from the group. */
     Consensus(
@@ -99,6 +104,14 @@ final class Consensus implements Transport, AutoCloseable {
             reportFailure(new IOException("the Raft node failed"));
         } else if (report.getStatus() == RaftNodeStatus.TERMINATED) {
             stopped.complete(null);
+        } else if (!Objects.equals(report.getTerm().getLeaderEndpoint(), loggedLeader)) {
+            loggedLeader = report.getTerm().getLeaderEndpoint();
+            LOGGER.info(
+                    "term {}: the leader is {}",
+                    report.getTerm().getTerm(),
+                    loggedLeader == null
+                            ? "unknown"
+                            : Peer.toRecord(loggedLeader).address());
         }
     }
 

@@ -49,7 +49,8 @@ public final class LogReplica implements AutoCloseable {
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
     private final Fingerprint self;
     private final DataDirectory data;
-    private final Transport transport;
+    private final Transport clientTransport;
+    private final Transport replicaTransport;
     private final DirectoryFeed feed;
     private final DirectoryStateMachine stateMachine;
     private final Recovery recovery;
@@ -63,9 +64,10 @@ public final class LogReplica implements AutoCloseable {
         self = identity.getFingerprint();
         data = DataDirectory.open(config.dataDirectory(), federation, internals.syncer());
         history = data.history();
-        transport = new Transport(
-                "log-io", Math.min(4, 1 + Runtime.getRuntime().availableProcessors()), environment.interceptor());
-        PeerConnections peers = new PeerConnections(transport, identity);
+        int clientThreadCount = Math.min(4, Runtime.getRuntime().availableProcessors());
+        clientTransport = new Transport("log-clients", clientThreadCount, environment.interceptor());
+        replicaTransport = new Transport("log-replicas", 1, environment.interceptor());
+        PeerConnections peers = new PeerConnections(replicaTransport, identity);
         feed = new DirectoryFeed(Directory.createEmpty(federation), history);
         stateMachine = new DirectoryStateMachine(feed, history, stopped::completeExceptionally);
         HostRecord record = federation.replicas().stream()
@@ -113,7 +115,12 @@ public final class LogReplica implements AutoCloseable {
         Identity identity = Identity.load(config.identityFile());
         LogReplica replica = new LogReplica(config, environment, internals, identity);
         try {
-            RpcServer.listen(replica.transport, config.listen(), identity, key -> new ReplicaSession(replica, key));
+            RpcServer.listen(
+                    replica.clientTransport,
+                    replica.replicaTransport.getNextEventLoop(),
+                    config.listen(),
+                    identity,
+                    key -> new ReplicaSession(replica, key));
         } catch (IOException | RuntimeException e) {
             replica.close();
             throw e;
@@ -255,7 +262,8 @@ public final class LogReplica implements AutoCloseable {
     @Override
     public void close() {
         stopped.complete(null);
-        transport.close();
+        clientTransport.close();
+        replicaTransport.close();
         consensus.close();
         reader.shutdown();
         verifier.shutdown();

@@ -26,6 +26,9 @@ abstract class FrameHandler extends ByteToMessageDecoder {
 
     final Channel channel;
 
+    /** While set, input is buffered and not decoded. */
+    boolean isPaused;
+
     FrameHandler(Channel channel) {
         this.channel = channel;
     }
@@ -47,7 +50,7 @@ abstract class FrameHandler extends ByteToMessageDecoder {
             input.skipBytes(input.readableBytes());
             return;
         }
-        if (input.readableBytes() < HEADER_LENGTH) {
+        if (isPaused || input.readableBytes() < HEADER_LENGTH) {
             return;
         }
         int length = input.getInt(input.readerIndex());

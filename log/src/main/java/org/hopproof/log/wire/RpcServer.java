@@ -5,8 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.handler.stream.ChunkedWriteHandler;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -26,6 +30,9 @@ import org.slf4j.LoggerFactory;
 /**
  * A replica's side of the connections. TLS accepts any client key, because a host that is not yet bound is not in the
  * directory; until its session is authorized, a connection may send only small frames and is closed after a timeout.
+ *
+ * <p>Another replica's connection moves to a separate event loop after its handshake, so that hosts cannot delay
+ * heartbeats.
  */
 public final class RpcServer extends FrameHandler {
     /** The limit on a host's request. */
@@ -52,34 +59,43 @@ public final class RpcServer extends FrameHandler {
     private static final int MAX_UNAUTHORIZED_PAYLOAD_LENGTH = 256;
     private static final int MAX_UNAUTHORIZED_COUNT = 4096;
     private static final int MAX_CLIENT_PENDING_COUNT = 32;
+    private static final int MIN_QUEUED_RESPONSE_LENGTH = 256 << 10;
     private static final long AUTHORIZATION_TIMEOUT_SECONDS = 20;
     private static final long PROGRESS_INTERVAL_MILLIS = 300;
 
-    private final Function<Fingerprint, Session> sessions;
-    private final AtomicInteger unauthorizedCount;
+    /** What the connections of one listener share. */
+    private record Listener(
+            Function<Fingerprint, Session> sessions,
+            EventLoop replicaLoop,
+            AtomicInteger unauthorizedCount,
+            TransferQueue transfers) {}
+
+    private final Listener listener;
     private @Nullable Session session;
-    private boolean isCountedAsUnauthorized = true;
+    private volatile boolean isCountedAsUnauthorized = true;
     private int pendingCount;
     private boolean isProgressScheduled;
 
-    private RpcServer(Channel channel, Function<Fingerprint, Session> sessions, AtomicInteger unauthorizedCount) {
+    private RpcServer(Channel channel, Listener listener) {
         super(channel);
-        this.sessions = sessions;
-        this.unauthorizedCount = unauthorizedCount;
+        this.listener = listener;
     }
 
     public static Channel listen(
-            Transport transport, Address address, Identity identity, Function<Fingerprint, Session> sessions)
+            Transport transport,
+            EventLoop replicaLoop,
+            Address address,
+            Identity identity,
+            Function<Fingerprint, Session> sessions)
             throws IOException {
         SslContext tls = PinnedTls.createServerContext(identity, fingerprint -> true);
-        AtomicInteger unauthorizedCount = new AtomicInteger();
-        return transport.listen(
-                address, channel -> new RpcServer(channel, sessions, unauthorizedCount).acceptConnection(tls));
+        Listener listener = new Listener(sessions, replicaLoop, new AtomicInteger(), new TransferQueue());
+        return transport.listen(address, channel -> new RpcServer(channel, listener).acceptConnection(tls));
     }
 
     private void acceptConnection(SslContext tls) {
         channel.closeFuture().addListener(ignored -> releaseUnauthorizedCount());
-        if (unauthorizedCount.incrementAndGet() > MAX_UNAUTHORIZED_COUNT) {
+        if (listener.unauthorizedCount().incrementAndGet() > MAX_UNAUTHORIZED_COUNT) {
             channel.close();
             return;
         }
@@ -87,6 +103,28 @@ public final class RpcServer extends FrameHandler {
         var timeout = channel.eventLoop()
                 .schedule(this::closeIfUnauthorized, AUTHORIZATION_TIMEOUT_SECONDS, TimeUnit.SECONDS);
         channel.closeFuture().addListener(ignored -> timeout.cancel(false));
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof SslHandshakeCompletionEvent handshake
+                && handshake.isSuccess()
+                && session == null
+                && getSession().getAccess() == Access.REPLICA) {
+            releaseUnauthorizedCount();
+            isPaused = true;
+            channel.deregister()
+                    .addListener(deregistered -> listener.replicaLoop()
+                            .register(channel)
+                            .addListener(registered -> {
+                                isPaused = !registered.isSuccess();
+                                if (registered.isSuccess()) {
+                                    channel.pipeline()
+                                            .context(ChunkedWriteHandler.class)
+                                            .fireChannelRead(Unpooled.EMPTY_BUFFER);
+                                }
+                            }));
+        }
     }
 
     private void closeIfUnauthorized() {
@@ -98,14 +136,14 @@ public final class RpcServer extends FrameHandler {
     private void releaseUnauthorizedCount() {
         if (isCountedAsUnauthorized) {
             isCountedAsUnauthorized = false;
-            unauthorizedCount.decrementAndGet();
+            listener.unauthorizedCount().decrementAndGet();
         }
     }
 
     private Session getSession() {
         if (session == null) {
             try {
-                Session opened = sessions.apply(PinnedTls.getPeerFingerprint(channel));
+                Session opened = listener.sessions().apply(PinnedTls.getPeerFingerprint(channel));
                 channel.closeFuture().addListener(ignored -> opened.closeSession());
                 session = opened;
             } catch (SSLPeerUnverifiedException e) {
@@ -154,7 +192,13 @@ public final class RpcServer extends FrameHandler {
             releaseUnauthorizedCount();
         }
         if (failure == null) {
-            writeFrame(requestId, RpcException.Code.OK, payload).addListener(ignored -> pendingCount--);
+            if (payload.readableBytes() < MIN_QUEUED_RESPONSE_LENGTH
+                    || getSession().getAccess() == Access.REPLICA) {
+                writePayload(requestId, payload);
+            } else {
+                scheduleProgress();
+                listener.transfers().addTransfer(channel, () -> writePayload(requestId, payload));
+            }
             return;
         }
         RpcException refusal = RpcException.from(failure);
@@ -165,6 +209,10 @@ public final class RpcServer extends FrameHandler {
                         channel.close();
                     }
                 });
+    }
+
+    private ChannelFuture writePayload(int requestId, ByteBuf payload) {
+        return writeFrame(requestId, RpcException.Code.OK, payload).addListener(ignored -> pendingCount--);
     }
 
     private void scheduleProgress() {

@@ -44,6 +44,9 @@ class RecoveryTest {
         group.readFrom(2);
         group.saveDisk(1);
         group.cutLinks(2, 0, 1);
+        // While it still leads, replica 2 would store the client's first attempt at entry 11.
+        TestGroup.waitUntil(
+                "replica 2 is not the leader", () -> !group.getReplica(2).isLeader());
         group.listAsns(11, 110);
         group.stop(0, 1);
         group.restoreDisk(1);
