@@ -29,7 +29,11 @@ public final class Json {
     /** Reads {@code file} with {@code mapper}; a syntax or mapping error becomes a {@link BadInputException}. */
     public static <T> T readFile(ObjectMapper mapper, Path file, Class<T> type) throws IOException {
         try {
-            return mapper.readValue(Files.readString(file).replaceFirst("^\uFEFF", ""), type);
+            T value = mapper.readValue(Files.readString(file).replaceFirst("^\uFEFF", ""), type);
+            if (value == null) {
+                throw new BadInputException(file + ": expected an object, found null");
+            }
+            return value;
         } catch (JacksonException e) {
             throw new BadInputException(file + ": " + describeError(e), e);
         }
