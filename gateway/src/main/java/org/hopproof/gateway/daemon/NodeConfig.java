@@ -50,7 +50,7 @@ public final class NodeConfig {
     public int threads;
 
     /** The longest time spent compiling the hot path before the host reports ready; 0 skips the warm-up. */
-    public int warmUpSeconds = 6;
+    public int warmUpSeconds = 25;
 
     public BudgetSettings budget = BudgetSettings.DEFAULT;
     public VerifierSettings verifier = VerifierSettings.DEFAULT;

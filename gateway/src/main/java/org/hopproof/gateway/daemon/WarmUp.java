@@ -29,8 +29,8 @@ import org.slf4j.LoggerFactory;
 final class WarmUp implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
     private static final int NON_MEMBER_COUNT = 800;
-    private static final long ROUND_NANOS = TimeUnit.SECONDS.toNanos(1);
-    private static final long QUIET_COMPILATION_MILLIS = 500;
+    private static final long ROUND_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long QUIET_COMPILATION_MILLIS = 400;
     private static final long MIN_DECIDED_COUNT = 100_000;
 
     /** Lets links become public although the federation is small. */
