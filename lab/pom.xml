@@ -22,4 +22,17 @@
       <version>2.2.2</version>
     </dependency>
   </dependencies>
+
+  <build>
+    <resources>
+      <!-- A lab starts its daemons with the options that production uses. -->
+      <resource>
+        <directory>../packaging/conf</directory>
+        <targetPath>org/hopproof/lab/cluster</targetPath>
+        <includes>
+          <include>*.jvm.options</include>
+        </includes>
+      </resource>
+    </resources>
+  </build>
 </project>

@@ -33,7 +33,7 @@ public final class BenchOptions {
             names = "--warm-up",
             paramLabel = "SECONDS",
             description = "Load generator warm-up before each phase, on unmeasured verifiers (default: 2).")
-    private double warmUpSeconds = 2;
+    private double warmUpSeconds = 5;
 
     public BenchParameters createParameters(Scenario scenario, long seed) {
         BenchParameters parameters = new BenchParameters(scenario);

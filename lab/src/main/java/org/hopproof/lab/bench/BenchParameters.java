@@ -48,7 +48,7 @@ public final class BenchParameters {
     public Questioning questioning = VerifierSettings.DEFAULT.questioning();
 
     /** The length of the load generator's warm-up before each phase. */
-    public double warmUpSeconds = 2;
+    public double warmUpSeconds = 5;
 
     /** Whether hub-change is repeated in a second lab whose verifiers refresh a changed network's answers at once. */
     public boolean hasControl = true;

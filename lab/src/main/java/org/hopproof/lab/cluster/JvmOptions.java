@@ -1,10 +1,17 @@
 package org.hopproof.lab.cluster;
 
+import com.sun.management.OperatingSystemMXBean;
 import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
 
 /** The JVM options of every daemon that a lab or a deployment starts. */
@@ -23,6 +30,9 @@ public final class JvmOptions {
     /** A directory entry in a mirror or a replica, with the log entries that built it. */
     private static final long HEAP_PER_LISTED_ASN = 8 * 1024;
 
+    /** From this size on, a host touches its whole heap at the start, so that a reset meets no page fault. */
+    private static final int MIN_PRETOUCH_ASN_COUNT = 10_000;
+
     private JvmOptions() {}
 
     /**
@@ -36,22 +46,42 @@ public final class JvmOptions {
         long heapBytes = (kind == ProcessKind.HOST ? BASE_HOST_HEAP : BASE_REPLICA_HEAP)
                 + HEAP_PER_NETWORK * networkCount
                 + HEAP_PER_LISTED_ASN * listedAsnCount;
-        List<String> command = new ArrayList<>(List.of(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+        List<String> command = new ArrayList<>();
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.addAll(readOptions("compiler.jvm.options"));
+        command.addAll(readOptions("daemon.jvm.options"));
+        command.addAll(List.of(
                 "-Xmx" + heapBytes / MIB + "m",
-                "-XX:InitialRAMPercentage=0",
-                "-XX:+UseG1GC",
-                "-XX:MaxGCPauseMillis=20",
-                "-XX:+UseTransparentHugePages",
                 "-XX:ActiveProcessorCount=" + coreCount,
-                "-XX:+ExitOnOutOfMemoryError",
-                "--enable-native-access=ALL-UNNAMED",
-                "-Dio.netty.leakDetection.level=disabled",
-                "-Dorg.slf4j.simpleLogger.showDateTime=true",
-                "-Dorg.slf4j.simpleLogger.dateTimeFormat=HH:mm:ss.SSS"));
+                "--enable-native-access=ALL-UNNAMED"));
+        if (kind == ProcessKind.HOST
+                && listedAsnCount >= MIN_PRETOUCH_ASN_COUNT
+                && 2 * heapBytes <= getMemoryShare(coreCount)) {
+            command.addAll(List.of("-Xms" + heapBytes / MIB + "m", "-XX:+AlwaysPreTouch"));
+        } else {
+            command.add("-XX:InitialRAMPercentage=0");
+        }
         command.addAll(options.jvmOptions);
         command.addAll(List.of("-cp", options.classPath, options.mainClass));
         return command;
+    }
+
+    private static List<String> readOptions(String resourceName) {
+        try (InputStream input = Objects.requireNonNull(JvmOptions.class.getResourceAsStream(resourceName))) {
+            return new String(input.readAllBytes(), StandardCharsets.UTF_8)
+                    .lines()
+                    .filter(line -> !line.isBlank() && !line.startsWith("#"))
+                    .map(line -> line.replace("\"", ""))
+                    .toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static long getMemoryShare(int coreCount) {
+        long totalBytes =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        return totalBytes * coreCount / Math.max(coreCount, Runtime.getRuntime().availableProcessors());
     }
 
     /** Returns the class path of this process, valid in any working directory. */

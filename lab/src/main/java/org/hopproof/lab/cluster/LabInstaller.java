@@ -17,6 +17,11 @@ import org.hopproof.net.FileTrees;
 
 /** Fills a lab's directory, from a topology or from provisioned process directories. It starts nothing. */
 record LabInstaller(LabFiles files, LabOptions options) {
+    /** A smaller lab cannot offer the load that needs compiled code, and should start quickly. */
+    private static final int MIN_FULL_WARM_UP_SIZE = 1_000;
+
+    private static final int SHORT_WARM_UP_SECONDS = 3;
+
     private static final String LOOPBACK = "127.0.0.1";
     private static final int MAX_HOST_COUNT = 256;
     private static final int MAX_REPLICA_CORE_COUNT = 8;
@@ -77,7 +82,9 @@ record LabInstaller(LabFiles files, LabOptions options) {
         TopologyFiles.writePolicies(topology, files.getTopologyFile());
         Roster roster = new Provisioner(files.directory(), topology, null, (host, config) -> {
                     config.threads = options.hostThreadCount;
-                    config.warmUpSeconds = options.hasWarmUp ? config.warmUpSeconds : 0;
+                    config.warmUpSeconds = !options.hasWarmUp
+                            ? 0
+                            : topology.getSize() < MIN_FULL_WARM_UP_SIZE ? SHORT_WARM_UP_SECONDS : config.warmUpSeconds;
                     options.hostConfigurer.accept(host, config);
                 })
                 .provision(hosts, replicas);
