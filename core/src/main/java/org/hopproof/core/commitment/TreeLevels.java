@@ -9,10 +9,10 @@ import org.hopproof.core.crypto.Sha256;
 final class TreeLevels {
     /**
      * The number of children of a node. It is part of the format, so all members must agree on it. 3 fills the two
-     * SHA-256 blocks that a node costs anyway: it verifies and builds faster, with longer openings. Change it only
-     * before a federation exists. See journal/commitment-tree.md.
+     * SHA-256 blocks that a node costs anyway: it verifies and builds faster than 2, with longer openings.
+     * See journal/commitment-tree.md.
      */
-    static final int ARITY = 2;
+    static final int ARITY = 3;
 
     static final int CHILDREN_LENGTH = ARITY * Sha256.LENGTH;
 
