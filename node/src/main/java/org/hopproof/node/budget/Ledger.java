@@ -29,7 +29,10 @@ final class Ledger implements Closeable {
      */
     private static final long COMMIT_DELAY_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
 
-    private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+    /** Under load, back-to-back commits would spend a core on the disk and on waking the event loops. */
+private static final long MIN_COMMIT_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(1_500);
+
+private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long CLOCK_SAVE_INTERVAL_MILLIS = TimeUnit.MINUTES.toMillis(1);
     private static final Logger LOGGER = LoggerFactory.getLogger(Ledger.class);
 
@@ -115,6 +118,7 @@ final class Ledger implements Closeable {
     }
 
     private void runCommitLoop() {
+long commitNanos = System.nanoTime();
         while (!isClosed) {
             if (barriers.isEmpty()) {
                 LockSupport.parkNanos(IDLE_TIMEOUT_NANOS);
@@ -122,6 +126,8 @@ final class Ledger implements Closeable {
             Barrier first = barriers.peek();
             if (first != null) {
                 waitUntil(first.arrivalNanos() + COMMIT_DELAY_NANOS);
+waitUntil(commitNanos + MIN_COMMIT_INTERVAL_NANOS);
+commitNanos = System.nanoTime();
             }
             commitPending();
         }
