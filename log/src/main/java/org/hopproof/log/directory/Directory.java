@@ -27,6 +27,7 @@ public final class Directory {
     // Columns of networks, so that the verifier's lookups touch one cache line each.
     final int[] asns;
     final int[] epochs;
+    final int[] leafCounts;
     final int[] hostIndices;
     final int memberCount;
 
@@ -40,6 +41,7 @@ public final class Directory {
         networks = editor.buildNetworks();
         asns = editor.buildColumn(base -> base.asns, NetworkRecord::asn);
         epochs = editor.buildColumn(base -> base.epochs, NetworkRecord::getEpoch);
+        leafCounts = editor.buildColumn(base -> base.leafCounts, NetworkRecord::leafCount);
         hostIndices = editor.buildColumn(base -> base.hostIndices, NetworkRecord::hostIndex);
     }
 
@@ -53,6 +55,7 @@ public final class Directory {
         hosts = new HostTable();
         asns = new int[0];
         epochs = asns;
+        leafCounts = asns;
         hostIndices = asns;
         memberCount = 0;
     }
@@ -114,7 +117,7 @@ public final class Directory {
     }
 
     public int getLeafCount(int index) {
-        return networks[index].leafCount();
+        return leafCounts[index];
     }
 
     /** Returns the current root, which is empty when {@link #getEpoch} is 0. */

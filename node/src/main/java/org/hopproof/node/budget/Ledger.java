@@ -30,9 +30,9 @@ final class Ledger implements Closeable {
     private static final long COMMIT_DELAY_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
 
     /** Under load, back-to-back commits would spend a core on the disk and on waking the event loops. */
-private static final long MIN_COMMIT_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(1_500);
+    private static final long MIN_COMMIT_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(1_500);
 
-private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long CLOCK_SAVE_INTERVAL_MILLIS = TimeUnit.MINUTES.toMillis(1);
     private static final Logger LOGGER = LoggerFactory.getLogger(Ledger.class);
 
@@ -118,7 +118,7 @@ private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
     }
 
     private void runCommitLoop() {
-long commitNanos = System.nanoTime();
+        long commitNanos = System.nanoTime();
         while (!isClosed) {
             if (barriers.isEmpty()) {
                 LockSupport.parkNanos(IDLE_TIMEOUT_NANOS);
@@ -126,8 +126,8 @@ long commitNanos = System.nanoTime();
             Barrier first = barriers.peek();
             if (first != null) {
                 waitUntil(first.arrivalNanos() + COMMIT_DELAY_NANOS);
-waitUntil(commitNanos + MIN_COMMIT_INTERVAL_NANOS);
-commitNanos = System.nanoTime();
+                waitUntil(commitNanos + MIN_COMMIT_INTERVAL_NANOS);
+                commitNanos = System.nanoTime();
             }
             commitPending();
         }

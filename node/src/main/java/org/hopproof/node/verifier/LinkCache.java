@@ -22,6 +22,9 @@ final class LinkCache {
     /** A table this small may grow even when the host's memory limit is reached. */
     private static final int GUARANTEED_CAPACITY = 1 << 9;
 
+    /** A smaller table stays half empty, because each further probe is a cache miss. */
+    private static final int DENSE_CAPACITY = 1 << 17;
+
     private static final int INITIAL_CAPACITY = 16;
     private static final int STRIDE = 6;
 
@@ -51,6 +54,9 @@ final class LinkCache {
     private int size;
     private int maxSize;
 
+    @SuppressWarnings("unused") // Written so that the compiler keeps the loads.
+    private long prefetchSink;
+
     /** Without {@code memoryLimit} the cache is a temporary one, and its memory is not counted. */
     LinkCache(@Nullable MemoryLimit memoryLimit) {
         this.memoryLimit = memoryLimit;
@@ -67,6 +73,12 @@ final class LinkCache {
 
     static int getAsn(long key, int end) {
         return (int) (end == 0 ? key >> 32 : key);
+    }
+
+    /** Starts loading the home entry of {@code key}. With no branch on the data, several such loads overlap. */
+    void prefetch(long key) {
+        int entry = getHomeEntry(key);
+        prefetchSink += table[entry] + table[entry + STRIDE - 1];
     }
 
     int find(long key) {
@@ -145,11 +157,15 @@ final class LinkCache {
         table[entry + ENDS + end] = (long) epoch << 32 | (table[entry + ENDS + end] & INDEX_MASK) | state;
     }
 
+    private int getHomeEntry(long key) {
+        long mixed = key * HASH_MULTIPLIER;
+        return (int) (((mixed ^ (mixed >>> 32)) * HASH_MULTIPLIER) >>> hashShift) * STRIDE;
+    }
+
     /** Returns the entry of {@code key}, or the empty entry at which it belongs. */
     private int probe(long key) {
         long[] entries = table;
-        long mixed = key * HASH_MULTIPLIER;
-        int entry = (int) (((mixed ^ (mixed >>> 32)) * HASH_MULTIPLIER) >>> hashShift) * STRIDE;
+        int entry = getHomeEntry(key);
         while (entries[entry] != key && entries[entry] != 0) {
             entry = entry + STRIDE == entries.length ? 0 : entry + STRIDE;
         }
@@ -173,7 +189,7 @@ final class LinkCache {
         long[] old = table;
         table = new long[capacity * STRIDE];
         hashShift = Long.SIZE - Integer.numberOfTrailingZeros(capacity);
-        maxSize = capacity - capacity / 4;
+        maxSize = capacity < DENSE_CAPACITY ? capacity / 2 : capacity - capacity / 4;
         size = 0;
         int parity = ThreadLocalRandom.current().nextInt(2);
         for (int entry = 0; entry < old.length; entry += STRIDE) {

@@ -105,6 +105,9 @@ final class PathEvaluator {
         LinkCache cache = request.getCache();
         int[] asns = request.path.asns;
         int hopCount = request.path.getHopCount();
+        for (int hop = 0; hop < hopCount; hop++) {
+            cache.prefetch(LinkCache.getKey(asns[hop], asns[hop + 1]));
+        }
         result.asns[0] = asns[0];
         for (int hop = 0; hop < hopCount; hop++) {
             int sender = asns[hop];
