@@ -43,3 +43,6 @@ than the promise by the commit latency. The hub's worker fails the run if an ack
   ids as the measured ones, so their pushed verdicts were checked against other paths.
 - The two halves of `reset-failure` also shared route ids, so a route could replace another before its verdict. A test that
   adds up decided and missed updates found it, 6 short of 2,218.
+- `hub-change` first sent its other traffic through the threads that also check 1,285,000 pushed verdicts within 2 s. Its
+  p99 was 344 ms beside a p90 of 3 ms. The traffic now has its own threads and connections. The repeat ran at a load
+  average above 100, so how much of that stall was the load generator's is not established.

@@ -16,8 +16,9 @@ import org.hopproof.lab.topology.UpdatePlan;
 import org.hopproof.lab.workload.Workload.Operation;
 
 /**
- * A hub removes one provider while many watched routes cross it. Three phases share the routers' sessions: loading the
- * routes, everyday traffic alone, and everyday traffic during the change. Each instance runs one case.
+ * A hub removes one provider while many watched routes cross it. There are three phases: loading the
+ * routes, everyday traffic alone, and everyday traffic during the change. The everyday traffic has its own threads
+ * and connections, so that checking the pushed verdicts does not delay it. Each instance runs one case.
  */
 final class HubChange {
     private static final int WATCHED_ROUTE_COUNT = 5_000_000;
@@ -70,8 +71,8 @@ final class HubChange {
 
         Phase loadingPhase = new Phase(run, name + ", loading", List.of(loading));
         ChangeChecker checker = new ChangeChecker(loadingPhase.checker, schedule, loading.plan());
-        List<Traffic> allTraffic = List.of(loading, before.get(0), before.get(1), during.get(0), during.get(1));
-        try (LoadSession session = new LoadSession(run, allTraffic)) {
+
+        try (LoadSession session = new LoadSession(run, List.of(loading))) {
             session.getDriver().setChangeInspectors(checker::createChangeInspector);
             loadingPhase.inspectorFactory = traffic -> checker::createWatchInspector;
             loadingPhase.sums.put("watched_routes", (long) loading.getSize());
@@ -81,11 +82,12 @@ final class HubChange {
                 Phase phase = new Phase(run, name + ", no change", before);
                 checker.attachTo(phase);
                 phase.action = startNanos -> observeHub(phase, startNanos, seconds, () -> {});
-                phase.run(session);
+                phase.run();
             }
             Phase phase = new Phase(run, name + ", change", during);
             checker.attachTo(phase);
             phase.limits.put("outdated_routes", 0L);
+            phase.limits.put("refused_routes", 0L);
             phase.limits.put("last_route_update_ms", MAX_ROUTE_UPDATE_MILLIS);
             phase.sums.put("unproven_routes_at_start", checker.countUnprovenRoutes());
             phase.action = startNanos -> {
@@ -93,7 +95,7 @@ final class HubChange {
                 observeHub(phase, startNanos, changeSeconds, () -> submitChanges(schedule));
                 checker.checkFinalStates(phase.sums, phase.maxima);
             };
-            phase.run(session);
+            phase.run();
         }
         if (run.cluster.isLocal(initial.asn())) {
             createHubClient().changePolicy(PolicyChange.compare(changed, initial));
