@@ -26,20 +26,30 @@ import org.hopproof.gateway.stream.VerifyClient;
  */
 final class RoutePipeline implements AutoCloseable {
     private static final int MAX_BATCHES_IN_FLIGHT = 8;
+    private static final int FORMAT_THREAD_COUNT = 3;
     private static final int MIN_BATCH_SIZE = 16;
     private static final int MAX_BATCH_SIZE = 1024;
     private static final long TARGET_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
     private static final int MAX_ATTEMPT_COUNT = 4;
     private static final Executor RETRY_EXECUTOR = CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS);
 
+    /** Formatting a result costs more than verifying it, so several batches are formatted at once. */
+    @FunctionalInterface
+    interface Formatter {
+        String formatRoutes(List<Route> routes);
+    }
+
     @FunctionalInterface
     interface Sink {
-        void acceptRoutes(List<Route> routes) throws IOException;
+        void acceptRoutes(List<Route> routes, String text) throws IOException;
     }
 
     private final VerifyClient client;
     private final boolean withEvidence;
+    private final Formatter formatter;
     private final Sink sink;
+    private final ExecutorService formatThreads =
+            Executors.newFixedThreadPool(FORMAT_THREAD_COUNT, new DefaultThreadFactory("format", true));
     private final ExecutorService outputThread =
             Executors.newSingleThreadExecutor(new DefaultThreadFactory("output", true));
     private final Queue<CompletableFuture<Void>> inFlight = new ArrayDeque<>();
@@ -48,7 +58,8 @@ final class RoutePipeline implements AutoCloseable {
     private boolean isFailed;
     private volatile int batchSize = MIN_BATCH_SIZE;
 
-    RoutePipeline(VerifyClient client, boolean withEvidence, Sink sink) {
+    RoutePipeline(VerifyClient client, boolean withEvidence, Formatter formatter, Sink sink) {
+        this.formatter = formatter;
         this.client = client;
         this.withEvidence = withEvidence;
         this.sink = sink;
@@ -76,7 +87,10 @@ final class RoutePipeline implements AutoCloseable {
         CompletableFuture<Void> verified = verifyRoutes(
                         routes.stream().filter(route -> route.request != null).toList(), 1)
                 .thenRun(() -> adjustBatchSize(routes.size(), System.nanoTime() - sentNanos));
-        lastDelivery = lastDelivery.runAfterBothAsync(verified, () -> deliverRoutes(routes), outputThread);
+        CompletableFuture<String> formatted =
+                verified.thenApplyAsync(ignored -> formatter.formatRoutes(routes), formatThreads);
+        lastDelivery = lastDelivery.thenAcceptBothAsync(
+                formatted, (ignored, text) -> deliverRoutes(routes, text), outputThread);
         inFlight.add(lastDelivery);
     }
 
@@ -113,9 +127,9 @@ final class RoutePipeline implements AutoCloseable {
         batchSize = Math.max(MIN_BATCH_SIZE, Math.min(MAX_BATCH_SIZE, size));
     }
 
-    private void deliverRoutes(List<Route> routes) {
+    private void deliverRoutes(List<Route> routes, String text) {
         try {
-            sink.acceptRoutes(routes);
+            sink.acceptRoutes(routes, text);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -130,6 +144,7 @@ final class RoutePipeline implements AutoCloseable {
                 awaitDelivery(lastDelivery);
             }
         } finally {
+            formatThreads.shutdown();
             outputThread.shutdown();
         }
     }

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
+import java.io.StringWriter;
+import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,6 +43,8 @@ import picocli.CommandLine.Spec;
 
 @Command(name = "verify", description = "Verifies one AS path, or every route of a file, and explains each leak.")
 public final class VerifyCommand implements Callable<Integer> {
+    private static final int TYPICAL_RESULT_LENGTH = 768;
+
     @Spec
     private CommandSpec spec;
 
@@ -117,12 +121,14 @@ public final class VerifyCommand implements Callable<Integer> {
     }
 
     private void verifyRoutes(RouteSource source) throws IOException {
-        RoutePrinter printer = new RoutePrinter(spec.commandLine().getOut(), isJson);
         try (Writer evidence = openEvidenceFile();
                 VerifyClient client = new VerifyClient()) {
             RoutePrinter saver = new RoutePrinter(evidence, true);
-            try (RoutePipeline pipeline =
-                    new RoutePipeline(client, evidenceFile != null, routes -> printRoutes(routes, printer, saver))) {
+            try (RoutePipeline pipeline = new RoutePipeline(
+                    client,
+                    evidenceFile != null,
+                    this::formatRoutes,
+                    (routes, text) -> printRoutes(routes, text, saver))) {
                 source.addRoutes(pipeline);
             }
         }
@@ -199,8 +205,22 @@ public final class VerifyCommand implements Callable<Integer> {
                 .asns()[0];
     }
 
+    private String formatRoutes(List<Route> routes) {
+        StringWriter text = new StringWriter(TYPICAL_RESULT_LENGTH * routes.size());
+        try {
+            RoutePrinter printer = new RoutePrinter(text, isJson);
+            for (Route route : routes) {
+                printer.printRoute(route);
+            }
+            printer.flush();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return text.toString();
+    }
+
     /** Runs on the pipeline's output thread. */
-    private void printRoutes(List<Route> routes, RoutePrinter printer, RoutePrinter saver) throws IOException {
+    private void printRoutes(List<Route> routes, String text, RoutePrinter saver) throws IOException {
         for (Route route : routes) {
             Result result = requireNonNull(route.result);
             verdictCounts[result.verdict.ordinal()]++;
@@ -210,10 +230,9 @@ public final class VerifyCommand implements Callable<Integer> {
             if (evidenceFile != null) {
                 saver.saveRoute(route);
             }
-            printer.printRoute(route);
         }
         saver.flush();
-        printer.flush();
+        spec.commandLine().getOut().append(text).flush();
         if (System.out.checkError()) {
             throw new IOException("cannot write to standard output");
         }

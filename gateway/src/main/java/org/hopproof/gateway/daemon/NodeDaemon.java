@@ -4,7 +4,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
@@ -68,7 +67,7 @@ public final class NodeDaemon implements Closeable {
                 threadCount,
                 config.budget,
                 config.verifier);
-        WarmUp warmUp = new WarmUp(Duration.ofSeconds(config.warmUpSeconds), config.verifier, environment);
+        WarmUp warmUp = new WarmUp(config, environment);
         resources.push(warmUp);
         host = Host.start(settings, logClient, environment, warmUp::start);
         resources.push(host);

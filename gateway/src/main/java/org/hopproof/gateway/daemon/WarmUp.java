@@ -15,7 +15,6 @@ import org.hopproof.net.Environment;
 import org.hopproof.node.budget.BudgetSettings;
 import org.hopproof.node.host.Host;
 import org.hopproof.node.host.Node;
-import org.hopproof.node.verifier.VerifierSettings;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,16 +36,16 @@ final class WarmUp implements AutoCloseable {
     private static final BudgetSettings CORE_BUDGET = new BudgetSettings(32, 8, 100, null);
 
     private final Duration timeLimit;
-    private final VerifierSettings settings;
+    private final NodeConfig config;
     private final Environment environment;
     private final CountDownLatch closed = new CountDownLatch(1);
     private final CompletableFuture<Void> finished = new CompletableFuture<>();
     private boolean isStarted;
 
-    /** The daemon's own {@code settings} and {@code environment} keep the compiler's type profiles accurate. */
-    WarmUp(Duration timeLimit, VerifierSettings settings, Environment environment) {
-        this.timeLimit = timeLimit;
-        this.settings = settings;
+    /** The daemon's own {@code config} and {@code environment} keep the compiler's type profiles accurate. */
+    WarmUp(NodeConfig config, Environment environment) {
+        this.config = config;
+        timeLimit = Duration.ofSeconds(config.warmUpSeconds);
         this.environment = environment;
     }
 
@@ -78,11 +77,12 @@ final class WarmUp implements AutoCloseable {
     /** Returns the number of Valid and Invalid verdicts. */
     private long runRounds() throws IOException, ExecutionException, InterruptedException {
         long endNanos = System.nanoTime() + timeLimit.toNanos();
+        RouterWarmUp.Tables tables = RouterWarmUp.encodeTables(config);
         long decidedCount = 0;
         long compilationMillis;
         do {
             long previousMillis = readCompilationMillis();
-            decidedCount += runRound(endNanos);
+            decidedCount += runRound(tables, endNanos);
             compilationMillis = readCompilationMillis() - previousMillis;
         } while (endNanos - System.nanoTime() > ROUND_NANOS / 2
                 && closed.getCount() > 0
@@ -90,14 +90,16 @@ final class WarmUp implements AutoCloseable {
         return decidedCount;
     }
 
-    private long runRound(long endNanos) throws IOException, ExecutionException, InterruptedException {
+    private long runRound(RouterWarmUp.Tables tables, long endNanos) throws IOException, ExecutionException, InterruptedException {
         try (PrivateFederation federation =
-                new PrivateFederation(WarmUpTopology.createPolicies(), NON_MEMBER_COUNT, settings, environment)) {
+                new PrivateFederation(WarmUpTopology.createPolicies(), NON_MEMBER_COUNT, config.verifier, environment)) {
             Host host = federation.getDaemon().getHost();
             host.whenReady().get(endNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
             WarmUpTopology.getCoreAsns()
                     .forEach(asn -> getNode(host, asn).getBudget().setSettings(CORE_BUDGET));
-            try (WarmUpLoad load = new WarmUpLoad(federation)) {
+            try (WarmUpLoad load = new WarmUpLoad(federation);
+                    RouterWarmUp routers = new RouterWarmUp(host)) {
+                routers.sendTables(tables);
                 long halfNanos = Math.min(ROUND_NANOS, endNanos - System.nanoTime()) / 2;
                 closed.await(halfNanos, TimeUnit.NANOSECONDS);
                 Policy changed = WarmUpTopology.createChangedPolicy();

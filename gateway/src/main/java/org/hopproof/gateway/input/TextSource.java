@@ -13,11 +13,14 @@ import org.hopproof.gateway.format.UpdateLine;
 /** The routes of a text stream, one a line. Each line's start decides its format; blanks and comments are skipped. */
 final class TextSource implements UpdateReader.Source {
     /** An opening brace starts a JSON object unless an ASN follows, which makes it an AS_SET. */
-    private static final Pattern JSON_START = Pattern.compile("\\{\\s*(?:[^\\s\\d]|$)|\\[\\s*\\{");
+    private static final Pattern JSON_START = Pattern.compile("\\{\\s*(?:[^\\s\\d]|$)|\\[\\s*(?:\\{|$)");
 
     private final BufferedReader reader;
     private final UpdateLine parsed = new UpdateLine();
     private long lineNumber;
+
+    /** After one JSON line all are JSON, so that a fragment such as {@code 64500,} is not taken for a path. */
+    private boolean isJson;
 
     TextSource(Reader reader) {
         this.reader = new BufferedReader(reader, 1 << 16);
@@ -31,9 +34,9 @@ final class TextSource implements UpdateReader.Source {
             if (line == null) {
                 return false;
             }
-            if (line.indexOf('\0') >= 0) {
-                throw new BadInputException("line " + lineNumber + " of the input holds a NUL byte; expected MRT or"
-                        + " UTF-8 text, either of them plain, gzip or bzip2");
+            if (lineNumber == 1 && line.indexOf('\0') >= 0) {
+                throw new BadInputException("the input is binary data of an unknown format; expected MRT or UTF-8"
+                        + " text, either of them plain, gzip or bzip2");
             }
             record.number = lineNumber;
             record.update = parsed.update;
@@ -56,12 +59,12 @@ final class TextSource implements UpdateReader.Source {
         if (line.isEmpty() || line.startsWith("#")) {
             return false;
         }
-        if (BgpdumpText.matchesLine(line)) {
-            return BgpdumpText.parseLine(line, parsed.update);
-        }
-        if (JSON_START.matcher(line).lookingAt()) {
+        isJson = isJson || JSON_START.matcher(line).lookingAt();
+        if (isJson) {
             byte[] bytes = line.getBytes(UTF_8);
             UpdateJson.parseLine(bytes, 0, bytes.length, parsed);
+        } else if (BgpdumpText.matchesLine(line)) {
+            return BgpdumpText.parseLine(line, parsed.update);
         } else {
             PathText.parse(line, parsed.update);
         }

@@ -35,7 +35,18 @@ public final class UpdateReader implements Closeable {
         String describePosition();
     }
 
-    private static final int BUFFER_SIZE = 1 << 16;
+    /** Asks the underlying stream, which takes system calls, only when its own buffer is empty. */
+    private static final class InputBuffer extends BufferedInputStream {
+        InputBuffer(InputStream input) {
+            super(input, 1 << 16);
+        }
+
+        @Override
+        public synchronized int available() throws IOException {
+            return pos < count ? count - pos : super.available();
+        }
+    }
+
     private static final int SIGNATURE_LENGTH = 6;
 
     private final InputStream input;
@@ -44,7 +55,7 @@ public final class UpdateReader implements Closeable {
 
     private UpdateReader(InputStream rawInput, String name) throws IOException {
         this.name = name;
-        input = decompress(new BufferedInputStream(rawInput, BUFFER_SIZE));
+        input = decompress(new InputBuffer(rawInput));
         byte[] signature = peekSignature(input);
         if (MrtReader.matchesHeader(signature)) {
             source = new MrtSource(input);
@@ -82,16 +93,14 @@ public final class UpdateReader implements Closeable {
     static InputStream decompress(InputStream input) throws IOException {
         byte[] signature = peekSignature(input);
         if (GzipCompressorInputStream.matches(signature, signature.length)) {
-            return new BufferedInputStream(
-                    GzipCompressorInputStream.builder()
-                            .setInputStream(input)
-                            .setDecompressConcatenated(true)
-                            .get(),
-                    BUFFER_SIZE);
+            return new InputBuffer(GzipCompressorInputStream.builder()
+                    .setInputStream(input)
+                    .setDecompressConcatenated(true)
+                    .get());
         }
         // An MRT timestamp of 11 April 2005 spells the bzip2 signature.
         if (BZip2CompressorInputStream.matches(signature, signature.length) && !MrtReader.matchesHeader(signature)) {
-            return new BufferedInputStream(new BZip2CompressorInputStream(input, true), BUFFER_SIZE);
+            return new InputBuffer(new BZip2CompressorInputStream(input, true));
         }
         return input;
     }

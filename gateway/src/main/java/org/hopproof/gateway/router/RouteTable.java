@@ -13,20 +13,19 @@ public final class RouteTable {
     public static final int MAX_CAPACITY = 1 << 27;
 
     /*
-     * A chained hash table in one long[]. Each entry has three key words and a link word, so that a lookup reads one
-     * bucket and one cache line per entry. The link word holds the key's hash above the next index. Free entries have
-     * the qualifier word 0 and are chained by the same link.
+     * Keys are stored by index, three words each. A free entry has the next free index in its first word.
+     * The slots are a linear-probing table, at most half full, of the key's hash above its index plus 1.
+     * A lookup of a new route thus reads one cache line, and growth reads no key.
      */
-    private static final int ENTRY_LENGTH = 4;
+    private static final int ENTRY_LENGTH = 3;
     private static final int QUALIFIER = 2;
-    private static final int LINK = 3;
     private static final int INITIAL_CAPACITY = 16;
 
     /** Secret, because outside networks choose the prefixes. */
     private final long seed = ThreadLocalRandom.current().nextLong();
 
     private long[] entries = new long[ENTRY_LENGTH * INITIAL_CAPACITY];
-    private int[] buckets = createBuckets(INITIAL_CAPACITY);
+    private long[] slots = new long[2 * INITIAL_CAPACITY];
     private int indexLimit;
     private int firstFreeIndex = ABSENT;
     private int size;
@@ -43,60 +42,55 @@ public final class RouteTable {
     /** Returns the index of {@code route}'s prefix with that path identifier, or {@link #ABSENT}. */
     public int find(Update route, int pathId) {
         long qualifier = packQualifier(route, pathId);
-        int index = buckets[hashKey(route, qualifier) & (buckets.length - 1)];
-        while (index != ABSENT) {
-            int offset = ENTRY_LENGTH * index;
-            if (entries[offset] == route.prefixHigh
-                    && entries[offset + 1] == route.prefixLow
-                    && entries[offset + QUALIFIER] == qualifier) {
-                break;
+        int hash = hashKey(route.prefixHigh, route.prefixLow, qualifier);
+        for (int position = wrapPosition(hash); slots[position] != 0; position = wrapPosition(position + 1)) {
+            int index = (int) slots[position] - 1;
+            if (getHash(slots[position]) == hash
+                    && entries[ENTRY_LENGTH * index] == route.prefixHigh
+                    && entries[ENTRY_LENGTH * index + 1] == route.prefixLow
+                    && entries[ENTRY_LENGTH * index + QUALIFIER] == qualifier) {
+                return index;
             }
-            index = getNext(index);
         }
-        return index;
+        return ABSENT;
     }
 
     /** Adds a key that is absent and returns its index. */
     public int add(Update route, int pathId) {
         int index = firstFreeIndex;
         if (index != ABSENT) {
-            firstFreeIndex = getNext(index);
+            firstFreeIndex = (int) entries[ENTRY_LENGTH * index];
         } else {
-            if (indexLimit == buckets.length) {
+            if (indexLimit == slots.length / 2) {
                 growCapacity();
             }
             index = indexLimit++;
         }
-        long qualifier = packQualifier(route, pathId);
-        int offset = ENTRY_LENGTH * index;
-        entries[offset] = route.prefixHigh;
-        entries[offset + 1] = route.prefixLow;
-        entries[offset + QUALIFIER] = qualifier;
-        entries[offset + LINK] = (long) hashKey(route, qualifier) << 32;
-        linkEntry(index);
+        entries[ENTRY_LENGTH * index] = route.prefixHigh;
+        entries[ENTRY_LENGTH * index + 1] = route.prefixLow;
+        entries[ENTRY_LENGTH * index + QUALIFIER] = packQualifier(route, pathId);
+        insertSlot(computeSlot(index));
         size++;
         return index;
     }
 
+    /** Closes the gap by moving back each later slot whose probe sequence crosses it. */
     public void remove(int index) {
-        int bucket = getBucket(index);
-        if (buckets[bucket] == index) {
-            buckets[bucket] = getNext(index);
-        } else {
-            int previous = buckets[bucket];
-            while (getNext(previous) != index) {
-                previous = getNext(previous);
-            }
-            setNext(previous, getNext(index));
+        long slot = computeSlot(index);
+        int gap = wrapPosition(getHash(slot));
+        while (slots[gap] != slot) {
+            gap = wrapPosition(gap + 1);
         }
-        entries[ENTRY_LENGTH * index + QUALIFIER] = 0;
-        setNext(index, firstFreeIndex);
+        for (int position = wrapPosition(gap + 1); slots[position] != 0; position = wrapPosition(position + 1)) {
+            if (wrapPosition(position - getHash(slots[position])) >= wrapPosition(position - gap)) {
+                slots[gap] = slots[position];
+                gap = position;
+            }
+        }
+        slots[gap] = 0;
+        entries[ENTRY_LENGTH * index] = firstFreeIndex;
         firstFreeIndex = index;
         size--;
-    }
-
-    public boolean isInUse(int index) {
-        return entries[ENTRY_LENGTH * index + QUALIFIER] != 0;
     }
 
     public int getPathId(int index) {
@@ -129,8 +123,8 @@ public final class RouteTable {
         return (long) (route.ipVersion << 8 | route.prefixLength) << 32 | Integer.toUnsignedLong(pathId);
     }
 
-    private int hashKey(Update route, long qualifier) {
-        return (int) mixBits(mixBits(mixBits(seed ^ route.prefixHigh) ^ route.prefixLow) ^ qualifier);
+    private int hashKey(long prefixHigh, long prefixLow, long qualifier) {
+        return (int) mixBits(mixBits(mixBits(seed ^ prefixHigh) ^ prefixLow) ^ qualifier);
     }
 
     private static long mixBits(long bits) {
@@ -138,37 +132,35 @@ public final class RouteTable {
         return product ^ product >>> 32;
     }
 
-    private int getBucket(int index) {
-        return (int) (entries[ENTRY_LENGTH * index + LINK] >>> 32) & (buckets.length - 1);
+    private long computeSlot(int index) {
+        int offset = ENTRY_LENGTH * index;
+        return (long) hashKey(entries[offset], entries[offset + 1], entries[offset + QUALIFIER]) << 32 | (index + 1);
     }
 
-    private int getNext(int index) {
-        return (int) entries[ENTRY_LENGTH * index + LINK];
+    private static int getHash(long slot) {
+        return (int) (slot >>> 32);
     }
 
-    private void setNext(int index, int next) {
-        int offset = ENTRY_LENGTH * index + LINK;
-        entries[offset] = (entries[offset] & -1L << 32) | Integer.toUnsignedLong(next);
+    private int wrapPosition(int position) {
+        return position & (slots.length - 1);
     }
 
-    private void linkEntry(int index) {
-        int bucket = getBucket(index);
-        setNext(index, buckets[bucket]);
-        buckets[bucket] = index;
+    private void insertSlot(long slot) {
+        int position = wrapPosition(getHash(slot));
+        while (slots[position] != 0) {
+            position = wrapPosition(position + 1);
+        }
+        slots[position] = slot;
     }
 
-    /** Called only when no entry is free. */
     private void growCapacity() {
         entries = Arrays.copyOf(entries, 2 * entries.length);
-        buckets = createBuckets(2 * buckets.length);
-        for (int index = 0; index < indexLimit; index++) {
-            linkEntry(index);
+        long[] oldSlots = slots;
+        slots = new long[2 * oldSlots.length];
+        for (long slot : oldSlots) {
+            if (slot != 0) {
+                insertSlot(slot);
+            }
         }
-    }
-
-    private static int[] createBuckets(int count) {
-        int[] emptyBuckets = new int[count];
-        Arrays.fill(emptyBuckets, ABSENT);
-        return emptyBuckets;
     }
 }

@@ -113,25 +113,27 @@ class UpdateReaderTest {
     @Test
     void reportsEachBadLineAloneWithItsNumberAndValue() throws IOException {
         String text = """
-                {"verifier": 9, "as_path": [1, 2]}
+                1 2
                 1 4294967296
 
-                {"as_path": [1, "x"]}
+                1 x
                 1 {2
                 BGP4MP|1|A|10.0.0.1|1|192.0.2.0/24|1 2
                 BGP4MP|1|W|10.0.0.1|1|192.0.2.0/24
                 1 -> 2
-                3 4
+                {"verifier": 9, "as_path": [3, 4]}
+                64500,
                 """;
         assertThat(readRoutes(text.getBytes(UTF_8)))
                 .satisfiesExactly(
-                        line -> assertThat(line).isEqualTo("1 2 at 9"),
+                        line -> assertThat(line).isEqualTo("1 2"),
                         line -> assertThat(line).startsWith("input, line 2: ").contains("4294967296"),
                         line -> assertThat(line).startsWith("input, line 4: ").contains("'x'"),
                         line -> assertThat(line).startsWith("input, line 5: ").contains("closing '}'"),
                         line -> assertThat(line).startsWith("input, line 6: ").contains("truncated"),
                         line -> assertThat(line).startsWith("input, line 8: ").contains("'->'"),
-                        line -> assertThat(line).isEqualTo("3 4"));
+                        line -> assertThat(line).isEqualTo("3 4 at 9"),
+                        line -> assertThat(line).startsWith("input, line 10: ").contains("JSON"));
     }
 
     @Test
@@ -201,7 +203,7 @@ class UpdateReaderTest {
 
     @Test
     void reportsMutatedFilesOnlyAsBadInput() throws IOException {
-        byte[] text = "BGP4MP|1|A|::1|1|::/0|1 {2,3}|IGP|::1|0|0|1:2:3|\n{\"as_path\":[1]}\n10.0.0.0/8 (1) 1.2 i\n"
+        byte[] text = "BGP4MP|1|A|::1|1|::/0|1 {2,3}|IGP|::1|0|0|1:2:3|\n10.0.0.0/8 (1) 1.2 i\n{\"as_path\":[1]}\n"
                 .getBytes(UTF_8);
         List<byte[]> originals = List.of(MRT, MRT, text, compressBytes("gz", MRT), compressBytes("bzip2", text));
         Random random = new Random(1);

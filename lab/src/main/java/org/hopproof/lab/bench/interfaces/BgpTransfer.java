@@ -17,6 +17,7 @@ import org.hopproof.gateway.bgp.message.Family;
 import org.hopproof.gateway.bgp.message.MessageHeader;
 import org.hopproof.gateway.bgp.message.UpdateEncoding;
 import org.hopproof.gateway.bgp.message.UpdateParser;
+import org.hopproof.gateway.synthetic.TableEncoder;
 import org.hopproof.net.Address;
 
 /** Plays a router that sends its table as fast as TCP allows and reads the returned routes. First verdicts count. */
@@ -30,7 +31,7 @@ final class BgpTransfer implements Transfer {
     BgpTransfer(TableEncoder encoder, Address address) {
         this.address = address;
         stream = encoder.encodeBgp();
-        verdicts = new Verdict[encoder.table().getSize()];
+        verdicts = new Verdict[encoder.routeCount()];
     }
 
     @Override

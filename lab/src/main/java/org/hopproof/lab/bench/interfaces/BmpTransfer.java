@@ -15,8 +15,8 @@ import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Verdict;
 import org.hopproof.gateway.format.PrefixText;
 import org.hopproof.gateway.http.ApiClient;
+import org.hopproof.gateway.synthetic.TableEncoder;
 import org.hopproof.lab.cluster.Polling;
-import org.hopproof.lab.topology.UpdatePlan;
 import org.hopproof.net.Address;
 import org.hopproof.net.Json;
 
@@ -27,7 +27,7 @@ import org.hopproof.net.Json;
 final class BmpTransfer implements Transfer {
     private final Address address;
     private final ApiClient client;
-    private final UpdatePlan table;
+    private final TableEncoder encoder;
     private final ByteBuf stream;
     private final Map<String, Long> startCounts;
     private final List<String> eventLines = new ArrayList<>();
@@ -36,7 +36,7 @@ final class BmpTransfer implements Transfer {
     BmpTransfer(TableEncoder encoder, Address address, ApiClient client) throws IOException {
         this.address = address;
         this.client = client;
-        table = encoder.table();
+        this.encoder = encoder;
         stream = encoder.encodeBmp();
         startCounts = readCounts();
     }
@@ -64,7 +64,7 @@ final class BmpTransfer implements Transfer {
             stream.readBytes(socket.getOutputStream(), stream.readableBytes());
             Polling.waitUntil("the verdicts of the BMP routes", TIMEOUT, () -> {
                 endCounts = readCounts();
-                return sumCounts(endCounts) - sumCounts(startCounts) >= table.getSize();
+                return sumCounts(endCounts) - sumCounts(startCounts) >= encoder.routeCount();
             });
             Polling.waitUntil("the leak events", TIMEOUT, () -> getEventCount() >= getCount(Verdict.INVALID));
         }
@@ -91,7 +91,7 @@ final class BmpTransfer implements Transfer {
         for (int index = 0; index < expectedVerdicts.length; index++) {
             expectedValidCount += expectedVerdicts[index] == Verdict.VALID.ordinal() ? 1 : 0;
             if (expectedVerdicts[index] == Verdict.INVALID.ordinal()) {
-                table.readUpdate(index, route);
+                encoder.source().readRoute(index, route);
                 expectedLeakCount++;
                 confirmedLeakCount += leakedPrefixes.contains(PrefixText.format(route)) ? 1 : 0;
             }

@@ -15,6 +15,7 @@ import org.hopproof.core.verdict.Verdict;
 import org.hopproof.gateway.bgp.BgpSettings;
 import org.hopproof.gateway.bmp.BmpSettings;
 import org.hopproof.gateway.http.ApiClient;
+import org.hopproof.gateway.synthetic.TableEncoder;
 import org.hopproof.lab.bench.ResourceMeter;
 import org.hopproof.lab.bench.ResourceUsage;
 import org.hopproof.lab.cluster.Lab;
@@ -103,7 +104,7 @@ public final class InterfaceBench {
 
     private InterfaceReport.Row measureInterface(Lab lab, Interface kind, Address routerListener) throws IOException {
         UpdatePlan table = new TrafficPatterns(planner).planFullTable(verifiers[kind.ordinal()], isShuffled);
-        TableEncoder encoder = new TableEncoder(getAsn(kind), table);
+        TableEncoder encoder = new TableEncoder(getAsn(kind), table.getSize(), table::readUpdate);
         ApiClient client = new ApiClient(lab.getRouterProfile(encoder.asn()), Transfer.TIMEOUT);
         Transfer transfer = switch (kind) {
             case BGP -> new BgpTransfer(encoder, routerListener);
@@ -132,7 +133,7 @@ public final class InterfaceBench {
 
     private static Transfer createBatchTransfer(TableEncoder encoder, ApiClient client) throws IOException {
         byte[] lines = encoder.encodeJsonLines();
-        return new ResultLineTransfer(encoder.table().getSize(), () -> client.postBatch(lines));
+        return new ResultLineTransfer(encoder.routeCount(), () -> client.postBatch(lines));
     }
 
     private Transfer createFileTransfer(TableEncoder encoder, Lab lab) throws IOException {
@@ -142,7 +143,7 @@ public final class InterfaceBench {
         command.addAll(List.of("--as", Integer.toUnsignedString(encoder.asn()), "--json"));
         ProcessBuilder process = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
         return new ResultLineTransfer(
-                encoder.table().getSize(), () -> process.start().getInputStream());
+                encoder.routeCount(), () -> process.start().getInputStream());
     }
 
     /** An MRT file states no roles. */

@@ -1,4 +1,4 @@
-package org.hopproof.lab.bench.interfaces;
+package org.hopproof.gateway.synthetic;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.netty.buffer.ByteBuf;
@@ -25,13 +25,19 @@ import org.hopproof.gateway.format.JsonLines;
 import org.hopproof.gateway.format.UpdateJson;
 import org.hopproof.gateway.format.UpdateLine;
 import org.hopproof.gateway.mrt.MrtReader;
-import org.hopproof.lab.topology.UpdatePlan;
 
 /**
- * Encodes the table of the network {@code asn} as each interface receives it, before the timing starts. Consecutive
- * routes with one path share an UPDATE.
+ * Encodes the table of the network {@code asn} as each interface receives it, for the warm-up and for benchmarks.
+ * Consecutive routes with one path share an UPDATE. A path must have 1 to 255 ASNs.
  */
-record TableEncoder(int asn, UpdatePlan table) {
+public record TableEncoder(int asn, int routeCount, RouteSource source) {
+    /** The routes of a table. */
+    @FunctionalInterface
+    public interface RouteSource {
+        /** Overwrites {@code route} with the one at {@code index}. */
+        void readRoute(int index, Update route);
+    }
+
     private static final int ROUTER_ID = 0xC6336402;
     private static final byte[] IPV4_NEXT_HOP = ByteBufUtil.decodeHexDump("c6336401");
     private static final byte[] IPV6_NEXT_HOP = ByteBufUtil.decodeHexDump("20010db8000000000000000000000001");
@@ -40,7 +46,7 @@ record TableEncoder(int asn, UpdatePlan table) {
     private static final int MRT_PEER_HEADER_LENGTH = 20;
 
     /** Returns a whole iBGP session from its OPEN on. Each route's index is its path identifier. */
-    ByteBuf encodeBgp() {
+    public ByteBuf encodeBgp() {
         ByteBuf output = Unpooled.buffer();
         OpenMessage open = createOpen(asn, Role.UNSPECIFIED);
         open.addPathSendFamilies = Family.ALL_MASK;
@@ -52,7 +58,7 @@ record TableEncoder(int asn, UpdatePlan table) {
     }
 
     /** Returns a BMP stream with one peer for each neighbor. */
-    ByteBuf encodeBmp() {
+    public ByteBuf encodeBmp() {
         ByteBuf output = Unpooled.buffer();
         Set<Integer> peerAsns = new HashSet<>();
         encodeUpdates(false, (route, message) -> {
@@ -77,7 +83,7 @@ record TableEncoder(int asn, UpdatePlan table) {
     }
 
     /** Returns an MRT file of BGP4MP updates. */
-    ByteBuf encodeMrt() {
+    public ByteBuf encodeMrt() {
         ByteBuf output = Unpooled.buffer();
         encodeUpdates(false, (route, message) -> {
             output.writeInt(0).writeShort(MrtReader.BGP4MP).writeShort(MRT_MESSAGE_AS4);
@@ -88,12 +94,12 @@ record TableEncoder(int asn, UpdatePlan table) {
         return output;
     }
 
-    byte[] encodeJsonLines() throws IOException {
+    public byte[] encodeJsonLines() throws IOException {
         ByteArrayOutputStream output = new ByteArrayOutputStream();
         UpdateLine line = new UpdateLine();
         try (JsonGenerator generator = JsonLines.createGenerator(output)) {
-            for (int index = 0; index < table.getSize(); index++) {
-                table.readUpdate(index, line.update);
+            for (int index = 0; index < routeCount; index++) {
+                source.readRoute(index, line.update);
                 UpdateJson.write(generator, line);
                 JsonLines.endLine(generator);
             }
@@ -117,15 +123,15 @@ record TableEncoder(int asn, UpdatePlan table) {
         Update route = new Update();
         UpdateWriter writer = new UpdateWriter(
                 MessageHeader.MAX_MESSAGE_LENGTH, isInternal, message -> consumer.accept(first, message));
-        for (int index = 0; index < table.getSize(); index++) {
-            table.readUpdate(index, route);
+        for (int index = 0; index < routeCount; index++) {
+            source.readRoute(index, route);
             if (route.ipVersion != first.ipVersion
                     || !Arrays.equals(route.path, 0, route.pathLength, first.path, 0, first.pathLength)) {
                 Family family = Family.ofIpVersion(route.ipVersion);
                 ByteBuf attributes =
                         writer.startAnnouncements(family, family == Family.IPV4 ? IPV4_NEXT_HOP : IPV6_NEXT_HOP);
                 writeAttributes(attributes, route, isInternal);
-                table.readUpdate(index, first);
+                source.readRoute(index, first);
             }
             writer.addPrefix(route, index);
         }

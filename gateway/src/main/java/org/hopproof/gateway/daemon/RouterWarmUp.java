@@ -1,0 +1,107 @@
+package org.hopproof.gateway.daemon;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import org.hopproof.node.host.Host;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.hopproof.core.path.Update;
+import org.hopproof.gateway.bgp.BgpSettings;
+import org.hopproof.gateway.bgp.BgpSpeaker;
+import org.hopproof.gateway.bmp.BmpListener;
+import org.hopproof.gateway.bmp.BmpSettings;
+import org.hopproof.gateway.router.RouterListener;
+import org.hopproof.gateway.synthetic.TableEncoder;
+import org.hopproof.net.Address;
+import org.hopproof.net.Transport;
+import org.hopproof.node.verifier.Verifier;
+
+/** Sends a table to the warm-up's federation over BGP and over BMP, each only if the node is configured for it. */
+final class RouterWarmUp implements AutoCloseable {
+    private static final int ROUTE_COUNT = 100_000;
+    private static final int PATH_COUNT = 2048;
+    private static final int ASN = WarmUpTopology.MEMBER_COUNT;
+    private static final List<String> ROUTERS = List.of("127.0.0.1");
+    private static final List<Address> ANY_PORT = List.of(new Address("127.0.0.1", 0));
+
+    /** The byte streams of the two protocols; one that the node does not use is empty. */
+    record Tables(ByteBuf bgp, ByteBuf bmp) {}
+
+    /** Drops the returned routes, and the connection reset with which a round may end. */
+    private static final class DiscardingHandler extends SimpleChannelInboundHandler<ByteBuf> {
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, ByteBuf returnedRoutes) {}
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+            context.close();
+        }
+    }
+
+    private final Transport transport;
+    private final Verifier verifier;
+    private final List<RouterListener> listeners = new ArrayList<>();
+
+    RouterWarmUp(Host host) {
+        transport = host.getTransport();
+        verifier = requireNonNull(host.findNode(ASN)).getVerifier();
+    }
+
+    static Tables encodeTables(NodeConfig config) {
+        return new Tables(
+                config.bgp.isEmpty() ? Unpooled.EMPTY_BUFFER : createEncoder().encodeBgp(),
+                config.bmp.isEmpty() ? Unpooled.EMPTY_BUFFER : createEncoder().encodeBmp());
+    }
+
+    /** Starts the transfers, which run until they are complete or this object is closed. */
+    void sendTables(Tables tables) throws IOException {
+        if (tables.bgp().isReadable()) {
+            sendStream(BgpSpeaker.start(BgpSettings.of(ASN, ANY_PORT, ROUTERS), verifier), tables.bgp());
+        }
+        if (tables.bmp().isReadable()) {
+            sendStream(BmpListener.start(BmpSettings.of(ASN, ANY_PORT, ROUTERS), verifier), tables.bmp());
+        }
+    }
+
+    private void sendStream(RouterListener listener, ByteBuf stream) {
+        listeners.add(listener);
+        var connected = transport.connect(
+                transport.getNextEventLoop(), listener.getAddresses().get(0), channel -> channel.pipeline().addLast(new DiscardingHandler()));
+        connected.addListener(ignored -> connected.channel().writeAndFlush(stream.retainedDuplicate()));
+    }
+
+    private static TableEncoder createEncoder() {
+        SplittableRandom random = new SplittableRandom(1);
+        List<Update> paths = new ArrayList<>();
+        Update drawn = new Update();
+        while (paths.size() < PATH_COUNT) {
+            drawn.clear();
+            if (WarmUpTopology.drawRoute(random, drawn) == ASN) {
+                paths.add(drawn.copy());
+            }
+        }
+        return new TableEncoder(ASN, ROUTE_COUNT, (index, route) -> {
+            // One route in eight shares its UPDATE with the one before it.
+            Update path = paths.get((index - index / 8) % PATH_COUNT);
+            route.clear();
+            route.role = path.role;
+            for (int position = 0; position < path.pathLength; position++) {
+                route.addAsn(path.path[position]);
+            }
+            route.ipVersion = path.ipVersion == 6 ? 6 : 4;
+            route.prefixLength = path.ipVersion == 6 ? 48 : 24;
+            route.prefixHigh = (long) index << 40;
+        });
+    }
+
+    @Override
+    public void close() {
+        listeners.forEach(RouterListener::close);
+    }
+}
