@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import org.hopproof.node.host.Host;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.io.IOException;
@@ -20,6 +19,7 @@ import org.hopproof.gateway.router.RouterListener;
 import org.hopproof.gateway.synthetic.TableEncoder;
 import org.hopproof.net.Address;
 import org.hopproof.net.Transport;
+import org.hopproof.node.host.Host;
 import org.hopproof.node.verifier.Verifier;
 
 /** Sends a table to the warm-up's federation over BGP and over BMP, each only if the node is configured for it. */
@@ -72,7 +72,9 @@ final class RouterWarmUp implements AutoCloseable {
     private void sendStream(RouterListener listener, ByteBuf stream) {
         listeners.add(listener);
         var connected = transport.connect(
-                transport.getNextEventLoop(), listener.getAddresses().get(0), channel -> channel.pipeline().addLast(new DiscardingHandler()));
+                transport.getNextEventLoop(),
+                listener.getAddresses().get(0),
+                channel -> channel.pipeline().addLast(new DiscardingHandler()));
         connected.addListener(ignored -> connected.channel().writeAndFlush(stream.retainedDuplicate()));
     }
 

@@ -90,9 +90,10 @@ final class WarmUp implements AutoCloseable {
         return decidedCount;
     }
 
-    private long runRound(RouterWarmUp.Tables tables, long endNanos) throws IOException, ExecutionException, InterruptedException {
-        try (PrivateFederation federation =
-                new PrivateFederation(WarmUpTopology.createPolicies(), NON_MEMBER_COUNT, config.verifier, environment)) {
+    private long runRound(RouterWarmUp.Tables tables, long endNanos)
+            throws IOException, ExecutionException, InterruptedException {
+        try (PrivateFederation federation = new PrivateFederation(
+                WarmUpTopology.createPolicies(), NON_MEMBER_COUNT, config.verifier, environment)) {
             Host host = federation.getDaemon().getHost();
             host.whenReady().get(endNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
             WarmUpTopology.getCoreAsns()
