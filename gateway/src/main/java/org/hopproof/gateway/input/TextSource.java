@@ -13,14 +13,14 @@ import org.hopproof.gateway.format.UpdateLine;
 /** The routes of a text stream, one a line. Each line's start decides its format; blanks and comments are skipped. */
 final class TextSource implements UpdateReader.Source {
     /** An opening brace starts a JSON object unless an ASN follows, which makes it an AS_SET. */
-    private static final Pattern JSON_START = Pattern.compile("\\{\\s*(?:[^\\s\\d]|$)|\\[\\s*(?:\\{|$)");
+    private static final Pattern JSON_START = Pattern.compile("\\{\\s*(?:[^\\s\\d]|$)|\\[\\s*\\{");
 
     private final BufferedReader reader;
     private final UpdateLine parsed = new UpdateLine();
     private long lineNumber;
 
-    /** After one JSON line all are JSON, so that a fragment such as {@code 64500,} is not taken for a path. */
-    private boolean isJson;
+    /** In indented JSON, a line such as {@code 64500,} must not be taken for a path. */
+    private boolean isIndentedJson;
 
     TextSource(Reader reader) {
         this.reader = new BufferedReader(reader, 1 << 16);
@@ -59,8 +59,8 @@ final class TextSource implements UpdateReader.Source {
         if (line.isEmpty() || line.startsWith("#")) {
             return false;
         }
-        isJson = isJson || JSON_START.matcher(line).lookingAt();
-        if (isJson) {
+        isIndentedJson |= line.equals("{") || line.equals("[");
+        if (isIndentedJson || JSON_START.matcher(line).lookingAt()) {
             byte[] bytes = line.getBytes(UTF_8);
             UpdateJson.parseLine(bytes, 0, bytes.length, parsed);
         } else if (BgpdumpText.matchesLine(line)) {

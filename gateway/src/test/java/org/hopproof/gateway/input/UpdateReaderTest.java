@@ -122,6 +122,7 @@ class UpdateReaderTest {
                 BGP4MP|1|W|10.0.0.1|1|192.0.2.0/24
                 1 -> 2
                 {"verifier": 9, "as_path": [3, 4]}
+                [
                 64500,
                 """;
         assertThat(readRoutes(text.getBytes(UTF_8)))
@@ -133,7 +134,8 @@ class UpdateReaderTest {
                         line -> assertThat(line).startsWith("input, line 6: ").contains("truncated"),
                         line -> assertThat(line).startsWith("input, line 8: ").contains("'->'"),
                         line -> assertThat(line).isEqualTo("3 4 at 9"),
-                        line -> assertThat(line).startsWith("input, line 10: ").contains("JSON"));
+                        line -> assertThat(line).startsWith("input, line 10: ").contains("JSON"),
+                        line -> assertThat(line).startsWith("input, line 11: ").contains("JSON"));
     }
 
     @Test
