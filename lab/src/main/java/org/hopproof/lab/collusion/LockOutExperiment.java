@@ -106,7 +106,7 @@ final class LockOutExperiment {
         return subjectsByProver.keySet().stream().map(testbed::getPolicy).toList();
     }
 
-    /** No verdict needs a provider's answer about its customer. */
+    /** Only a leak needs a provider's answer about its customer, and leaks are too rare to make a link public. */
     private void addNeededAnswer(Map<Integer, Set<Integer>> subjectsByProver, int prover, int subject) {
         if (testbed.getPolicy(prover).getRelation(subject) != Relation.CUSTOMER) {
             subjectsByProver.computeIfAbsent(prover, key -> new TreeSet<>()).add(subject);
