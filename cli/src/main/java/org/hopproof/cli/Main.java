@@ -44,6 +44,7 @@ import picocli.CommandLine.ScopeType;
             org.hopproof.cli.log.LogCommand.class,
             org.hopproof.cli.log.FederationCommand.class,
             org.hopproof.cli.audit.AuditCommand.class,
+            org.hopproof.cli.bench.CheckHistoryCommand.class,
             org.hopproof.cli.lab.DemoCommand.class,
             org.hopproof.cli.lab.LabCommand.class,
             org.hopproof.cli.lab.DeployCommand.class,

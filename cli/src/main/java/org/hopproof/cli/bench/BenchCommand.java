@@ -20,7 +20,7 @@ import picocli.CommandLine.Spec;
         name = "bench",
         description = "Starts a lab, loads it, checks every verdict and stops it.",
         synopsisSubcommandLabel = "SCENARIO",
-        subcommands = {InterfacesCommand.class, CollusionCommand.class, LogBenchCommand.class})
+        subcommands = {InterfacesCommand.class, CollusionCommand.class, FaultsCommand.class, LogBenchCommand.class})
 public final class BenchCommand {
     @Spec
     private CommandSpec spec;

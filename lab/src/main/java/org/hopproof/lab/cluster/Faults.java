@@ -14,12 +14,19 @@ import java.util.stream.Stream;
 record Faults(long generation, List<Rule> rules, Map<String, Long> clockOffsets) {
     static final Faults NONE = new Faults(0, List.of(), Map.of());
 
+    /** Stands for every log replica in a rule. */
+    static final String ANY_REPLICA = "log-*";
+
     /** Blocks or delays the bytes that one process sends to another. Either name may be {@link Lab#ANY_PROCESS}. */
     record Rule(String from, String to, boolean blocked, int delayMillis) {
         boolean matches(String sender, String receiver) {
-            return !sender.equals(receiver)
-                    && (from.equals(Lab.ANY_PROCESS) || from.equals(sender))
-                    && (to.equals(Lab.ANY_PROCESS) || to.equals(receiver));
+            return !sender.equals(receiver) && matchesName(from, sender) && matchesName(to, receiver);
+        }
+
+        private static boolean matchesName(String pattern, String name) {
+            return pattern.equals(Lab.ANY_PROCESS)
+                    || pattern.equals(name)
+                    || (pattern.equals(ANY_REPLICA) && ProcessKind.ofName(name) == ProcessKind.LOG);
         }
     }
 
@@ -45,7 +52,11 @@ record Faults(long generation, List<Rule> rules, Map<String, Long> clockOffsets)
     }
 
     static List<Rule> createIsolationRules(String name) {
-        return List.of(new Rule(name, Lab.ANY_PROCESS, true, 0), new Rule(Lab.ANY_PROCESS, name, true, 0));
+        return createPartitionRules(name, Lab.ANY_PROCESS);
+    }
+
+    static List<Rule> createPartitionRules(String first, String second) {
+        return List.of(new Rule(first, second, true, 0), new Rule(second, first, true, 0));
     }
 
     Faults withRules(List<Rule> added) {

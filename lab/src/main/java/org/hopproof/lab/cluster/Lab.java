@@ -268,6 +268,11 @@ public final class Lab implements Cluster, AutoCloseable {
         return group.awaitReady(group.getControl(name));
     }
 
+    /** Returns whether the process reports that it is ready, and fails if it has exited. */
+    public boolean checkReady(String name) throws IOException {
+        return group.getControl(name).checkReady();
+    }
+
     /** Starts every stopped process on its data, without waiting. */
     public void startStoppedProcesses() throws IOException {
         for (ProcessControl control : group.getControls()) {
@@ -286,6 +291,12 @@ public final class Lab implements Cluster, AutoCloseable {
     public void isolate(String name) throws IOException {
         String checkedName = group.getControl(name).getName();
         group.changeFaults(faults -> faults.withRules(Faults.createIsolationRules(checkedName)));
+    }
+
+    /** Cuts the process off from every log replica, until {@link #heal} is called with its own name. */
+    public void isolateFromLog(String name) throws IOException {
+        String checkedName = group.getControl(name).getName();
+        group.changeFaults(faults -> faults.withRules(Faults.createPartitionRules(checkedName, Faults.ANY_REPLICA)));
     }
 
     /** Holds back what {@code from} sends to {@code to}, and new connections between them, until {@link #heal}. */

@@ -111,7 +111,8 @@ public final class Oracle {
                         + Labels.format(supported);
     }
 
-    private static @Nullable String findCitationError(Result result, PolicyHistory history) {
+    /** Returns the first error of {@link #findError} that is in the citations themselves, or null. */
+    public static @Nullable String findCitationError(Result result, PolicyHistory history) {
         // Citation c is made by the AS at (c + 1) / 2: even citations by a hop's sender, odd ones by its receiver.
         for (int citation = 0; citation < 2 * result.hopCount; citation++) {
             Answer cited = getCitedAnswer(result, citation);

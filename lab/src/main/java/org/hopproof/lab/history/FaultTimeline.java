@@ -1,0 +1,128 @@
+package org.hopproof.lab.history;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.hopproof.core.BadInputException;
+import org.hopproof.lab.cluster.Lab;
+import org.hopproof.lab.cluster.ProcessKind;
+import org.hopproof.lab.topology.Topology;
+
+/** Says which routes the faults of a history excuse from progress, and when. Not thread-safe. */
+public final class FaultTimeline {
+    /** After a process is ready, everything must be decided again within this time. */
+    public static final int RECOVERY_MILLIS = 5_000;
+
+    /** One bit of a long stands for each host. */
+    public static final int MAX_HOST_COUNT = Long.SIZE - 1;
+
+    /** Verdicts must go on for this long without a log: the 25 s rule, less the age of the last sync. */
+    private static final int LOG_OUTAGE_TOLERANCE_MILLIS = 20_000;
+
+    private static final long ALL_HOSTS = -1;
+    private static final long COMPUTED_FLAG = Long.MIN_VALUE;
+
+    /** Routes that need a host of {@code hostMask} are excused from {@code startMillis} until {@code endMillis}. */
+    private record Exemption(FaultKind kind, long hostMask, int startMillis, int endMillis) {}
+
+    /** A time span whose misses are counted together. */
+    record Span(String name, int startMillis) {}
+
+    private final Topology topology;
+    private final int hostCount;
+    private final List<Exemption> exemptions = new ArrayList<>();
+    private final List<Span> spans = new ArrayList<>(List.of(new Span("before the first fault", 0)));
+
+    FaultTimeline(History history) {
+        topology = history.topology();
+        hostCount = history.getStart().hostCount();
+        if (hostCount > MAX_HOST_COUNT) {
+            throw new BadInputException("host_count " + hostCount + " exceeds " + MAX_HOST_COUNT);
+        }
+        List<Event.Fault> faults = new ArrayList<>(history.getEvents(Event.Fault.class));
+        faults.sort(Comparator.comparingInt(Event.Fault::startMillis));
+        for (Event.Fault fault : faults) {
+            long hostMask = getHostMask(fault.process());
+            boolean isOutage = fault.process().equals(Lab.ANY_PROCESS);
+            if (hostMask == 0 && !isOutage) {
+                continue;
+            }
+            int endMillis = findReadyMillis(fault, faults) + RECOVERY_MILLIS;
+            if (isOutage) {
+                if (fault.readyMillis() - fault.startMillis() > LOG_OUTAGE_TOLERANCE_MILLIS) {
+                    exemptions.add(new Exemption(
+                            fault.kind(), ALL_HOSTS, fault.startMillis() + LOG_OUTAGE_TOLERANCE_MILLIS, endMillis));
+                }
+            } else if (fault.kind() != FaultKind.FLOOD) {
+                exemptions.add(new Exemption(fault.kind(), hostMask, fault.startMillis(), endMillis));
+            }
+            addSpans(fault.kind() + " of " + (isOutage ? "the log" : fault.process()), fault.startMillis(), endMillis);
+        }
+    }
+
+    private long getHostMask(String process) {
+        for (int index = 0; index < hostCount; index++) {
+            if (ProcessKind.HOST.formatName(index).equals(process)) {
+                return 1L << index;
+            }
+        }
+        return 0;
+    }
+
+    /** A host needs a sync to recover, so it waits for the replica faults that are in force when it is ready. */
+    private int findReadyMillis(Event.Fault fault, List<Event.Fault> faults) {
+        return faults.stream()
+                .filter(other -> getHostMask(other.process()) == 0 && other.startMillis() <= fault.readyMillis())
+                .mapToInt(Event.Fault::readyMillis)
+                .reduce(fault.readyMillis(), Math::max);
+    }
+
+    /** Overlapping faults share one span, which the span after their recovery follows. */
+    private void addSpans(String name, int startMillis, int endMillis) {
+        Span last = spans.get(spans.size() - 1);
+        if (startMillis < last.startMillis()) {
+            spans.set(spans.size() - 1, new Span(last.name(), Math.max(last.startMillis(), endMillis)));
+        } else {
+            spans.add(new Span("during " + name, startMillis));
+            spans.add(new Span("after " + name, endMillis));
+        }
+    }
+
+    /** Returns spans that cover the history, in order. */
+    List<Span> getSpans() {
+        return spans;
+    }
+
+    /** Returns whether a host that {@code route} needs was failed or recovering at any time between the two. */
+    boolean isExcused(Route route, int fromMillis, int toMillis) {
+        if (route.hostMask == 0) {
+            route.hostMask = route.getNetworks()
+                    .mapToLong(this::getNetworkMask)
+                    .reduce(COMPUTED_FLAG, (first, second) -> first | second);
+        }
+        for (Exemption exemption : exemptions) {
+            if (matches(exemption, route.hostMask, fromMillis, toMillis)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns whether the host of {@code verifier} may have been unable to push a change at {@code timeMillis}. */
+    boolean isPaused(int verifier, int timeMillis) {
+        return exemptions.stream()
+                .anyMatch(exemption -> (exemption.kind == FaultKind.PAUSE || exemption.kind == FaultKind.LONG_PAUSE)
+                        && matches(exemption, getNetworkMask(verifier), timeMillis, timeMillis));
+    }
+
+    private static boolean matches(Exemption exemption, long hostMask, int fromMillis, int toMillis) {
+        return toMillis >= exemption.startMillis
+                && fromMillis < exemption.endMillis
+                && (exemption.hostMask & hostMask) != 0;
+    }
+
+    private long getNetworkMask(int asn) {
+        int hostIndex = topology.getHostIndex(asn, hostCount);
+        return hostIndex < 0 ? 0 : 1L << hostIndex;
+    }
+}

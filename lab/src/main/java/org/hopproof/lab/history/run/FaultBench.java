@@ -1,0 +1,181 @@
+package org.hopproof.lab.history.run;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import org.hopproof.core.path.Update;
+import org.hopproof.core.policy.Policy;
+import org.hopproof.lab.cluster.HostSpec;
+import org.hopproof.lab.cluster.Lab;
+import org.hopproof.lab.cluster.ProcessStatus;
+import org.hopproof.lab.history.Event;
+import org.hopproof.lab.history.FaultTimeline;
+import org.hopproof.lab.history.HistoryWriter;
+import org.hopproof.lab.history.Promise;
+import org.hopproof.lab.topology.RoutePlanner;
+import org.hopproof.lab.topology.TrafficPatterns;
+import org.hopproof.lab.topology.UpdatePlan;
+import org.hopproof.lab.workload.LinkTokenWorkload;
+import org.hopproof.lab.workload.Workload;
+import org.hopproof.node.budget.BudgetSettings;
+
+/** Runs routers, operators, log readers and a coalition against a new lab under faults, and records their history. */
+public final class FaultBench implements FaultPlayer.HostActions {
+    /** The load after a step's recovery limit, in which every update counts towards progress. */
+    private static final int OBSERVATION_MILLIS = 2_000;
+
+    private static final double LEAK_SHARE = 0.05;
+
+    private final FaultParameters parameters;
+    private final Population population;
+    private final Lab lab;
+    private final HistoryWriter history;
+    private final LogReaders readers;
+    private final Operators operators;
+    private final Coalition coalition;
+
+    private FaultBench(
+            FaultParameters parameters,
+            Population population,
+            Lab lab,
+            HistoryWriter history,
+            LogReaders readers,
+            Operators operators,
+            Coalition coalition) {
+        this.parameters = parameters;
+        this.population = population;
+        this.lab = lab;
+        this.history = history;
+        this.readers = readers;
+        this.operators = operators;
+        this.coalition = coalition;
+    }
+
+    /**
+     * Writes the history, and the output of each process, to {@code outputDirectory}. A lab that fails to recover ends
+     * the run early with a failure event, which the checker reports.
+     */
+    public static void recordHistory(FaultParameters parameters, Path outputDirectory) throws IOException {
+        parameters.checkValues();
+        HistoryWriter.checkUnused(outputDirectory);
+        Population population = Population.create(parameters.networkCount, parameters.lab.hostCount, parameters.seed);
+        UpdatePlan plan = new TrafficPatterns(new RoutePlanner(population.topology(), parameters.seed, LEAK_SHARE))
+                .planChurn(population.topology().getMemberIndices(), RouterLoad.countUpdates(parameters.rate), 0);
+        try (Lab lab = Lab.createTemporary(population.topology(), parameters.lab)) {
+            Workload updates = new LinkTokenWorkload(new UnscheduledPlan(plan), lab::getLinkToken);
+            HistoryWriter history = new HistoryWriter(
+                    outputDirectory,
+                    population.topology(),
+                    updates,
+                    parameters.seed,
+                    parameters.lab.hostCount,
+                    parameters.lab.replicaCount,
+                    BudgetSettings.DEFAULT);
+            int endMillis;
+            try (LogReaders readers = new LogReaders(lab, history)) {
+                readers.waitForReads();
+                try (Operators operators = new Operators(lab, history);
+                        Coalition coalition = new Coalition(
+                                lab, readers::getDirectory, new SplittableRandom(parameters.seed + 1), history);
+                        RouterLoad load = new RouterLoad(lab, updates, parameters.rate, history)) {
+                    new FaultBench(parameters, population, lab, history, readers, operators, coalition)
+                            .runClients(load);
+                    endMillis = history.getNowMillis();
+                }
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                throw new InterruptedIOException("the run was interrupted");
+            }
+            history.finishHistory(endMillis);
+            for (ProcessStatus process : lab.getProcesses()) {
+                Path outputFile = lab.getOutputFile(process.name());
+                Files.copy(
+                        outputFile,
+                        outputDirectory.resolve(outputFile.getFileName()),
+                        StandardCopyOption.REPLACE_EXISTING);
+            }
+        }
+    }
+
+    private void runClients(RouterLoad load) throws IOException, InterruptedException {
+        FaultPlayer player = new FaultPlayer(lab, parameters.lab.replicaCount, this, history, parameters.lab.progress);
+        player.copyDisks();
+        load.startLoad();
+        operators.startChanges(population.changing(), new SplittableRandom(parameters.seed + 2));
+        coalition.startProbes(population.getTargets());
+        try {
+            waitForRecovery(load);
+            for (FaultSchedule.Step step : FaultSchedule.createSteps(parameters)) {
+                for (Policy target : population.resetTargets()) {
+                    operators.resetBudget(target.asn());
+                }
+                player.playStep(step);
+                waitForRecovery(load);
+            }
+            operators.stopChanges();
+            readers.waitForReads();
+        } catch (IOException e) {
+            history.writeEvent(new Event.Failure(
+                    Promise.PROGRESS, history.getNowMillis(), "the run ended early: " + e.getMessage()));
+        }
+        load.stopLoad();
+    }
+
+    private void waitForRecovery(RouterLoad load) throws IOException, InterruptedException {
+        int readyMillis = history.getNowMillis();
+        if (parameters.checksDeadlines) {
+            Thread.sleep(FaultTimeline.RECOVERY_MILLIS + OBSERVATION_MILLIS);
+        }
+        load.waitUntilSettled(readyMillis);
+    }
+
+    @Override
+    public void restorePolicies(HostSpec host) throws IOException, InterruptedException {
+        operators.restorePolicies(host);
+    }
+
+    @Override
+    public void serveLies(HostSpec host, int durationMillis, SplittableRandom random)
+            throws IOException, InterruptedException {
+        Set<Integer> targets = population.getTargets().stream().map(Policy::asn).collect(Collectors.toSet());
+        LyingProver prover =
+                new LyingProver(host, lab.getDataDirectory(host.name()), readers::getDirectory, targets, random);
+        try (prover) {
+            // Verifiers reconnect within a second.
+            Thread.sleep(1_000L + durationMillis);
+        }
+    }
+
+    @Override
+    public void floodHost(HostSpec host, int durationMillis) throws InterruptedException {
+        coalition.floodTarget(population.resetTargets().get(lab.getHosts().indexOf(host)), durationMillis);
+    }
+
+    /** The distinct updates of a run. {@link RouterLoad} gives them their times. */
+    private record UnscheduledPlan(UpdatePlan plan) implements Workload {
+        @Override
+        public int getSize() {
+            return plan.getSize();
+        }
+
+        @Override
+        public long getTimeNanos(int index) {
+            return 0;
+        }
+
+        @Override
+        public int getVerifier(int index) {
+            return plan.getVerifier(index);
+        }
+
+        @Override
+        public void readUpdate(int index, Update update) {
+            plan.readUpdate(index, update);
+        }
+    }
+}

@@ -1,0 +1,131 @@
+package org.hopproof.lab.history.run;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.hopproof.core.commitment.CommitmentTree;
+import org.hopproof.core.commitment.Leaves;
+import org.hopproof.gateway.daemon.NodeConfig;
+import org.hopproof.lab.cluster.HostSpec;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.net.Identity;
+import org.hopproof.net.Transport;
+import org.hopproof.node.store.NodeStore;
+import org.hopproof.node.store.StoredCommitment;
+import org.hopproof.node.transport.AnswerListener;
+import org.hopproof.node.transport.AnswerWriter;
+import org.hopproof.node.transport.Question;
+import org.hopproof.node.transport.QuestionServer;
+import org.hopproof.node.transport.Refusal;
+
+/**
+ * Replaces a stopped host of the lab, with its address, key and tree seeds, and gives the opposite of each
+ * committed answer. A verifier that accepted one would cite something false. All state is confined to one event loop.
+ */
+final class LyingProver implements AutoCloseable {
+    private enum Lie {
+        /** The true opening with the other provider byte. */
+        FLIPPED_BYTE,
+        /** A true opening of another subject, whose answer is the opposite. */
+        OTHER_SUBJECT,
+        /** A consistent opening of a tree with the same seed that was never committed. */
+        OTHER_TREE
+    }
+
+    private record EpochKey(int asn, int epoch) {}
+
+    private final Supplier<Directory> directories;
+    private final Set<Integer> silentAsns;
+    private final SplittableRandom random;
+    private final Map<EpochKey, StoredCommitment> commitments = new HashMap<>();
+    private final Map<EpochKey, CommitmentTree> trueTrees = new HashMap<>();
+    private final Map<EpochKey, CommitmentTree> invertedTrees = new HashMap<>();
+    private final Transport transport = new Transport("lying-prover", 1, Transport.Interceptor.NONE);
+    private final QuestionServer server;
+
+    /** {@code silentAsns} refuse every question: the budget check would count a lie of theirs as an answer. */
+    LyingProver(
+            HostSpec host,
+            Path dataDirectory,
+            Supplier<Directory> directories,
+            Set<Integer> silentAsns,
+            SplittableRandom random)
+            throws IOException {
+        this.directories = directories;
+        this.silentAsns = silentAsns;
+        this.random = random;
+        try (NodeStore store = NodeStore.open(dataDirectory)) {
+            store.loadCommitments()
+                    .forEach(row -> commitments.put(new EpochKey(row.policy().asn(), row.epoch()), row));
+            Identity identity = Identity.load(dataDirectory.resolve(NodeConfig.IDENTITY_FILE_NAME));
+            server = new QuestionServer(transport, host.peerAddress(), identity, directories, this::answerFalsely);
+        } catch (IOException e) {
+            transport.close();
+            throw e;
+        }
+    }
+
+    private void answerFalsely(Question question, AnswerWriter writer) {
+        EpochKey key = new EpochKey(question.prover, question.proverEpoch);
+        StoredCommitment row = commitments.get(key);
+        if (row == null || silentAsns.contains(question.prover)) {
+            writer.writeRefusal(question.id, Refusal.UNAVAILABLE);
+            return;
+        }
+        byte[] opening = forgeOpening(key, row, directories.get().findIndex(question.subject));
+        writer.writeAnswer(question.id, 0, new byte[AnswerListener.PEER_FIELDS_LENGTH], opening, 0, opening.length);
+    }
+
+    private byte[] forgeOpening(EpochKey key, StoredCommitment row, int subjectIndex) {
+        Directory directory = directories.get();
+        CommitmentTree tree = trueTrees.computeIfAbsent(
+                key,
+                unused -> buildTree(
+                        row,
+                        findIndices(row.policy().providers()),
+                        findIndices(row.policy().peers())));
+        int[] providers = tree.getLeaves().providerIndices();
+        boolean isProvider = Arrays.binarySearch(providers, subjectIndex) >= 0;
+        Lie lie = Lie.values()[random.nextInt(Lie.values().length)];
+        if (lie == Lie.OTHER_SUBJECT && providers.length > 0) {
+            return tree.createOpening(isProvider ? directory.findIndex(key.asn) : providers[0], directory::getAsn);
+        }
+        if (lie == Lie.OTHER_TREE) {
+            return invertedTrees
+                    .computeIfAbsent(key, unused -> buildInvertedTree(row, providers))
+                    .createOpening(subjectIndex, directory::getAsn);
+        }
+        byte[] opening = tree.createOpening(subjectIndex, directory::getAsn);
+        opening[0] ^= 1;
+        return opening;
+    }
+
+    private CommitmentTree buildInvertedTree(StoredCommitment row, int[] providers) {
+        int[] others = IntStream.range(0, row.leafCount())
+                .filter(index -> Arrays.binarySearch(providers, index) < 0)
+                .toArray();
+        return buildTree(row, others, new int[0]);
+    }
+
+    private int[] findIndices(int[] asns) {
+        return IntStream.of(asns).map(directories.get()::findIndex).sorted().toArray();
+    }
+
+    private CommitmentTree buildTree(StoredCommitment row, int[] providerIndices, int[] peerIndices) {
+        return CommitmentTree.build(
+                new Leaves(row.policy().asn(), row.epoch(), row.leafCount(), row.seed(), providerIndices, peerIndices),
+                directories.get()::getAsn);
+    }
+
+    @Override
+    public void close() {
+        server.close();
+        transport.close();
+    }
+}

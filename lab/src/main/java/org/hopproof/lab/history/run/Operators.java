@@ -1,0 +1,168 @@
+package org.hopproof.lab.history.run;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.hopproof.core.path.Asn;
+import org.hopproof.core.policy.Policy;
+import org.hopproof.gateway.format.PolicyChange;
+import org.hopproof.gateway.http.ApiClient;
+import org.hopproof.lab.cluster.HostSpec;
+import org.hopproof.lab.cluster.Lab;
+import org.hopproof.lab.history.Event;
+import org.hopproof.lab.history.HistoryWriter;
+
+/**
+ * The networks' operators. They change policies, set them again after a lost disk and reset budgets, and record each
+ * attempt. A change is repeated until it is acknowledged, and a network has one change at a time. Thread-safe.
+ */
+final class Operators implements AutoCloseable {
+    /** Short, so that a fault leaves attempts with an unknown outcome. */
+    private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(3);
+
+    private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(3);
+    private static final int RETRY_DELAY_MILLIS = 250;
+    private static final int RECOVERY_THREAD_COUNT = 8;
+
+    private final Lab lab;
+    private final HistoryWriter history;
+    private final Tasks tasks = new Tasks("operator");
+
+    /** The policy that each operator intends. Its holder is also the lock for that network's changes. */
+    private final Map<Integer, AtomicReference<Policy>> intendedPolicies;
+
+    Operators(Lab lab, HistoryWriter history) {
+        this.lab = lab;
+        this.history = history;
+        intendedPolicies = lab.getTopology().getMemberPolicies().stream()
+                .collect(Collectors.toMap(Policy::asn, AtomicReference::new));
+    }
+
+    /**
+     * Makes each of {@code policies} alternate with a copy that lacks a provider and a peer. Every second one changes
+     * so rarely that a watched route which misses the change stays wrong for over 30 s.
+     */
+    void startChanges(List<Policy> policies, SplittableRandom random) {
+        for (int index = 0; index < policies.size(); index++) {
+            Policy initial = policies.get(index);
+            SplittableRandom ownRandom = random.split();
+            Policy reduced = new Policy(
+                    initial.asn(),
+                    removeOne(initial.providers(), ownRandom),
+                    removeOne(initial.peers(), ownRandom),
+                    initial.customers());
+            boolean isFrequent = index % 2 == 0;
+            tasks.startTask(() -> {
+                for (int count = 0;
+                        tasks.sleepUnlessStopped(
+                                isFrequent
+                                        ? ownRandom.nextInt(500, 3_000)
+                                        : ownRandom.nextInt(count == 0 ? 0 : 35_000, 50_000));
+                        count++) {
+                    AtomicReference<Policy> intended = getIntended(initial.asn());
+                    synchronized (intended) {
+                        intended.set(count % 2 == 0 ? reduced : initial);
+                        commitIntended(initial.asn());
+                    }
+                }
+            });
+        }
+    }
+
+    private static int[] removeOne(int[] asns, SplittableRandom random) {
+        int removed = asns.length == 0 ? 0 : asns[random.nextInt(asns.length)];
+        return IntStream.of(asns).filter(asn -> asn != removed).toArray();
+    }
+
+    private AtomicReference<Policy> getIntended(int asn) {
+        return Objects.requireNonNull(intendedPolicies.get(asn));
+    }
+
+    private void commitIntended(int asn) throws IOException, InterruptedException {
+        AtomicReference<Policy> intended = getIntended(asn);
+        synchronized (intended) {
+            Policy policy = Objects.requireNonNull(intended.get());
+            ApiClient client = new ApiClient(lab.getProfile(asn), ATTEMPT_TIMEOUT);
+            retryAttempt("a change of " + Asn.format(asn), () -> {
+                int sentMillis = history.getNowMillis();
+                int epoch = 0;
+                try {
+                    epoch = client.changePolicy(PolicyChange.replaceAll(policy));
+                } finally {
+                    history.writeEvent(new Event.Commit(
+                            Asn.toLong(asn),
+                            toLongs(policy.providers()),
+                            toLongs(policy.peers()),
+                            sentMillis,
+                            history.getNowMillis(),
+                            epoch));
+                }
+            });
+        }
+    }
+
+    private static void retryAttempt(String subject, Tasks.Task attempt) throws IOException, InterruptedException {
+        long startNanos = System.nanoTime();
+        while (true) {
+            try {
+                attempt.run();
+                return;
+            } catch (IOException e) {
+                if (System.nanoTime() - startNanos > RETRY_TIMEOUT.toNanos()) {
+                    throw new IOException(
+                            subject + " was not acknowledged in " + RETRY_TIMEOUT.toSeconds() + " s: " + e.getMessage(),
+                            e);
+                }
+                Thread.sleep(RETRY_DELAY_MILLIS);
+            }
+        }
+    }
+
+    private static long[] toLongs(int[] asns) {
+        return Arrays.stream(asns).mapToLong(Asn::toLong).toArray();
+    }
+
+    /** Sets the intended policy of every network of {@code host}, as its status asks after a lost or old disk. */
+    void restorePolicies(HostSpec host) throws IOException, InterruptedException {
+        Queue<Integer> remaining =
+                new ConcurrentLinkedQueue<>(IntStream.of(host.asns()).boxed().toList());
+        try (Tasks recovery = new Tasks("operator-recovery")) {
+            for (int count = 0; count < RECOVERY_THREAD_COUNT; count++) {
+                recovery.startTask(() -> {
+                    for (Integer asn = remaining.poll(); asn != null; asn = remaining.poll()) {
+                        commitIntended(asn);
+                    }
+                });
+            }
+            recovery.stopTasks();
+        }
+    }
+
+    void resetBudget(int asn) throws IOException, InterruptedException {
+        int sentMillis = history.getNowMillis();
+        retryAttempt(
+                "a budget reset of " + Asn.format(asn),
+                () -> new ApiClient(lab.getProfile(asn)).post("budget/reset", null, JsonNode.class));
+        history.writeEvent(new Event.BudgetReset(Asn.toLong(asn), sentMillis, history.getNowMillis()));
+    }
+
+    /** Returns when every change that was begun is acknowledged. */
+    void stopChanges() throws IOException, InterruptedException {
+        tasks.stopTasks();
+    }
+
+    @Override
+    public void close() {
+        tasks.close();
+    }
+}
