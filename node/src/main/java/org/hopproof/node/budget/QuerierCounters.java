@@ -28,6 +28,10 @@ final class QuerierCounters {
         largeBitmaps = new long[subjectCount][];
     }
 
+    int getSubjectCount() {
+        return smallBitmaps.length;
+    }
+
     /** Returns whether at least {@code threshold} distinct queriers have now asked about the subject. */
     boolean addQuerier(int index, int querier, int threshold) {
         long hash = querier * HASH_MULTIPLIER;

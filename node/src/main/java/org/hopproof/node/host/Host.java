@@ -21,10 +21,7 @@ import org.hopproof.net.Identity;
 import org.hopproof.net.Transport;
 import org.hopproof.node.budget.BudgetGroup;
 import org.hopproof.node.prover.ProverGroup;
-import org.hopproof.node.transport.AnswerWriter;
-import org.hopproof.node.transport.Question;
 import org.hopproof.node.transport.QuestionServer;
-import org.hopproof.node.transport.Refusal;
 import org.hopproof.node.verifier.VerifierGroup;
 import org.jspecify.annotations.Nullable;
 
@@ -49,8 +46,7 @@ public final class Host implements Closeable {
     private final Supplier<CompletableFuture<Void>> warmUp;
     private final CompletableFuture<Void> ready = new CompletableFuture<>();
 
-    /** Empty until the constructor has finished, which is after the listener has opened. */
-    private volatile Int2ObjectOpenHashMap<Node> nodesByAsn = new Int2ObjectOpenHashMap<>();
+    private final Int2ObjectOpenHashMap<Node> nodesByAsn = new Int2ObjectOpenHashMap<>();
 
     private Host(
             HostSettings settings,
@@ -70,8 +66,7 @@ public final class Host implements Closeable {
                 transport,
                 settings.peerListen(),
                 identity,
-                () -> mirror.getView().directory(),
-                this::handleQuestion);
+                () -> mirror.getView().directory());
         Address address = settings.peerAddress() != null ? settings.peerAddress() : questionServer.getAddress();
         provers = ProverGroup.start(
                 settings.dataDirectory(),
@@ -79,13 +74,12 @@ public final class Host implements Closeable {
                 settings.budget(),
                 mirror,
                 clock);
+        questionServer.setHandler(provers);
         verifiers = new VerifierGroup(transport, identity, mirror::getView, clock, settings.verifier());
         nodes = provers.getProvers().stream()
                 .map(prover -> new Node(prover, verifiers.createVerifier(prover.getAsn(), prover::findCommitted)))
                 .toList();
-        Int2ObjectOpenHashMap<Node> index = new Int2ObjectOpenHashMap<>(nodes.size(), 0.5f);
-        nodes.forEach(node -> index.put(node.getAsn(), node));
-        nodesByAsn = index;
+        nodes.forEach(node -> nodesByAsn.put(node.getAsn(), node));
         provers.whenReady().whenComplete((unused, failure) -> {
             if (failure != null) {
                 ready.completeExceptionally(failure);
@@ -177,16 +171,6 @@ public final class Host implements Closeable {
         transport.close();
         try (mirror) {
             provers.close();
-        }
-    }
-
-    private void handleQuestion(Question question, AnswerWriter writer) {
-        Node node = nodesByAsn.get(question.prover);
-        if (node == null) {
-            writer.writeRefusal(question.id, Refusal.UNAVAILABLE);
-        } else {
-            node.receivedQuestionCount.increment();
-            provers.handleQuestion(question, writer);
         }
     }
 

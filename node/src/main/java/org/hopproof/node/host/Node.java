@@ -1,6 +1,5 @@
 package org.hopproof.node.host;
 
-import java.util.concurrent.atomic.LongAdder;
 import org.hopproof.node.budget.Budget;
 import org.hopproof.node.prover.Prover;
 import org.hopproof.node.store.Access;
@@ -9,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One network's prover and verifier. Thread-safe. */
 public final class Node {
-    final LongAdder receivedQuestionCount = new LongAdder();
+
     private final Prover prover;
     private final Verifier verifier;
 
@@ -41,6 +40,6 @@ public final class Node {
 
     /** Returns the number of hop questions put to this network since the host started. */
     public long getReceivedQuestionCount() {
-        return receivedQuestionCount.sum();
+        return prover.getReceivedQuestionCount();
     }
 }

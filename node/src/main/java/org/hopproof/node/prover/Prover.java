@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -20,6 +21,7 @@ public final class Prover {
     private static final int CHANGE_TIMEOUT_SECONDS = 20;
     private static final int MAX_QUEUED_CHANGE_COUNT = 256;
 
+    final LongAdder receivedQuestionCount = new LongAdder();
     private final int asn;
     private final Consumer<PolicyRequest> committer;
     private final Semaphore queueSlots = new Semaphore(MAX_QUEUED_CHANGE_COUNT);
@@ -37,6 +39,17 @@ public final class Prover {
 
     public int getAsn() {
         return asn;
+    }
+
+    /** Returns the number of hop questions put to this network since the host started. */
+    public long getReceivedQuestionCount() {
+        return receivedQuestionCount.sum();
+    }
+
+    int prefetchState() {
+        CommittedPolicy committed = current;
+        Budget opened = budget;
+        return committed == null || opened == null ? 0 : committed.prefetchEntries() + opened.prefetchState();
     }
 
     public ProverStatus getStatus() {

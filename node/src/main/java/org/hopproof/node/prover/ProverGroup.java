@@ -148,8 +148,15 @@ public final class ProverGroup implements QuestionHandler, Closeable {
         if (prover == null) {
             writer.writeRefusal(question.id, Refusal.UNAVAILABLE);
         } else {
+            prover.receivedQuestionCount.increment();
             responder.answerQuestion(prover, question, writer);
         }
+    }
+
+    @Override
+    public int prefetchProver(int asn) {
+        Prover prover = proverByAsn.get(asn);
+        return prover == null ? 0 : prover.prefetchState();
     }
 
     private void wakeCommitter(LogView unused) {

@@ -40,6 +40,9 @@ abstract class FrameHandler extends ChannelInboundHandlerAdapter {
     private int unflushedChunkCount;
     private boolean isFlushScheduled;
 
+    @SuppressWarnings("unused") // Written so that the compiler keeps the loads.
+    private int prefetchSink;
+
     FrameHandler(Channel channel) {
         this.channel = channel;
         channel.config().setWriteBufferWaterMark(WATER_MARK);
@@ -47,6 +50,12 @@ abstract class FrameHandler extends ChannelInboundHandlerAdapter {
 
     /** Handles one frame; an exception closes the connection. {@code bytes} is reused after the call. */
     abstract void handleFrame(int type, byte[] bytes, int offset, int length);
+
+    /**
+     * Starts the loads that {@link #handleFrame} will need, and returns a value that depends on them. The time of a
+     * question goes mostly to cache misses, and those of different frames overlap only in a loop this short.
+     */
+    abstract int prefetchFrame(int type, byte[] bytes, int offset, int length);
 
     /** Writes a frame's header and returns the buffer, to which the caller appends {@code bodyLength} bytes. */
     final ByteBuf startFrame(int type, int bodyLength) {
@@ -95,7 +104,8 @@ abstract class FrameHandler extends ChannelInboundHandlerAdapter {
                 System.arraycopy(partialFrame, 0, bytes, 0, partialLength);
                 input.readBytes(bytes, partialLength, chunkLength);
                 int end = partialLength + chunkLength;
-                int offset = handleFrames(bytes, end);
+                visitFrames(bytes, end, true);
+                int offset = visitFrames(bytes, end, false);
                 partialLength = end - offset;
                 System.arraycopy(bytes, offset, partialFrame, 0, partialLength);
             }
@@ -104,18 +114,26 @@ abstract class FrameHandler extends ChannelInboundHandlerAdapter {
         }
     }
 
-    private int handleFrames(byte[] bytes, int end) {
+    /** Returns the offset after the last complete frame. */
+    private int visitFrames(byte[] bytes, int end, boolean isPrefetch) {
         int offset = 0;
         while (end - offset >= Frames.HEADER_LENGTH) {
             int length = (bytes[offset] & 0xFF) << 8 | (bytes[offset + 1] & 0xFF);
             if (length > Frames.MAX_BODY_LENGTH) {
+                if (isPrefetch) {
+                    break;
+                }
                 throw new IllegalArgumentException(
                         "frame length " + length + " is over the limit " + Frames.MAX_BODY_LENGTH);
             }
             if (end - offset < Frames.HEADER_LENGTH + length) {
                 break;
             }
-            handleFrame(bytes[offset + 2], bytes, offset + Frames.HEADER_LENGTH, length);
+            if (isPrefetch) {
+                prefetchSink += prefetchFrame(bytes[offset + 2], bytes, offset + Frames.HEADER_LENGTH, length);
+            } else {
+                handleFrame(bytes[offset + 2], bytes, offset + Frames.HEADER_LENGTH, length);
+            }
             offset += Frames.HEADER_LENGTH + length;
         }
         return offset;

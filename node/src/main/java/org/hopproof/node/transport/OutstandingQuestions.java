@@ -31,12 +31,14 @@ final class OutstandingQuestions {
         return nextId++;
     }
 
-    /** Removes a question and returns its tag, or {@link #ABSENT} when {@code id} is not outstanding. */
+    /** Returns the tag of a question, or {@link #ABSENT} when {@code id} is not outstanding. */
+    int getTag(int id) {
+        return Integer.compareUnsigned(id - oldestId, nextId - oldestId) < 0 ? entries[getOffset(id)] : ABSENT;
+    }
+
+    /** Removes a question and returns what {@link #getTag} did. */
     int remove(int id) {
-        if (Integer.compareUnsigned(id - oldestId, nextId - oldestId) >= 0) {
-            return ABSENT;
-        }
-        int tag = entries[getOffset(id)];
+        int tag = getTag(id);
         if (tag != ABSENT) {
             entries[getOffset(id)] = ABSENT;
             size--;

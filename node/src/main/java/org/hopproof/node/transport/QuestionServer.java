@@ -32,19 +32,17 @@ public final class QuestionServer implements AutoCloseable {
     private static final int IDLE_TIMEOUT_SECONDS = 120;
 
     private final Supplier<Directory> directorySupplier;
-    private final QuestionHandler handler;
+
     private final ConcurrentHashMap<Fingerprint, Integer> connectionCounts = new ConcurrentHashMap<>();
     private final Channel serverChannel;
+    private volatile QuestionHandler handler =
+            (question, writer) -> writer.writeRefusal(question.id, Refusal.UNAVAILABLE);
 
     public QuestionServer(
-            Transport transport,
-            Address address,
-            Identity identity,
-            Supplier<Directory> directorySupplier,
-            QuestionHandler handler)
+            Transport transport, Address address, Identity identity, Supplier<Directory> directorySupplier)
             throws IOException {
         this.directorySupplier = directorySupplier;
-        this.handler = handler;
+
         SslContext tls = PinnedTls.createServerContext(
                 identity, key -> directorySupplier.get().findHostIndex(key) >= 0);
         serverChannel = transport.listen(
@@ -54,6 +52,11 @@ public final class QuestionServer implements AutoCloseable {
                                 new ReadTimeoutHandler(IDLE_TIMEOUT_SECONDS),
                                 tls.newHandler(channel.alloc()),
                                 new Connection(channel)));
+    }
+
+    /** Starts answering. It is a separate step, because the provers need the bound address. */
+    public void setHandler(QuestionHandler newHandler) {
+        handler = newHandler;
     }
 
     public Address getAddress() {
@@ -105,6 +108,13 @@ public final class QuestionServer implements AutoCloseable {
             } else {
                 throw new IllegalArgumentException("unexpected frame type " + type);
             }
+        }
+
+        @Override
+        int prefetchFrame(int type, byte[] bytes, int offset, int length) {
+            return type == Frames.QUESTION && length == Frames.QUESTION_LENGTH
+                    ? handler.prefetchProver(Frames.readProver(bytes, offset))
+                    : 0;
         }
 
         private boolean isRunByPeer(int querier) {

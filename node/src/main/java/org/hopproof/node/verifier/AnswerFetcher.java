@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
-import java.util.function.LongConsumer;
 import org.hopproof.core.commitment.OpeningVerifier;
 import org.hopproof.core.commitment.PeerClaims;
 import org.hopproof.core.verdict.Answer;
@@ -24,6 +23,14 @@ import org.hopproof.node.transport.Question;
  * the same pair of epochs, because only then can each end's pad open the other's peer claim.
  */
 final class AnswerFetcher implements AnswerListener {
+    /** The requests that wait for answers, known by their handles. */
+    interface Waiters {
+        /** Reports that one of a request's questions has ended. */
+        void resumeRequest(long handle);
+
+        int prefetchRequest(long handle);
+    }
+
     /** How long a failed question is not repeated. Longer than the deadline, so that no request asks in a loop. */
     private static final int FAILURE_CACHE_MILLIS = 250;
 
@@ -36,19 +43,18 @@ final class AnswerFetcher implements AnswerListener {
     private final HostLinks links;
     private final Executor eventLoop;
     private final VerifierCounters counters;
-    private final LongConsumer waiterListener;
+    private final Waiters waiterListener;
     private final Pool<LinkQuery> queries = new Pool<>(LinkQuery::new);
     private final OpeningVerifier openingVerifier = new OpeningVerifier();
     private final Question question = new Question();
     private final LongArrayList readyWaiters = new LongArrayList();
 
-    /** {@code waiterListener} gets the handle of a request each time one of its questions ends. */
     AnswerFetcher(
             LogReader log,
             Function<AnswerListener, HostLinks> linksFactory,
             Executor eventLoop,
             VerifierCounters counters,
-            LongConsumer waiterListener) {
+            Waiters waiterListener) {
         this.log = log;
         this.eventLoop = eventLoop;
         this.counters = counters;
@@ -119,7 +125,7 @@ final class AnswerFetcher implements AnswerListener {
         int end = tag & 1;
         LinkQuery.End asked = query.getEnd(end);
         int entry = query.cache.find(query.key);
-        int proverIndex = query.cache.getIndex(entry, end);
+        int proverIndex = asked.proverIndex;
         int prover = LinkCache.getAsn(query.key, end);
         int subject = LinkCache.getAsn(query.key, 1 - end);
         int openingOffset = offset + PEER_FIELDS_LENGTH;
@@ -165,6 +171,17 @@ final class AnswerFetcher implements AnswerListener {
             storeNotProvider(query, entry, end);
         }
         finishQuestion(query, entry, end);
+    }
+
+    @Override
+    public int prefetchAnswer(int tag) {
+        LinkQuery query = queries.get(tag >> 1);
+        LinkQuery.End asked = query.getEnd(tag & 1);
+        query.cache.prefetch(query.key);
+        int rootLength = log.getDirectory().getRoot(asked.proverIndex).length;
+        return asked.waiters.isEmpty()
+                ? rootLength
+                : rootLength + waiterListener.prefetchRequest(asked.waiters.getLong(0));
     }
 
     @Override
@@ -223,6 +240,7 @@ final class AnswerFetcher implements AnswerListener {
         LinkQuery.End asked = query.getEnd(end);
         asked.epoch = directory.getEpoch(proverIndex);
         asked.subjectEpoch = directory.getEpoch(subjectIndex);
+        asked.proverIndex = proverIndex;
         asked.hasClaim = false;
         if (subjectIndex >= directory.getLeafCount(proverIndex)) {
             eventLoop.execute(() -> answerForLateSubject(query, end));
@@ -312,7 +330,7 @@ final class AnswerFetcher implements AnswerListener {
         asked.waiters.clear();
         closeIfIdle(query, entry);
         for (int i = 0; i < readyWaiters.size(); i++) {
-            waiterListener.accept(readyWaiters.getLong(i));
+            waiterListener.resumeRequest(readyWaiters.getLong(i));
         }
     }
 

@@ -23,6 +23,7 @@ final class LinkQuery {
         long linkToken;
         int epoch;
         int subjectEpoch;
+        int proverIndex;
     }
 
     final int id;

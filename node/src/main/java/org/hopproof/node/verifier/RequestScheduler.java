@@ -10,7 +10,7 @@ import org.hopproof.node.transport.AnswerListener;
 import org.hopproof.node.transport.HostLinks;
 
 /** Runs each request until it has a result or its deadline has passed. Confined to one event loop. */
-final class RequestScheduler {
+final class RequestScheduler implements AnswerFetcher.Waiters {
     /** Leaves 15 ms of the 200 ms for the way from the router and back. */
     static final int DEADLINE_MILLIS = 185;
 
@@ -38,7 +38,7 @@ final class RequestScheduler {
             VerifierCounters counters) {
         this.eventLoop = eventLoop;
         this.log = log;
-        fetcher = new AnswerFetcher(log, linksFactory, eventLoop, counters, this::resumeRequest);
+        fetcher = new AnswerFetcher(log, linksFactory, eventLoop, counters, this);
         evaluator = new PathEvaluator(log, fetcher, questioning);
     }
 
@@ -84,7 +84,13 @@ final class RequestScheduler {
         scheduleExpiry(DEADLINE_MILLIS);
     }
 
-    private void resumeRequest(long handle) {
+    @Override
+    public int prefetchRequest(long handle) {
+        return requests.get((int) handle).path.asns[0];
+    }
+
+    @Override
+    public void resumeRequest(long handle) {
         PathRequest request = requests.get((int) handle);
         if (request.getHandle() == handle && --request.awaitedAnswerCount == 0) {
             request.round++;

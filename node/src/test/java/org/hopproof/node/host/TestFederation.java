@@ -122,21 +122,17 @@ final class TestFederation implements AutoCloseable {
         HostSettings host = settings.get(index);
         Transport transport = new Transport("impostor", 1, Transport.Interceptor.NONE);
         LogMirror mirror = LogMirror.start(log, Clock.SYSTEM);
-        ProverGroup[] provers = new ProverGroup[1];
-        QuestionServer server = new QuestionServer(
-                transport,
-                host.peerListen(),
-                host.identity(),
-                log::getDirectory,
-                wrapper.apply((question, writer) -> provers[0].handleQuestion(question, writer)));
-        provers[0] = ProverGroup.start(
+
+        QuestionServer server = new QuestionServer(transport, host.peerListen(), host.identity(), log::getDirectory);
+        ProverGroup provers = ProverGroup.start(
                 host.dataDirectory(),
                 new HostRecord(server.getAddress(), host.identity().getFingerprint()),
                 host.budget(),
                 mirror,
                 Clock.SYSTEM);
-        impostorParts.addAll(Arrays.asList(transport, provers[0], mirror));
-        provers[0].whenReady().get(60, TimeUnit.SECONDS);
+        server.setHandler(wrapper.apply(provers));
+        impostorParts.addAll(Arrays.asList(transport, provers, mirror));
+        provers.whenReady().get(60, TimeUnit.SECONDS);
         syncHosts();
     }
 

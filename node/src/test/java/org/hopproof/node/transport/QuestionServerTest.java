@@ -38,11 +38,11 @@ class QuestionServerTest {
 
     @BeforeEach
     void startServer() throws Exception {
-        server = new QuestionServer(
-                transport, new Address("127.0.0.1", 0), serverIdentity, log::getDirectory, (question, writer) -> {
-                    handledQueriers.add(question.querier);
-                    writer.writeRefusal(question.id, Refusal.BUDGET_EXCEEDED);
-                });
+        server = new QuestionServer(transport, new Address("127.0.0.1", 0), serverIdentity, log::getDirectory);
+        server.setHandler((question, writer) -> {
+            handledQueriers.add(question.querier);
+            writer.writeRefusal(question.id, Refusal.BUDGET_EXCEEDED);
+        });
         bindNetwork(PROVER, serverIdentity);
         bindNetwork(QUERIER, clientIdentity);
     }
@@ -93,6 +93,11 @@ class QuestionServerTest {
                 @Override
                 void handleFrame(int type, byte[] bytes, int offset, int length) {
                     lengths.add(length);
+                }
+
+                @Override
+                int prefetchFrame(int type, byte[] bytes, int offset, int length) {
+                    return 0;
                 }
             });
             while (stream.isReadable() && channel.isOpen()) {
