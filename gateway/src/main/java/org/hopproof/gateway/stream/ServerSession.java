@@ -41,11 +41,11 @@ final class ServerSession implements VerdictListener {
         group.writeResult(id, (int) requestId, result);
     }
 
-    void announce(int requestId, long routeId, Update update) {
+    void announce(int requestId, long routeId, Update update, boolean isOverloaded) {
         if (routes == null) {
             routes = new WatchedRoutes();
         }
-        routes.announce(requestId, routeId, update);
+        routes.announce(requestId, routeId, update, isOverloaded);
     }
 
     void withdraw(long routeId) {
@@ -76,9 +76,13 @@ final class ServerSession implements VerdictListener {
             session = verifier.openSession(this);
         }
 
-        void announce(int requestId, long routeId, Update update) {
+        void announce(int requestId, long routeId, Update update, boolean isOverloaded) {
             completeRequest(requestIds.put(routeId, Integer.toUnsignedLong(requestId)), routeId, SUPERSEDED);
-            session.announce(routeId, update);
+            if (isOverloaded) {
+                session.announceOverloaded(routeId, update);
+            } else {
+                session.announce(routeId, update);
+            }
         }
 
         void withdraw(long routeId) {

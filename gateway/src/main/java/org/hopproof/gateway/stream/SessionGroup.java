@@ -76,9 +76,9 @@ final class SessionGroup implements BatchQueue.BatchHandler {
             case Frames.ANNOUNCE -> {
                 ServerSession session = sessions.get(sessionId);
                 long routeId = frames.getLong(body + 8);
-                Result refusal = isRefused ? OVERLOADED : readUpdate(frames, body + 16, end);
+                Result refusal = readUpdate(frames, body + 16, end);
                 if (refusal == null) {
-                    session.announce(frames.getInt(body + 4), routeId, update);
+                    session.announce(frames.getInt(body + 4), routeId, update, isRefused);
                 } else {
                     session.withdraw(routeId);
                     writeRouteResult(sessionId, frames.getInt(body + 4), routeId, refusal);

@@ -50,6 +50,11 @@ public final class ManualVerifier implements Verifier {
         }
 
         @Override
+        public void announceOverloaded(long routeId, Update update) {
+            announce(routeId, update);
+        }
+
+        @Override
         public void withdraw(long routeId) {
             routes.remove(routeId);
             reportedVerdicts.remove(routeId);

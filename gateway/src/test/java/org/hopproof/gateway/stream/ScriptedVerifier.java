@@ -118,6 +118,11 @@ final class ScriptedVerifier implements Verifier {
         }
 
         @Override
+        public void announceOverloaded(long routeId, Update update) {
+            announce(routeId, update);
+        }
+
+        @Override
         public void withdraw(long routeId) {
             routes.remove(routeId);
         }

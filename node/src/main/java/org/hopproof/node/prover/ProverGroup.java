@@ -307,7 +307,7 @@ public final class ProverGroup implements QuestionHandler, Closeable {
                     count > 1 ? " and " + (count - 1) + " more" : "",
                     operatorAction);
         } else if (state == State.READY) {
-            LOGGER.info("{} of {} networks are committed", count, provers.size());
+            LOGGER.debug("{} of {} networks are committed", count, provers.size());
         }
     }
 

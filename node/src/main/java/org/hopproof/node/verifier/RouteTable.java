@@ -22,6 +22,7 @@ final class RouteTable implements PathRequest.Owner {
     static final int MAX_ROUTE_COUNT = 16_000_000;
 
     private static final long MEMORY_REPORT_BYTES = 16 * 1024;
+    private static final Result OVERLOADED = Result.refuse(Reason.OVERLOADED, null);
 
     final WatchedPaths paths = new WatchedPaths();
     final WatchedRoutes routes = new WatchedRoutes(paths);
@@ -38,7 +39,7 @@ final class RouteTable implements PathRequest.Owner {
         refresher = new RouteRefresher(paths, verifier, this::refreshPath);
     }
 
-    void announceRoute(long routeId, Update update) {
+    void announceRoute(long routeId, Update update, boolean isOverloaded) {
         PathRequest request = shard.scheduler.createRequest(verifier, this);
         String error = request.path.loadUpdate(update);
         boolean isFull = (routes.getSize() >= MAX_ROUTE_COUNT || shard.routeMemory.isExhausted())
@@ -61,6 +62,11 @@ final class RouteTable implements PathRequest.Owner {
         shard.counters.watchedRouteCount += routes.getSize() - oldSize;
         reportMemory();
         if (paths.hasFlag(pathId, EVALUATING)) {
+            shard.scheduler.releaseRequest(request);
+        } else if (isOverloaded) {
+            request.requestId = pathId;
+            request.isRetryable = true;
+            completeRequest(request, OVERLOADED);
             shard.scheduler.releaseRequest(request);
         } else {
             submitRequest(request, pathId);

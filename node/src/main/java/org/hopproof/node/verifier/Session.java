@@ -39,6 +39,15 @@ final class Session implements VerifierSession, PathRequest.Owner {
 
     @Override
     public void announce(long routeId, Update update) {
+        watchRoute(routeId, update, false);
+    }
+
+    @Override
+    public void announceOverloaded(long routeId, Update update) {
+        watchRoute(routeId, update, true);
+    }
+
+    private void watchRoute(long routeId, Update update, boolean isOverloaded) {
         if (isClosed) {
             return;
         }
@@ -47,7 +56,7 @@ final class Session implements VerifierSession, PathRequest.Owner {
             table = new RouteTable(this, verifier);
             shard.routeTables.add(table);
         }
-        table.announceRoute(routeId, update);
+        table.announceRoute(routeId, update, isOverloaded);
     }
 
     @Override

@@ -30,6 +30,9 @@ public final class VerifierGroup {
     private static final double ANSWER_HEAP_SHARE = 0.25;
     private static final double ROUTE_HEAP_SHARE = 0.35;
 
+    private static final List<Reason> QUESTION_FAILURES =
+            List.of(Reason.UNREACHABLE, Reason.TIMEOUT, Reason.BAD_PROOF, Reason.BUDGET_EXCEEDED, Reason.OVERLOADED);
+
     private final Transport transport;
     private final SslContext tls;
     private final Supplier<LogView> viewSupplier;
@@ -90,7 +93,7 @@ public final class VerifierGroup {
                 sumByLabel(reasons, counters -> counters.reasonCounts),
                 sumCounter(counters -> counters.sentQuestionCount),
                 sumCounter(counters -> counters.verifiedAnswerCount),
-                sumByLabel(reasons, counters -> counters.failedQuestionCounts),
+                sumByLabel(QUESTION_FAILURES, counters -> counters.failedQuestionCounts),
                 sumCounter(counters -> counters.watchedRouteCount),
                 sumCounter(counters -> counters.pushedChangeCount),
                 answerMemory.getUsedBytes(),

@@ -17,6 +17,12 @@ public interface VerifierSession {
      */
     void announce(long routeId, Update update);
 
+    /**
+     * Watches a route that the caller has no time to verify. Its first result is a refusal as overloaded, unless its
+     * path is being verified anyway, and the verdict follows as a change.
+     */
+    void announceOverloaded(long routeId, Update update);
+
     void withdraw(long routeId);
 
     /** Drops the watched routes. The listener is not called afterwards. */

@@ -206,6 +206,16 @@ class HostTest {
     }
 
     @Test
+    void routeRefusedAsOverloadedStaysWatchedAndGetsItsVerdict() throws Exception {
+        router.runOnSession(session -> {
+            session.announceOverloaded(1, Update.of(Role.PROVIDER, LEAKED_PATH));
+            assertThat(router.routes.get(1L).reason).isEqualTo(Reason.OVERLOADED);
+        });
+
+        router.waitForReason(1, Reason.ROUTE_LEAK);
+    }
+
+    @Test
     void watchedRoutesFollowAPolicyChangeAndWithdrawnOnesDoNot() throws Exception {
         for (long routeId = 1; routeId <= 4; routeId++) {
             router.announceRoute(routeId, Role.PROVIDER, VALID_PATH);
