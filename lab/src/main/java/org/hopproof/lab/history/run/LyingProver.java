@@ -64,7 +64,8 @@ final class LyingProver implements AutoCloseable {
             store.loadCommitments()
                     .forEach(row -> commitments.put(new EpochKey(row.policy().asn(), row.epoch()), row));
             Identity identity = Identity.load(dataDirectory.resolve(NodeConfig.IDENTITY_FILE_NAME));
-            server = new QuestionServer(transport, host.peerAddress(), identity, directories, this::answerFalsely);
+            server = new QuestionServer(transport, host.peerAddress(), identity, directories);
+            server.setHandler(this::answerFalsely);
         } catch (IOException e) {
             transport.close();
             throw e;
