@@ -5,11 +5,14 @@ import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Collectors;
 import org.hopproof.core.BadInputException;
 
 /** The shared mappers. Records map to snake_case fields; configuration files are TOML. */
@@ -34,6 +37,8 @@ public final class Json {
                 throw new BadInputException(file + ": expected an object, found null");
             }
             return value;
+        } catch (CharacterCodingException e) {
+            throw new BadInputException(file + " is not UTF-8 text; save it as UTF-8", e);
         } catch (JacksonException e) {
             throw new BadInputException(file + ": " + describeError(e), e);
         }
@@ -41,6 +46,13 @@ public final class Json {
 
     /** Returns the field, the line and the cause of {@code error}, without quoting the input. */
     public static String describeError(JacksonException error) {
+        if (error instanceof UnrecognizedPropertyException unknown) {
+            return "unknown field '" + unknown.getPropertyName() + "'; the fields here are "
+                    + unknown.getKnownPropertyIds().stream()
+                            .map(String::valueOf)
+                            .sorted()
+                            .collect(Collectors.joining(", "));
+        }
         StringBuilder text = new StringBuilder();
         if (error instanceof JsonMappingException mapping && !mapping.getPath().isEmpty()) {
             mapping.getPath().stream()

@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  * a time and from a random starting host.
  */
 public final class HostLinks {
-    /** The window: about 50 ms of one thread's work. */
-    static final int MAX_OUTSTANDING_QUESTIONS = Integer.getInteger("hopproof.window", 16_384);
+    /** The window: about 100 ms of one thread's work. */
+    static final int MAX_OUTSTANDING_QUESTIONS = 16_384;
 
     private static final int MAX_CONCURRENT_CONNECTS = 32;
     private static final int TICK_MILLIS = 25;

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.core.verdict.Evidence;
 import org.hopproof.core.verdict.Result;
@@ -16,25 +17,30 @@ import org.jspecify.annotations.Nullable;
 /** The state that one network's sessions share, and that no other network sees. */
 final class NetworkVerifier implements Verifier {
     final int asn;
-    final VerifierShard shard;
+
     final LinkCache cache;
     int questionsInFlight;
     private final IntFunction<@Nullable CommittedPolicy> commitmentsByEpoch;
     private final List<LeakListener> leakListeners = new CopyOnWriteArrayList<>();
+    private final Supplier<VerifierShard> shardSource;
+    private @Nullable VerifierShard shard;
     private int directoryIndex = -1;
     private @Nullable CommittedPolicy checkedCommitment;
 
     NetworkVerifier(
-            int asn, VerifierShard shard, LinkCache cache, IntFunction<@Nullable CommittedPolicy> commitmentsByEpoch) {
+            int asn,
+            Supplier<VerifierShard> shardSource,
+            LinkCache cache,
+            IntFunction<@Nullable CommittedPolicy> commitmentsByEpoch) {
         this.asn = asn;
-        this.shard = shard;
+        this.shardSource = shardSource;
         this.cache = cache;
         this.commitmentsByEpoch = commitmentsByEpoch;
     }
 
     @Override
     public EventLoop getEventLoop() {
-        return shard.eventLoop;
+        return getShard().eventLoop;
     }
 
     @Override
@@ -55,8 +61,16 @@ final class NetworkVerifier implements Verifier {
     @Override
     public CompletableFuture<Preview> previewPolicy(Policy proposed, int maxChangeCount) {
         return CompletableFuture.supplyAsync(
-                        () -> new PolicyPreview(this, proposed, maxChangeCount).start(), shard.eventLoop)
+                        () -> new PolicyPreview(this, proposed, maxChangeCount).start(), getShard().eventLoop)
                 .thenCompose(preview -> preview);
+    }
+
+    /** Returns the shard, which is chosen at the first call. Thread-safe. */
+    synchronized VerifierShard getShard() {
+        if (shard == null) {
+            shard = shardSource.get();
+        }
+        return shard;
     }
 
     int getEpoch(Directory directory) {

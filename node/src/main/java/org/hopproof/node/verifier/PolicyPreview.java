@@ -20,6 +20,7 @@ final class PolicyPreview implements PathRequest.Owner {
     private static final Verdict[] VERDICTS = Verdict.values();
 
     private final NetworkVerifier verifier;
+    private final VerifierShard shard;
     private final Policy proposed;
     private final int maxChangeCount;
     private final Queue<RouteTable> tables = new ArrayDeque<>();
@@ -33,11 +34,12 @@ final class PolicyPreview implements PathRequest.Owner {
     PolicyPreview(NetworkVerifier verifier, Policy proposed, int maxChangeCount) {
         this.verifier = verifier;
         this.proposed = proposed;
+        shard = verifier.getShard();
         this.maxChangeCount = maxChangeCount;
     }
 
     CompletableFuture<Verifier.Preview> start() {
-        for (RouteTable table : verifier.shard.routeTables) {
+        for (RouteTable table : shard.routeTables) {
             if (table.verifier == verifier) {
                 tables.add(table);
                 watchedRouteCount += table.routes.getSize();
@@ -59,24 +61,24 @@ final class PolicyPreview implements PathRequest.Owner {
         } else if (openRequestCount < PATHS_PER_SLICE) {
             submitPaths(table.paths);
         }
-        verifier.shard.eventLoop.schedule(this::runSlice, 1, TimeUnit.MILLISECONDS);
+        shard.eventLoop.schedule(this::runSlice, 1, TimeUnit.MILLISECONDS);
     }
 
     private void submitPaths(WatchedPaths paths) {
-        Policy current = verifier.findPolicy(verifier.shard.log.getDirectory());
+        Policy current = verifier.findPolicy(shard.log.getDirectory());
         for (int count = 0;
                 count < PATHS_PER_SLICE && cursor < paths.getEndId();
                 count++, cursor = paths.getNextId(cursor)) {
             int neighbor = paths.getAsn(cursor, paths.getLength(cursor) - 1);
             if (!paths.hasFlag(cursor, WatchedPaths.FREE)
                     && (current == null || current.getRelation(neighbor) != proposed.getRelation(neighbor))) {
-                PathRequest request = verifier.shard.scheduler.createRequest(verifier, this);
+                PathRequest request = shard.scheduler.createRequest(verifier, this);
                 paths.loadPath(cursor, request.path);
                 request.requestId = cursor;
                 request.proposedPolicy = proposed;
                 request.isBackground = true;
                 openRequestCount++;
-                verifier.shard.scheduler.submitRequest(request);
+                shard.scheduler.submitRequest(request);
             }
         }
     }

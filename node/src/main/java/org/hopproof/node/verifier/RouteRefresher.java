@@ -96,7 +96,7 @@ final class RouteRefresher {
         this.paths = paths;
         this.verifier = verifier;
         this.pathRefresher = pathRefresher;
-        shard = verifier.shard;
+        shard = verifier.getShard();
         ownPolicy = findOwnPolicy();
         wasLogUsable = shard.log.isUsable();
     }

@@ -35,7 +35,7 @@ final class RouteTable implements PathRequest.Owner {
     RouteTable(Session session, NetworkVerifier verifier) {
         this.session = session;
         this.verifier = verifier;
-        shard = verifier.shard;
+        shard = verifier.getShard();
         refresher = new RouteRefresher(paths, verifier, this::refreshPath);
     }
 

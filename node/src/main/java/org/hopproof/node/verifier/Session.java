@@ -17,7 +17,7 @@ final class Session implements VerifierSession, PathRequest.Owner {
     Session(NetworkVerifier verifier, VerdictListener listener) {
         this.verifier = verifier;
         this.listener = listener;
-        shard = verifier.shard;
+        shard = verifier.getShard();
     }
 
     @Override

@@ -23,8 +23,9 @@ import org.hopproof.node.transport.HostLinks;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The verifiers of one host, dealt out to the event loops of its transport in turn. An event loop opens its own
- * connections once it has a verifier, so a question and its answer never change threads. Thread-safe.
+ * The verifiers of one host, dealt out to the event loops of its transport in the order of first use, so that the
+ * routers that connect together are spread evenly. Each event loop has its own connections, so a question and its
+ * answer never change threads. Thread-safe.
  */
 public final class VerifierGroup {
     private static final double ANSWER_HEAP_SHARE = 0.25;
@@ -43,7 +44,7 @@ public final class VerifierGroup {
     private final List<VerifierShard> shards = new CopyOnWriteArrayList<>();
     private final MemoryLimit answerMemory = createLimit(ANSWER_HEAP_SHARE);
     private final MemoryLimit routeMemory = createLimit(ROUTE_HEAP_SHARE);
-    private int verifierCount;
+    private int assignedCount;
 
     public VerifierGroup(
             Transport transport,
@@ -62,9 +63,8 @@ public final class VerifierGroup {
 
     /** Creates the verifier of {@code asn}. {@code commitmentsByEpoch} gives that network's own commitments. */
     public synchronized Verifier createVerifier(int asn, IntFunction<@Nullable CommittedPolicy> commitmentsByEpoch) {
-        int shardIndex = verifierCount++ % eventLoops.size();
-        if (shardIndex == shards.size()) {
-            EventLoop eventLoop = eventLoops.get(shardIndex);
+        if (shards.size() < eventLoops.size()) {
+            EventLoop eventLoop = eventLoops.get(shards.size());
             VerifierShard shard = new VerifierShard(
                     eventLoop,
                     viewSupplier,
@@ -75,7 +75,7 @@ public final class VerifierGroup {
             shards.add(shard);
             eventLoop.execute(shard::start);
         }
-        return new NetworkVerifier(asn, shards.get(shardIndex), new LinkCache(answerMemory), commitmentsByEpoch);
+        return new NetworkVerifier(asn, this::takeNextShard, new LinkCache(answerMemory), commitmentsByEpoch);
     }
 
     /** Returns the number of hosts to which every event loop with a verifier is connected. */
@@ -99,6 +99,10 @@ public final class VerifierGroup {
                 answerMemory.getUsedBytes(),
                 routeMemory.getUsedBytes(),
                 getConnectedHostCount());
+    }
+
+    private synchronized VerifierShard takeNextShard() {
+        return shards.get(assignedCount++ % shards.size());
     }
 
     private static MemoryLimit createLimit(double heapShare) {
