@@ -68,13 +68,15 @@ final class InterfacesCommand implements Callable<Integer> {
         output.printf(
                 "interfaces, %d networks on %d hosts, seed %d, %s tables, cold caches, no link tokens, %d cores%n",
                 report.networkCount(), report.hostCount(), report.seed(), report.order(), report.coreCount());
-        output.println("interface     routes  seconds   routes/s  questions  host CPU s    leaks   missed  wrong");
+        output.println(
+                "interface     routes  startup s  seconds   routes/s  questions  host CPU s    leaks   missed  wrong");
         for (InterfaceReport.Row row : report.interfaces()) {
             output.printf(
                     Locale.ROOT,
-                    "%-9s %,10d %8.2f %,10d %,10d %11.1f %,8d %,8d %,6d%n",
+                    "%-9s %,10d %10.2f %8.2f %,10d %,10d %11.1f %,8d %,8d %,6d%n",
                     row.name(),
                     row.routeCount(),
+                    row.startupSeconds(),
                     row.seconds(),
                     row.routesPerSecond(),
                     row.questionCount(),

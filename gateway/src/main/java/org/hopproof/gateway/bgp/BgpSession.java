@@ -10,6 +10,7 @@ import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import org.hopproof.core.path.Asn;
 import org.hopproof.gateway.bgp.message.ByteReader;
+import org.hopproof.gateway.bgp.message.ByteWriter;
 import org.hopproof.gateway.bgp.message.Family;
 import org.hopproof.gateway.bgp.message.MalformedMessageException;
 import org.hopproof.gateway.bgp.message.MessageHeader;
@@ -70,9 +71,9 @@ final class BgpSession extends RouterConnection {
     @Override
     public void channelActive(ChannelHandlerContext context) {
         context.pipeline().addFirst(new IdleStateHandler(HOLD_SECONDS, 0, 0));
-        ByteBuf message = Unpooled.buffer();
+        ByteWriter message = new ByteWriter();
         ownOpen.write(message);
-        context.writeAndFlush(message);
+        context.writeAndFlush(message.copyToBuffer());
     }
 
     @Override
@@ -180,9 +181,9 @@ final class BgpSession extends RouterConnection {
     }
 
     private void sendKeepalive() {
-        ByteBuf message = Unpooled.buffer(MessageHeader.LENGTH);
+        ByteWriter message = new ByteWriter();
         MessageHeader.finishMessage(message, MessageHeader.startMessage(message, MessageHeader.KEEPALIVE));
-        getChannel().writeAndFlush(message);
+        getChannel().writeAndFlush(message.copyToBuffer());
     }
 
     @Override

@@ -1,7 +1,7 @@
 package org.hopproof.gateway.bgp;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
+import org.hopproof.gateway.bgp.message.ByteWriter;
 import org.hopproof.gateway.bgp.message.MessageHeader;
 
 /** The NOTIFICATION messages that the speaker sends, with their error codes and subcodes (RFC 4271 and RFC 4486). */
@@ -28,9 +28,9 @@ enum Notification {
     }
 
     ByteBuf encodeMessage() {
-        ByteBuf message = Unpooled.buffer();
+        ByteWriter message = new ByteWriter();
         int startIndex = MessageHeader.startMessage(message, MessageHeader.NOTIFICATION);
         MessageHeader.finishMessage(message.writeByte(code).writeByte(subcode), startIndex);
-        return message;
+        return message.copyToBuffer();
     }
 }

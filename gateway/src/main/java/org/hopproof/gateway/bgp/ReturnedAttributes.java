@@ -1,12 +1,10 @@
 package org.hopproof.gateway.bgp;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import java.util.Arrays;
 import org.hopproof.core.path.Update;
 import org.hopproof.gateway.bgp.message.AttributeType;
 import org.hopproof.gateway.bgp.message.ByteReader;
+import org.hopproof.gateway.bgp.message.ByteWriter;
 import org.hopproof.gateway.bgp.message.PathAttributes;
 import org.hopproof.gateway.bgp.message.UpdateParser;
 import org.hopproof.gateway.bgp.message.UpdateWriter;
@@ -25,7 +23,7 @@ record ReturnedAttributes(byte[] nextHop, byte[] encoded) {
         private final int asn;
         private final int clusterId;
         private final ByteReader value = new ByteReader();
-        private final ByteBuf buffer = Unpooled.buffer();
+        private final ByteWriter buffer = new ByteWriter();
         private byte[] lastNextHop = {};
 
         /** The cluster id differs for each router, so that a route that one router relays to another is verified. */
@@ -48,8 +46,8 @@ record ReturnedAttributes(byte[] nextHop, byte[] encoded) {
         /** Copies the attributes of the parser's current announcement. */
         ReturnedAttributes encodeAttributes(UpdateParser parser) {
             parser.getNextHop(value).readRemaining(buffer.clear());
-            if (!Arrays.equals(buffer.array(), 0, buffer.writerIndex(), lastNextHop, 0, lastNextHop.length)) {
-                lastNextHop = ByteBufUtil.getBytes(buffer);
+            if (!buffer.hasContent(lastNextHop)) {
+                lastNextHop = buffer.copyBytes();
             }
             buffer.clear();
             PathAttributes attributes = parser.getAttributes();
@@ -63,7 +61,7 @@ record ReturnedAttributes(byte[] nextHop, byte[] encoded) {
             }
             writeClusterList(attributes.getValue(AttributeType.CLUSTER_LIST, value));
             writeCommunities(parser.getRoute());
-            return new ReturnedAttributes(lastNextHop, ByteBufUtil.getBytes(buffer));
+            return new ReturnedAttributes(lastNextHop, buffer.copyBytes());
         }
 
         /** Returns the least attributes that can carry a rejection, for a route that is too long to be returned. */
@@ -75,7 +73,7 @@ record ReturnedAttributes(byte[] nextHop, byte[] encoded) {
             buffer.writeInt(DEFAULT_LOCAL_PREF);
             writeClusterList(new ByteReader());
             writeCommunities(new Update());
-            return new ReturnedAttributes(nextHop, ByteBufUtil.getBytes(buffer));
+            return new ReturnedAttributes(nextHop, buffer.copyBytes());
         }
 
         private static boolean isCopied(int code) {
@@ -117,7 +115,7 @@ record ReturnedAttributes(byte[] nextHop, byte[] encoded) {
         return encoded.length + Integer.BYTES;
     }
 
-    void write(ByteBuf output, byte verdictCode) {
+    void write(ByteWriter output, byte verdictCode) {
         output.writeBytes(encoded).writeInt(verdictCode);
     }
 

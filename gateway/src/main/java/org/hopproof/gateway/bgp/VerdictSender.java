@@ -3,6 +3,7 @@ package org.hopproof.gateway.bgp;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import org.hopproof.core.path.Update;
+import org.hopproof.gateway.bgp.message.ByteWriter;
 import org.hopproof.gateway.bgp.message.Family;
 import org.hopproof.gateway.bgp.message.MessageHeader;
 import org.hopproof.gateway.bgp.message.OpenMessage;
@@ -16,7 +17,7 @@ final class VerdictSender {
     private final Channel channel;
     private final OpenMessage routerOpen;
     private final UpdateWriter writer;
-    private @Nullable ByteBuf batch;
+    private final ByteWriter batch = new ByteWriter();
 
     /** The writer's current group, to which the next route can be added. */
     private @Nullable ReturnedAttributes groupAttributes;
@@ -75,20 +76,18 @@ final class VerdictSender {
         channel.flush();
     }
 
-    private void appendMessage(ByteBuf message) {
-        if (batch == null) {
-            batch = channel.alloc().ioBuffer(BATCH_SIZE + MessageHeader.MAX_MESSAGE_LENGTH);
-        }
-        if (batch.writeBytes(message).readableBytes() >= BATCH_SIZE) {
+    private void appendMessage(ByteWriter message) {
+        if (batch.writeBytes(message).getLength() >= BATCH_SIZE) {
             writeBatch();
         }
     }
 
+    /** A write can call back into this object's owner, so the batch is cleared first. */
     private void writeBatch() {
-        ByteBuf fullBatch = batch;
-        batch = null;
-        if (fullBatch != null) {
-            channel.write(fullBatch);
+        if (batch.getLength() > 0) {
+            ByteBuf bytes = batch.copyToBuffer();
+            batch.clear();
+            channel.write(bytes);
         }
     }
 }

@@ -3,7 +3,6 @@ package org.hopproof.gateway.synthetic;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
@@ -14,6 +13,7 @@ import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.gateway.bgp.RouterCommunities;
 import org.hopproof.gateway.bgp.message.AttributeType;
+import org.hopproof.gateway.bgp.message.ByteWriter;
 import org.hopproof.gateway.bgp.message.Family;
 import org.hopproof.gateway.bgp.message.MessageHeader;
 import org.hopproof.gateway.bgp.message.OpenMessage;
@@ -47,51 +47,51 @@ public record TableEncoder(int asn, int routeCount, RouteSource source) {
 
     /** Returns a whole iBGP session from its OPEN on. Each route's index is its path identifier. */
     public ByteBuf encodeBgp() {
-        ByteBuf output = Unpooled.buffer();
+        ByteWriter output = new ByteWriter();
         OpenMessage open = createOpen(asn, Role.UNSPECIFIED);
         open.addPathSendFamilies = Family.ALL_MASK;
         open.addPathReceiveFamilies = Family.ALL_MASK;
         open.write(output);
         MessageHeader.finishMessage(output, MessageHeader.startMessage(output, MessageHeader.KEEPALIVE));
         encodeUpdates(true, (route, message) -> output.writeBytes(message));
-        return output;
+        return output.copyToBuffer();
     }
 
     /** Returns a BMP stream with one peer for each neighbor. */
     public ByteBuf encodeBmp() {
-        ByteBuf output = Unpooled.buffer();
+        ByteWriter output = new ByteWriter();
         Set<Integer> peerAsns = new HashSet<>();
         encodeUpdates(false, (route, message) -> {
             if (peerAsns.add(route.path[0])) {
-                ByteBuf peerUp = Unpooled.buffer().writeZero(16 + 2 + 2);
+                ByteWriter peerUp = new ByteWriter().writeBytes(new byte[16 + 2 + 2]);
                 createOpen(asn, PeeringRoles.getOpposite(route.role)).write(peerUp);
                 createOpen(route.path[0], route.role).write(peerUp);
                 writeBmpMessage(output, BmpFormat.PEER_UP, route.path[0], peerUp);
             }
             writeBmpMessage(output, BmpFormat.ROUTE_MONITORING, route.path[0], message);
         });
-        return output;
+        return output.copyToBuffer();
     }
 
     /** The peer's ASN doubles as its address and its BGP identifier. */
-    private static void writeBmpMessage(ByteBuf output, int type, int peerAsn, ByteBuf content) {
+    private static void writeBmpMessage(ByteWriter output, int type, int peerAsn, ByteWriter content) {
         output.writeByte(BmpFormat.VERSION);
-        output.writeInt(BmpFormat.HEADER_LENGTH + BMP_PEER_HEADER_LENGTH + content.readableBytes());
-        output.writeByte(type).writeZero(2 + 8 + 12);
+        output.writeInt(BmpFormat.HEADER_LENGTH + BMP_PEER_HEADER_LENGTH + content.getLength());
+        output.writeByte(type).writeBytes(new byte[2 + 8 + 12]);
         output.writeInt(peerAsn).writeInt(peerAsn).writeInt(peerAsn).writeLong(0);
         output.writeBytes(content);
     }
 
     /** Returns an MRT file of BGP4MP updates. */
     public ByteBuf encodeMrt() {
-        ByteBuf output = Unpooled.buffer();
+        ByteWriter output = new ByteWriter();
         encodeUpdates(false, (route, message) -> {
             output.writeInt(0).writeShort(MrtReader.BGP4MP).writeShort(MRT_MESSAGE_AS4);
-            output.writeInt(MRT_PEER_HEADER_LENGTH + message.readableBytes());
+            output.writeInt(MRT_PEER_HEADER_LENGTH + message.getLength());
             output.writeInt(route.path[0]).writeInt(asn).writeShort(0).writeShort(Family.IPV4.afi);
             output.writeBytes(IPV4_NEXT_HOP).writeInt(ROUTER_ID).writeBytes(message);
         });
-        return output;
+        return output.copyToBuffer();
     }
 
     public byte[] encodeJsonLines() throws IOException {
@@ -118,7 +118,7 @@ public record TableEncoder(int asn, int routeCount, RouteSource source) {
     }
 
     /** Passes each UPDATE to {@code consumer}, with the first of its routes. */
-    private void encodeUpdates(boolean isInternal, BiConsumer<Update, ByteBuf> consumer) {
+    private void encodeUpdates(boolean isInternal, BiConsumer<Update, ByteWriter> consumer) {
         Update first = new Update();
         Update route = new Update();
         UpdateWriter writer = new UpdateWriter(
@@ -128,7 +128,7 @@ public record TableEncoder(int asn, int routeCount, RouteSource source) {
             if (route.ipVersion != first.ipVersion
                     || !Arrays.equals(route.path, 0, route.pathLength, first.path, 0, first.pathLength)) {
                 Family family = Family.ofIpVersion(route.ipVersion);
-                ByteBuf attributes =
+                ByteWriter attributes =
                         writer.startAnnouncements(family, family == Family.IPV4 ? IPV4_NEXT_HOP : IPV6_NEXT_HOP);
                 writeAttributes(attributes, route, isInternal);
                 source.readRoute(index, first);
@@ -138,7 +138,7 @@ public record TableEncoder(int asn, int routeCount, RouteSource source) {
         writer.finishMessage();
     }
 
-    private void writeAttributes(ByteBuf output, Update route, boolean isInternal) {
+    private void writeAttributes(ByteWriter output, Update route, boolean isInternal) {
         UpdateWriter.writeAttributeHeader(output, AttributeType.ORIGIN, 1);
         output.writeByte(0);
         UpdateWriter.writeAttributeHeader(output, AttributeType.AS_PATH, 2 + 4 * route.pathLength);

@@ -1,23 +1,20 @@
 package org.hopproof.gateway.bgp.message;
 
-import io.netty.buffer.ByteBuf;
-import java.nio.ByteBuffer;
+import org.hopproof.core.crypto.Sha256;
 
 /**
  * A reusable big-endian cursor over one field of a message. Reading past the field's end throws {@link
  * MalformedMessageException}, so a length field can never lead into a neighboring field. Not thread-safe.
  */
 public final class ByteReader {
-    private ByteBuffer buffer = ByteBuffer.allocate(0);
+    private byte[] buffer = {};
     private String fieldName = "message";
     private int position;
     private int limit;
 
     /** Covers the first {@code length} bytes of {@code bytes}, which are not copied. */
     public ByteReader wrap(String name, byte[] bytes, int length) {
-        if (buffer.array() != bytes) {
-            buffer = ByteBuffer.wrap(bytes);
-        }
+        buffer = bytes;
         fieldName = name;
         position = 0;
         limit = length;
@@ -60,19 +57,20 @@ public final class ByteReader {
     }
 
     public int readUnsignedByte() {
-        return buffer.get(advance(1)) & 0xFF;
+        return buffer[advance(1)] & 0xFF;
     }
 
     public int readUnsignedShort() {
-        return buffer.getShort(advance(2)) & 0xFFFF;
+        int offset = advance(2);
+        return (buffer[offset] & 0xFF) << 8 | (buffer[offset + 1] & 0xFF);
     }
 
     public int readInt() {
-        return buffer.getInt(advance(4));
+        return (int) Sha256.INT.get(buffer, advance(4));
     }
 
     public long readLong() {
-        return buffer.getLong(advance(8));
+        return (long) Sha256.LONG.get(buffer, advance(8));
     }
 
     public int readAsn(boolean hasFourByteAsns) {
@@ -80,9 +78,9 @@ public final class ByteReader {
     }
 
     /** Appends the unread bytes to {@code output}. */
-    public void readRemaining(ByteBuf output) {
+    public void readRemaining(ByteWriter output) {
         int length = getRemaining();
-        output.writeBytes(buffer.array(), advance(length), length);
+        output.writeBytes(buffer, advance(length), length);
     }
 
     private int advance(int length) {

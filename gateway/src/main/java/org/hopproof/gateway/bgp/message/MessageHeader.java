@@ -1,7 +1,5 @@
 package org.hopproof.gateway.bgp.message;
 
-import io.netty.buffer.ByteBuf;
-
 /** The 19 bytes that start every BGP message (RFC 4271, section 4.1). */
 public final class MessageHeader {
     public static final int LENGTH = 19;
@@ -36,13 +34,13 @@ public final class MessageHeader {
     }
 
     /** Writes a header and returns the start index to pass to {@link #finishMessage} after the body is written. */
-    public static int startMessage(ByteBuf output, int type) {
-        int startIndex = output.writerIndex();
+    public static int startMessage(ByteWriter output, int type) {
+        int startIndex = output.getLength();
         output.writeLong(-1).writeLong(-1).writeShort(0).writeByte(type);
         return startIndex;
     }
 
-    public static void finishMessage(ByteBuf output, int startIndex) {
-        output.setShort(startIndex + MARKER_LENGTH, output.writerIndex() - startIndex);
+    public static void finishMessage(ByteWriter output, int startIndex) {
+        output.setShort(startIndex + MARKER_LENGTH, output.getLength() - startIndex);
     }
 }

@@ -1,6 +1,5 @@
 package org.hopproof.gateway.bgp.message;
 
-import io.netty.buffer.ByteBuf;
 import org.hopproof.core.path.Role;
 
 /** An OPEN message with the capabilities that this project uses. Mutable; not thread-safe. */
@@ -117,19 +116,19 @@ public final class OpenMessage {
     }
 
     /** Writes the whole message. It always offers route refresh. */
-    public void write(ByteBuf output) {
+    public void write(ByteWriter output) {
         int startIndex = MessageHeader.startMessage(output, MessageHeader.OPEN);
         output.writeByte(version).writeShort(asn >>> 16 == 0 ? asn : RouteDecoder.AS_TRANS);
         output.writeShort(holdSeconds).writeInt(routerId);
-        int lengthIndex = output.writerIndex();
+        int lengthIndex = output.getLength();
         output.writeByte(0).writeByte(CAPABILITIES_PARAMETER).writeByte(0);
         writeCapabilities(output);
-        output.setByte(lengthIndex, output.writerIndex() - lengthIndex - 1);
-        output.setByte(lengthIndex + 2, output.writerIndex() - lengthIndex - 3);
+        output.setByte(lengthIndex, output.getLength() - lengthIndex - 1);
+        output.setByte(lengthIndex + 2, output.getLength() - lengthIndex - 3);
         MessageHeader.finishMessage(output, startIndex);
     }
 
-    private void writeCapabilities(ByteBuf output) {
+    private void writeCapabilities(ByteWriter output) {
         for (Family family : Family.values()) {
             if (family.isIn(families)) {
                 output.writeByte(MULTIPROTOCOL).writeByte(4).writeShort(family.afi);

@@ -1,6 +1,5 @@
 package org.hopproof.gateway.bgp.message;
 
-import io.netty.buffer.ByteBuf;
 import org.hopproof.core.path.Update;
 
 /** The wire form of a prefix: its length in bits, then only the bytes that those bits occupy. */
@@ -43,7 +42,7 @@ public final class Prefixes {
         return bitCount == 0 ? 0 : bits & -1L << (Long.SIZE - bitCount);
     }
 
-    public static void writePrefix(ByteBuf output, Update route) {
+    public static void writePrefix(ByteWriter output, Update route) {
         output.writeByte(route.prefixLength);
         for (int offset = 0; offset < route.prefixLength; offset += 8) {
             long bits = offset < Long.SIZE ? route.prefixHigh : route.prefixLow;

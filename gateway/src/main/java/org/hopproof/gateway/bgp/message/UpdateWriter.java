@@ -1,7 +1,5 @@
 package org.hopproof.gateway.bgp.message;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.util.function.Consumer;
 import org.hopproof.core.path.Update;
 
@@ -20,26 +18,26 @@ public final class UpdateWriter {
 
     private final int maxMessageLength;
     private final boolean hasPathIds;
-    private final Consumer<ByteBuf> messageConsumer;
-    private final ByteBuf message = Unpooled.buffer();
-    private final ByteBuf attributes = Unpooled.buffer();
-    private final ByteBuf prefixes = Unpooled.buffer();
+    private final Consumer<ByteWriter> messageConsumer;
+    private final ByteWriter message = new ByteWriter();
+    private final ByteWriter attributes = new ByteWriter();
+    private final ByteWriter prefixes = new ByteWriter();
     private Family family = Family.IPV4;
     private byte[] nextHop = {};
     private boolean isWithdrawal;
 
     /** {@code messageConsumer} receives each whole message in a buffer that is reused after the call. */
-    public UpdateWriter(int maxMessageLength, boolean hasPathIds, Consumer<ByteBuf> messageConsumer) {
+    public UpdateWriter(int maxMessageLength, boolean hasPathIds, Consumer<ByteWriter> messageConsumer) {
         this.maxMessageLength = maxMessageLength;
         this.hasPathIds = hasPathIds;
         this.messageConsumer = messageConsumer;
     }
 
-    public static void writeAttributeHeader(ByteBuf output, AttributeType type, int length) {
+    public static void writeAttributeHeader(ByteWriter output, AttributeType type, int length) {
         writeAttributeHeader(output, type.flags, type.code, length);
     }
 
-    public static void writeAttributeHeader(ByteBuf output, int flags, int code, int length) {
+    public static void writeAttributeHeader(ByteWriter output, int flags, int code, int length) {
         if (length > MAX_SHORT_ATTRIBUTE_LENGTH) {
             output.writeByte(flags | AttributeType.Flags.EXTENDED_LENGTH).writeByte(code);
             output.writeShort(length);
@@ -55,7 +53,7 @@ public final class UpdateWriter {
     }
 
     /** Returns the empty buffer to which the caller writes the group's attributes, except for the next hop. */
-    public ByteBuf startAnnouncements(Family groupFamily, byte[] groupNextHop) {
+    public ByteWriter startAnnouncements(Family groupFamily, byte[] groupNextHop) {
         startGroup(groupFamily, false);
         nextHop = groupNextHop;
         return attributes;
@@ -76,7 +74,7 @@ public final class UpdateWriter {
     }
 
     public void addPrefix(Update route, int pathId) {
-        if (!hasRoomFor(attributes.readableBytes() + prefixes.readableBytes())) {
+        if (!hasRoomFor(attributes.getLength() + prefixes.getLength())) {
             finishMessage();
         }
         if (hasPathIds) {
@@ -87,27 +85,29 @@ public final class UpdateWriter {
 
     /** Emits the prefixes added since the last message. The group stays current. */
     public void finishMessage() {
-        if (!prefixes.isReadable()) {
+        if (prefixes.getLength() == 0) {
             return;
         }
         int startIndex = MessageHeader.startMessage(message.clear(), MessageHeader.UPDATE);
         boolean isMultiprotocol = family != Family.IPV4 || (!isWithdrawal && nextHop.length != 4);
         if (isWithdrawal && !isMultiprotocol) {
-            message.writeShort(prefixes.readableBytes()).writeBytes(prefixes);
+            message.writeShort(prefixes.getLength()).writeBytes(prefixes);
+            prefixes.clear();
         } else {
             message.writeShort(0);
         }
-        int lengthIndex = message.writerIndex();
+        int lengthIndex = message.getLength();
         message.writeShort(0);
         if (isMultiprotocol) {
             writeMultiprotocolAttribute();
+            prefixes.clear();
         }
-        message.writeBytes(attributes, 0, attributes.writerIndex());
+        message.writeBytes(attributes);
         if (!isWithdrawal && !isMultiprotocol) {
             writeAttributeHeader(message, AttributeType.NEXT_HOP, nextHop.length);
             message.writeBytes(nextHop);
         }
-        message.setShort(lengthIndex, message.writerIndex() - lengthIndex - 2);
+        message.setShort(lengthIndex, message.getLength() - lengthIndex - 2);
         message.writeBytes(prefixes);
         prefixes.clear();
         MessageHeader.finishMessage(message, startIndex);
@@ -118,7 +118,7 @@ public final class UpdateWriter {
         writeAttributeHeader(
                 message,
                 isWithdrawal ? AttributeType.MP_UNREACH_NLRI : AttributeType.MP_REACH_NLRI,
-                3 + (isWithdrawal ? 0 : nextHop.length + 2) + prefixes.readableBytes());
+                3 + (isWithdrawal ? 0 : nextHop.length + 2) + prefixes.getLength());
         message.writeShort(family.afi).writeByte(Family.UNICAST_SAFI);
         if (!isWithdrawal) {
             message.writeByte(nextHop.length).writeBytes(nextHop).writeByte(0);

@@ -1,8 +1,5 @@
 package org.hopproof.gateway.bgp.message;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Random;
@@ -82,9 +79,9 @@ public final class TestMessages {
     }
 
     public static String encodeOpen(OpenMessage open) {
-        ByteBuf output = Unpooled.buffer();
+        ByteWriter output = new ByteWriter();
         open.write(output);
-        return ByteBufUtil.hexDump(output);
+        return HexFormat.of().formatHex(output.copyBytes());
     }
 
     /** Returns the prefix and the path, such as {@code 192.0.2.0/24 64501 64500}. */

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.hopproof.gateway.bgp.message.TestMessages.*;
 
 import com.sun.management.ThreadMXBean;
-import io.netty.buffer.ByteBufUtil;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
@@ -199,8 +198,8 @@ class UpdateParserTest {
         List<String> actual = new ArrayList<>();
         List<Integer> lengths = new ArrayList<>();
         UpdateWriter writer = new UpdateWriter(4096, true, message -> {
-            lengths.add(message.readableBytes());
-            parseBytes(ByteBufUtil.getBytes(message), ADD_PATH);
+            lengths.add(message.getLength());
+            parseBytes(message.copyBytes(), ADD_PATH);
             assertThat(parser.getAttributeError()).isNull();
             actual.addAll(readRoutes());
         });

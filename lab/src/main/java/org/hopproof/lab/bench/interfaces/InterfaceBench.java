@@ -116,12 +116,13 @@ public final class InterfaceBench {
         meter.start();
         long startNanos = System.nanoTime();
         transfer.sendTable();
-        long elapsedNanos = System.nanoTime() - startNanos;
+        long elapsedNanos = System.nanoTime() - startNanos - transfer.getStartupNanos();
         ResourceUsage usage = meter.stop(elapsedNanos);
         VerdictCounts counts = transfer.checkVerdicts(computeVerdicts(table, kind));
         return new InterfaceReport.Row(
                 Labels.format(kind),
                 table.getSize(),
+                Math.round(transfer.getStartupNanos() / 1e6) / 1e3,
                 usage.elapsedMillis() / 1e3,
                 Math.round(1e9 * table.getSize() / elapsedNanos),
                 usage.questionCount(),
@@ -133,7 +134,7 @@ public final class InterfaceBench {
 
     private static Transfer createBatchTransfer(TableEncoder encoder, ApiClient client) throws IOException {
         byte[] lines = encoder.encodeJsonLines();
-        return new ResultLineTransfer(encoder.routeCount(), () -> client.postBatch(lines));
+        return new ResultLineTransfer(encoder.routeCount(), false, () -> client.postBatch(lines));
     }
 
     private Transfer createFileTransfer(TableEncoder encoder, Lab lab) throws IOException {
@@ -143,7 +144,7 @@ public final class InterfaceBench {
         command.addAll(List.of("--as", Integer.toUnsignedString(encoder.asn()), "--json"));
         ProcessBuilder process = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
         return new ResultLineTransfer(
-                encoder.routeCount(), () -> process.start().getInputStream());
+                encoder.routeCount(), true, () -> process.start().getInputStream());
     }
 
     /** An MRT file states no roles. */

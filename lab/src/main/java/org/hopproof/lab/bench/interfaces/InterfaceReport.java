@@ -16,13 +16,15 @@ public record InterfaceReport(
     /**
      * One interface.
      *
-     * @param seconds from the connection, or for MRT from the start of the process, to the last verdict
+     * @param startupSeconds for MRT, from the start of the process to its first result; not part of the rate
+     * @param seconds from the connection, or for MRT from the first result, to the last verdict
      * @param missedCount routes that were unknown or refused although the oracle decides them
      * @param wrongCount routes that were valid or invalid although the oracle says otherwise
      */
     public record Row(
             String name,
             int routeCount,
+            double startupSeconds,
             double seconds,
             long routesPerSecond,
             long questionCount,

@@ -26,14 +26,18 @@ final class ResultLineTransfer implements Transfer {
 
     private final Starter starter;
     private final Verdict[] verdicts;
+    private final boolean startsProcess;
+    private long startupNanos;
 
-    ResultLineTransfer(int routeCount, Starter starter) {
+    ResultLineTransfer(int routeCount, boolean startsProcess, Starter starter) {
+        this.startsProcess = startsProcess;
         this.starter = starter;
         verdicts = new Verdict[routeCount];
     }
 
     @Override
     public void sendTable() throws IOException {
+        long startNanos = System.nanoTime();
         try (BufferedReader lines =
                 new BufferedReader(new InputStreamReader(starter.startTransfer(), UTF_8), 1 << 16)) {
             for (int index = 0; index < verdicts.length; index++) {
@@ -41,12 +45,20 @@ final class ResultLineTransfer implements Transfer {
                 if (line == null) {
                     throw new IOException("the results end after " + index + " of " + verdicts.length + " lines");
                 }
+                if (index == 0 && startsProcess) {
+                    startupNanos = System.nanoTime() - startNanos;
+                }
                 verdicts[index] = parseVerdict(line);
             }
             if (lines.readLine() != null) {
                 throw new IOException("there are more results than the " + verdicts.length + " routes");
             }
         }
+    }
+
+    @Override
+    public long getStartupNanos() {
+        return startupNanos;
     }
 
     private static Verdict parseVerdict(String line) throws IOException {

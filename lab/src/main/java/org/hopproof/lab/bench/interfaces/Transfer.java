@@ -11,6 +11,11 @@ interface Transfer {
     /** Returns when every route has its verdict. */
     void sendTable() throws IOException;
 
+    /** Returns the part of the transfer that a new process took to start and to produce its first result. */
+    default long getStartupNanos() {
+        return 0;
+    }
+
     /** Compares the verdicts with the oracle's, given as ordinals by route index. */
     VerdictCounts checkVerdicts(byte[] expectedVerdicts) throws IOException;
 }
