@@ -1,6 +1,5 @@
 package org.hopproof.node.verifier;
 
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
 import org.hopproof.core.path.Update;
 
@@ -29,14 +28,13 @@ final class WatchedRoutes {
     private static final int MAX_INDEX_BYTES_PER_ROUTE = 32;
 
     private final WatchedPaths paths;
-    private final Long2IntOpenHashMap routesById = new Long2IntOpenHashMap(4);
+    private final RouteIndex routesById = new RouteIndex();
     private long[][] pages = new long[1][];
     private int allocatedCount;
     private int firstFreeRoute = NO_ROUTE;
 
     WatchedRoutes(WatchedPaths paths) {
         this.paths = paths;
-        routesById.defaultReturnValue(NO_ROUTE);
     }
 
     int getSize() {

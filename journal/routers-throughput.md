@@ -1,0 +1,36 @@
+# A full table through BGP, BMP, HTTP and MRT
+
+**Goal.** 300,000 routes/s through each, so 3.3 µs a route. A BGP or BMP table runs on its verifier's one event loop.
+
+All figures here are from `bench interfaces` (40,000 networks, shuffled, cold caches) or from the same transfers on
+a standing lab, on 32 cores shared with other builds. The load average is given because it changed the results more than
+any edit did, so **no change below has a measured gain of its own**; each was chosen from a profile.
+
+| Version | Load | BGP | BMP | HTTP | MRT |
+|---|---|---|---|---|---|
+| First | 54 to 65 | 194,000 | 232,000 | 139,000 | 156,000 with start-up |
+| Changes 1 to 4 | 18 to 20 | 234,000 | 354,000 | 378,000 | 183,000 with start-up |
+| Changes 1 to 5 | 55 to 84 | 226,000 | 252,000 | 224,000 | 225,000 after 2.8 s of start-up |
+@@ROW@@
+No run had a wrong or a missed verdict.
+
+| | Profile | Change |
+|---|---|---|
+| 1 | The first BGP table took 7.2 s of the loop's CPU beside 6.3 s of C2 compilation; later ones took 3.3 s | The warm-up sends a table over each configured protocol. C2 still ran for 2.6 s in the first real table |
+| 2 | `RouteTable.find`: 14% of the loop, from chained buckets | Linear probing with the hash in the slot. It then had 8 to 11% |
+| 3 | `verify --input` asked the file for its available bytes after every route | It asks only when its buffer is empty |
+| 4 | Formatting 640 MB of JSON on one thread had the most samples in `verify --input` | Three threads format batches. Alternating runs under load showed no difference: 7.1 and 5.5 s before, 6.1 and 6.4 s after |
+| 5 | Netty buffer methods that were not inlined, and their virtual calls: 12% of the loop | `ByteWriter` on a plain array |
+| 6 | The verifier's hash map of route ids: 10 to 14% of the loop | `RouteIndex`, an array for consecutive ids |
+
+Tried without effect: the parallel collector with a small young generation for `verify --input` (5.1 s against 4.9 s).
+
+What remains is mostly cache misses: the prefix table, the verifier's path table and its link cache. Starting the
+command line, loading a lab of 40,000 networks and connecting takes 1.6 s or more, which the benchmark reports apart.
+
+## Backpressure
+
+The first limit was 8,192 routes without a verdict. Routers send the prefixes of one path together, and all of them wait
+for the same answers, so at an 80 ms round trip a table of cold paths could take 1,000,000 / 8,192 × 80 ms, or 10 s
+(computed, not measured). In a shuffled table the same limit allows 8,192 distinct paths at once. The limit now weighs a
+route by whether its path is new: 2,048 paths or 65,536 routes.
