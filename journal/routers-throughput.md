@@ -11,7 +11,8 @@ any edit did, so **no change below has a measured gain of its own**; each was ch
 | First | 54 to 65 | 194,000 | 232,000 | 139,000 | 156,000 with start-up |
 | Changes 1 to 4 | 18 to 20 | 234,000 | 354,000 | 378,000 | 183,000 with start-up |
 | Changes 1 to 5 | 55 to 84 | 226,000 | 252,000 | 224,000 | 225,000 after 2.8 s of start-up |
-@@ROW@@
+| All changes | 32 to 48 | 325,000 | 331,000 | 425,000 | 364,000 after 1.7 s of start-up |
+
 No run had a wrong or a missed verdict.
 
 | | Profile | Change |
