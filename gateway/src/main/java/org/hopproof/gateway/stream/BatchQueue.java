@@ -18,7 +18,7 @@ import java.util.function.LongSupplier;
  * waited more than a short time. A burst is thus absorbed, while under lasting overload admitted updates stay fast.
  */
 final class BatchQueue {
-    static final long BURST_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(170);
+    static final long BURST_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     static final long OVERLOAD_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     static final long OVERLOAD_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
