@@ -1,0 +1,100 @@
+package org.hopproof.lab.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.hopproof.lab.cluster.LabOptions;
+import org.hopproof.lab.history.run.FaultBench;
+import org.hopproof.lab.history.run.FaultParameters;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Real processes under fixed seeds. The assertions cover safety and eventual progress, and never latency. */
+class FaultBenchTest {
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path directory;
+
+    @Test
+    void threeReplicasKeepEveryPromise() throws IOException {
+        HistoryReport report =
+                runAndCheck(createParameters(1, FaultKind.OLD_DISK, FaultKind.LYING_PROVER, FaultKind.FLOOD));
+
+        assertNoViolation(report);
+        assertThat(report.faults()).containsKeys("host old_disk", "host lying_prover", "host flood");
+    }
+
+    @Test
+    void fiveReplicasKeepEveryPromise() throws IOException {
+        FaultParameters parameters = createParameters(2, FaultKind.LOG_OUTAGE, FaultKind.ONE_WAY_PARTITION);
+        parameters.lab.replicaCount = 5;
+
+        HistoryReport report = runAndCheck(parameters);
+
+        assertNoViolation(report);
+        assertThat(report.faults()).containsKeys("log log_outage", "host one_way_partition");
+    }
+
+    @Test
+    void checkerCatchesTheAsraRangeAndASkippedUsabilityCheck() throws IOException {
+        HistoryReport report = runWithPlantedFaults(
+                createParameters(3, FaultKind.LOG_PARTITION),
+                PlantedFault.ASRA_RANGE,
+                PlantedFault.SKIPPED_USABILITY_CHECK);
+
+        assertThat(report.examples())
+                .anyMatch(line -> line.matches("P1 .*the verdict is invalid, but its citations support unknown"))
+                .anyMatch(line -> line.matches("P4 .*whose successor was acknowledged.*"));
+    }
+
+    @Test
+    void checkerCatchesMixedEpochsAnEarlyAcknowledgementAndABudgetReset() throws IOException {
+        HistoryReport report = runWithPlantedFaults(
+                createParameters(4, FaultKind.PARTITION, FaultKind.KILL),
+                PlantedFault.MIXED_EPOCHS,
+                PlantedFault.EARLY_ACKNOWLEDGEMENT,
+                PlantedFault.BUDGET_RESET_ON_RESTART);
+
+        assertThat(report.examples())
+                .anyMatch(line -> line.matches("P2 .*is cited in epochs \\d+ and \\d+"))
+                .anyMatch(line -> line.matches("P3 .*was acknowledged \\d+ ms before the read"))
+                .anyMatch(line -> line.matches("P5 .*although its budget refused that querier.*"));
+    }
+
+    private static void assertNoViolation(HistoryReport report) {
+        assertThat(report.violations()).as(String.join("\n", report.toLines())).isEmpty();
+        assertThat(report.results()).containsKeys("valid", "invalid");
+        assertThat(report.acknowledgedCommitCount()).isPositive();
+        assertThat(report.answeredQuestionCount()).isPositive();
+        assertThat(report.refusedQuestionCount()).isPositive();
+    }
+
+    private static FaultParameters createParameters(long seed, FaultKind... kinds) {
+        FaultParameters parameters = new FaultParameters();
+        parameters.seed = seed;
+        parameters.kinds = List.of(kinds);
+        parameters.networkCount = 120;
+        parameters.rate = 2_000;
+        parameters.checksDeadlines = false;
+        parameters.lab = LabOptions.createLightweight();
+        return parameters;
+    }
+
+    private HistoryReport runWithPlantedFaults(FaultParameters parameters, PlantedFault... faults) throws IOException {
+        Path classes = directory.resolve("classes");
+        PlantedFault.compileFaults(List.of(faults), classes, parameters.lab.classPath);
+        parameters.lab.classPath = classes + File.pathSeparator + parameters.lab.classPath;
+        parameters.hasReplicaFaults = false;
+        return runAndCheck(parameters);
+    }
+
+    private HistoryReport runAndCheck(FaultParameters parameters) throws IOException {
+        FaultBench.recordHistory(parameters, directory);
+        HistoryReport report = HistoryChecker.checkHistory(directory, false);
+        report.toLines().forEach(System.out::println);
+        return report;
+    }
+}
