@@ -41,3 +41,10 @@ itself wrong once: a cut-off leader may keep an unacknowledged entry, so it now 
 
 **Found by review, not by a test.** A replica that was cut off during a replacement refused the new replica's key, and so never
 accepted it as leader. It now asks the replicas that it knows for their voters while it has no leader.
+
+**Review of that test's correction**, by a second model that wrote neither the test nor the log. The change (e5ff73b) adds one wait to
+the set-up and touches no assertion, count or timeout. Without it, a replica 2 that still led could store entry 11, and plain Raft
+would then continue with 11 entries instead of 10: the same loss, reported as a test failure. A replica that is cut off from both others
+cannot lead again, so the wait removes the race. Both tests still demand exactly 10 and exactly 110, with the last 100 only on replicas
+0 and 1, so they are as strict as before. They no longer meet a deposed leader with an unacknowledged entry, which they did only by
+chance; `bench faults` partitions leaders while commits run.

@@ -20,8 +20,18 @@ public final class ProgressChecker {
 
     private static final double MAX_MISS_SHARE = 0.001;
 
-    /** The updates of one span that no fault excuses. {@code misses} counts by reason, with {@code late} for the rest. */
-    public record SpanReport(String name, int startMillis, long requiredCount, Map<String, Long> misses) {
+    /**
+     * The updates of one span that no fault excuses.
+     *
+     * @param misses counts by reason, or under {@code late} if the verdict was decided
+     * @param missesBySecond counts by the second in which the update was sent
+     */
+    public record SpanReport(
+            String name,
+            int startMillis,
+            long requiredCount,
+            Map<String, Long> misses,
+            Map<Integer, Long> missesBySecond) {
         long getMissCount() {
             return misses.values().stream().mapToLong(Long::longValue).sum();
         }
@@ -38,6 +48,7 @@ public final class ProgressChecker {
     private final int[] spanStarts;
     private final long[] requiredCounts;
     private final List<Map<String, Long>> misses = new ArrayList<>();
+    private final List<Map<Integer, Long>> missesBySecond = new ArrayList<>();
     private final int lastReadyMillis;
     private final Map<Integer, Second> finalSeconds = new TreeMap<>();
 
@@ -48,14 +59,17 @@ public final class ProgressChecker {
                 .mapToInt(FaultTimeline.Span::startMillis)
                 .toArray();
         requiredCounts = new long[spanStarts.length];
-        timeline.getSpans().forEach(span -> misses.add(new TreeMap<>()));
+        timeline.getSpans().forEach(span -> {
+            misses.add(new TreeMap<>());
+            missesBySecond.add(new TreeMap<>());
+        });
         lastReadyMillis = history.getEvents(Event.Fault.class).stream()
                 .mapToInt(Event.Fault::readyMillis)
                 .max()
                 .orElse(0);
     }
 
-    /** Returns whether {@code reason} describes the policies, and so does not pass with a fault. */
+    /** Returns whether {@code reason} follows from the policies and not from a fault. */
     public static boolean isPolicyReason(Reason reason) {
         return reason == Reason.PEERING_UNCONFIRMED || reason == Reason.ROLE_CONFLICT || reason == Reason.NO_COMMITMENT;
     }
@@ -87,6 +101,7 @@ public final class ProgressChecker {
         requiredCounts[span]++;
         if (!isSettled || receivedMillis - sentMillis > DEADLINE_MILLIS) {
             misses.get(span).merge(isSettled ? "late" : Labels.format(route.reason), 1L, Long::sum);
+            missesBySecond.get(span).merge(sentMillis / 1000, 1L, Long::sum);
         }
     }
 
@@ -98,7 +113,11 @@ public final class ProgressChecker {
         List<SpanReport> reports = new ArrayList<>();
         for (int span = 0; span < spanStarts.length; span++) {
             SpanReport report = new SpanReport(
-                    timeline.getSpans().get(span).name(), spanStarts[span], requiredCounts[span], misses.get(span));
+                    timeline.getSpans().get(span).name(),
+                    spanStarts[span],
+                    requiredCounts[span],
+                    misses.get(span),
+                    missesBySecond.get(span));
             reports.add(report);
             if (checksDeadlines && report.getMissCount() > MAX_MISS_SHARE * report.requiredCount()) {
                 violations.addViolation(
@@ -106,11 +125,12 @@ public final class ProgressChecker {
                         report.startMillis(),
                         () -> String.format(
                                 Locale.ROOT,
-                                "%s, %,d of %,d updates that need no failed process missed: %s",
+                                "%s, %,d of %,d updates that need no failed process missed: %s; by second: %s",
                                 report.name(),
                                 report.getMissCount(),
                                 report.requiredCount(),
-                                report.misses()));
+                                report.misses(),
+                                report.missesBySecond()));
             }
         }
         return reports;

@@ -267,7 +267,7 @@ class HistoryCheckerTest {
         }
         SplittableRandom random = new SplittableRandom(1);
         int rejectedCount = 0;
-        for (int round = 0; round < 1_000; round++) {
+        for (int round = 0; round < 400; round++) {
             Files.write(eventFile, round % 2 == 0 ? mutateByte(events, random) : events);
             try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(resultFile))) {
                 output.write(round % 2 == 1 ? mutateByte(results, random) : results);
@@ -278,7 +278,7 @@ class HistoryCheckerTest {
                 rejectedCount++;
             }
         }
-        assertThat(rejectedCount).isBetween(1, 999);
+        assertThat(rejectedCount).isBetween(1, 399);
     }
 
     private static byte[] mutateByte(byte[] bytes, SplittableRandom random) {

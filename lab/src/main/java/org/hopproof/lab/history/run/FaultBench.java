@@ -135,6 +135,14 @@ public final class FaultBench implements FaultPlayer.HostActions {
     }
 
     @Override
+    public void startChange(HostSpec host) {
+        operators.startChange(population.changing().stream()
+                .filter(policy -> lab.getHostName(policy.asn()).equals(host.name()))
+                .findFirst()
+                .orElseThrow());
+    }
+
+    @Override
     public void restorePolicies(HostSpec host) throws IOException, InterruptedException {
         operators.restorePolicies(host);
     }

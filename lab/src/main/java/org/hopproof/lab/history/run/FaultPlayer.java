@@ -26,10 +26,16 @@ import org.hopproof.net.FileTrees;
 /** Injects and undoes the faults of a schedule, and records each once its process is ready. Used by one thread. */
 final class FaultPlayer {
     private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
+    /** About the duration of a commit, so that a kill can interrupt any of its steps. */
+    private static final int MAX_KILL_DELAY_MILLIS = 30;
+
     private static final long[] CLOCK_STEP_MILLIS = {1_000, 20_000, 40_000, 3_600_000, 40L * 86_400_000};
 
     /** The faults that need the run's other clients. */
     interface HostActions {
+        /** Starts a policy change on {@code host}, so that a commit is in progress during its fault. */
+        void startChange(HostSpec host);
+
         void restorePolicies(HostSpec host) throws IOException, InterruptedException;
 
         void serveLies(HostSpec host, int durationMillis, SplittableRandom random)
@@ -121,7 +127,7 @@ final class FaultPlayer {
             throws IOException, InterruptedException {
         int durationMillis = fault.durationMillis();
         switch (fault.kind()) {
-            case KILL, OLD_DISK, EMPTY_DISK -> crashProcess(process, fault);
+            case KILL, OLD_DISK, EMPTY_DISK -> crashProcess(process, fault, random);
             case PAUSE, LONG_PAUSE -> {
                 lab.pause(process);
                 Thread.sleep(durationMillis);
@@ -129,6 +135,7 @@ final class FaultPlayer {
             }
             case PARTITION, ONE_WAY_PARTITION, DELAY -> {
                 disturbNetwork(process, fault.kind(), random);
+                startChange(process);
                 Thread.sleep(durationMillis);
                 lab.heal(process);
             }
@@ -160,7 +167,10 @@ final class FaultPlayer {
         }
     }
 
-    private void crashProcess(String process, Fault fault) throws IOException, InterruptedException {
+    private void crashProcess(String process, Fault fault, SplittableRandom random)
+            throws IOException, InterruptedException {
+        startChange(process);
+        Thread.sleep(random.nextInt(MAX_KILL_DELAY_MILLIS));
         lab.kill(process);
         Path dataDirectory = lab.getDataDirectory(process);
         if (fault.kind() == FaultKind.KILL) {
@@ -176,6 +186,12 @@ final class FaultPlayer {
         restartProcesses(List.of(process));
         if (fault.kind() != FaultKind.KILL && !replicas.contains(process)) {
             actions.restorePolicies(getHost(process));
+        }
+    }
+
+    private void startChange(String process) {
+        if (!replicas.contains(process)) {
+            actions.startChange(getHost(process));
         }
     }
 
@@ -195,6 +211,7 @@ final class FaultPlayer {
     /** The other hosts still answer this one, for superseded epochs too, so only its own usability rule stops it. */
     private void partitionFromLog(String host, int durationMillis) throws IOException, InterruptedException {
         lab.isolateFromLog(host);
+        lab.getHosts().forEach(actions::startChange);
         Thread.sleep(durationMillis);
         lab.heal(host);
     }

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
@@ -41,6 +42,8 @@ final class Operators implements AutoCloseable {
     /** The policy that each operator intends. Its holder is also the lock for that network's changes. */
     private final Map<Integer, AtomicReference<Policy>> intendedPolicies;
 
+    private final Map<Integer, Policy> reducedPolicies = new ConcurrentHashMap<>();
+
     Operators(Lab lab, HistoryWriter history) {
         this.lab = lab;
         this.history = history;
@@ -56,26 +59,34 @@ final class Operators implements AutoCloseable {
         for (int index = 0; index < policies.size(); index++) {
             Policy initial = policies.get(index);
             SplittableRandom ownRandom = random.split();
-            Policy reduced = new Policy(
+            reducedPolicies.put(
                     initial.asn(),
-                    removeOne(initial.providers(), ownRandom),
-                    removeOne(initial.peers(), ownRandom),
-                    initial.customers());
+                    new Policy(
+                            initial.asn(),
+                            removeOne(initial.providers(), ownRandom),
+                            removeOne(initial.peers(), ownRandom),
+                            initial.customers()));
             boolean isFrequent = index % 2 == 0;
             tasks.startTask(() -> {
-                for (int count = 0;
-                        tasks.sleepUnlessStopped(
-                                isFrequent
-                                        ? ownRandom.nextInt(500, 3_000)
-                                        : ownRandom.nextInt(count == 0 ? 0 : 35_000, 50_000));
-                        count++) {
-                    AtomicReference<Policy> intended = getIntended(initial.asn());
-                    synchronized (intended) {
-                        intended.set(count % 2 == 0 ? reduced : initial);
-                        commitIntended(initial.asn());
-                    }
+                int delayMillis = ownRandom.nextInt(isFrequent ? 3_000 : 50_000);
+                while (tasks.sleepUnlessStopped(delayMillis)) {
+                    togglePolicy(initial);
+                    delayMillis = isFrequent ? ownRandom.nextInt(500, 3_000) : ownRandom.nextInt(35_000, 50_000);
                 }
             });
+        }
+    }
+
+    /** Starts one extra change of a network that was given to {@link #startChanges}, without waiting for it. */
+    void startChange(Policy initial) {
+        tasks.startTask(() -> togglePolicy(initial));
+    }
+
+    private void togglePolicy(Policy initial) throws IOException, InterruptedException {
+        AtomicReference<Policy> intended = getIntended(initial.asn());
+        synchronized (intended) {
+            intended.set(initial.equals(intended.get()) ? reducedPolicies.get(initial.asn()) : initial);
+            commitIntended(initial.asn());
         }
     }
 
