@@ -35,6 +35,9 @@ final class PathRequest {
     /** Background work limits itself, so it is never refused as overload. */
     boolean isBackground;
 
+    /** False when the request is to be refused as overload unless the cache decides it. */
+    boolean mayWait;
+
     /** Whether the result lacks an answer that a later attempt might get. */
     boolean isRetryable;
 

@@ -56,6 +56,7 @@ final class RequestScheduler implements AnswerFetcher.Waiters {
         request.verifier = verifier;
         request.owner = owner;
         request.isBackground = false;
+        request.mayWait = true;
         request.round = 0;
         request.awaitedAnswerCount = 0;
         return request;
@@ -71,7 +72,8 @@ final class RequestScheduler implements AnswerFetcher.Waiters {
     void submitRequest(PathRequest request) {
         backgroundCount += request.isBackground ? 1 : 0;
         log.refresh();
-        boolean hasRoom = request.isBackground || requests.getAcquiredCount() <= MAX_WAITING_REQUESTS;
+        boolean hasRoom =
+                request.isBackground || (request.mayWait && requests.getAcquiredCount() <= MAX_WAITING_REQUESTS);
         if (evaluator.evaluatePath(request, result, hasRoom)) {
             if (!hasRoom && result.reason == Reason.TIMEOUT) {
                 result.setRefused(Reason.OVERLOADED, null);

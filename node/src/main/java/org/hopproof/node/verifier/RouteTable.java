@@ -22,7 +22,6 @@ final class RouteTable implements PathRequest.Owner {
     static final int MAX_ROUTE_COUNT = 16_000_000;
 
     private static final long MEMORY_REPORT_BYTES = 16 * 1024;
-    private static final Result OVERLOADED = Result.refuse(Reason.OVERLOADED, null);
 
     final WatchedPaths paths = new WatchedPaths();
     final WatchedRoutes routes = new WatchedRoutes(paths);
@@ -63,12 +62,8 @@ final class RouteTable implements PathRequest.Owner {
         reportMemory();
         if (paths.hasFlag(pathId, EVALUATING)) {
             shard.scheduler.releaseRequest(request);
-        } else if (isOverloaded) {
-            request.requestId = pathId;
-            request.isRetryable = true;
-            completeRequest(request, OVERLOADED);
-            shard.scheduler.releaseRequest(request);
         } else {
+            request.mayWait = !isOverloaded;
             submitRequest(request, pathId);
         }
     }

@@ -18,8 +18,8 @@ public interface VerifierSession {
     void announce(long routeId, Update update);
 
     /**
-     * Watches a route that the caller has no time to verify. Its first result is a refusal as overloaded, unless its
-     * path is being verified anyway, and the verdict follows as a change.
+     * Like {@link #announce}, but asks no question now. If the path needs one, the first result is a refusal as
+     * overloaded, and the verdict follows as a change.
      */
     void announceOverloaded(long routeId, Update update);
 
