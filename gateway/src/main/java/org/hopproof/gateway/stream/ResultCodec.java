@@ -1,6 +1,7 @@
 package org.hopproof.gateway.stream;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.hopproof.core.crypto.Sha256.INT;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -15,6 +16,8 @@ import org.hopproof.core.verdict.Verdict;
 
 /** The wire form of a {@link Result}. Neither direction allocates unless there is a detail text or evidence. */
 public final class ResultCodec {
+    private static final int HEAD_LENGTH = 6;
+    private static final int HOP_LENGTH = 9;
     private static final int DETAIL_FLAG = 1;
     private static final int EVIDENCE_FLAG = 2;
     private static final int MAX_DETAIL_CHARACTERS = 1024;
@@ -27,19 +30,26 @@ public final class ResultCodec {
     public static void writeResult(ByteBuf output, Result result) {
         String detail = result.detail;
         int flags = (detail == null ? 0 : DETAIL_FLAG) | (result.evidence.isEmpty() ? 0 : EVIDENCE_FLAG);
-        output.writeInt(result.verdict.ordinal() << 24
-                | result.reason.ordinal() << 16
-                | result.rampCheck.ordinal() << 8
-                | flags);
-        output.writeShort(result.hopCount);
-        UpdateCodec.writeInts(output, result.asns, result.hopCount == 0 ? 0 : result.hopCount + 1);
-        for (int hop = 0; hop < result.hopCount; hop++) {
+        int hopCount = result.hopCount;
+        byte[] bytes = StagingArray.getArray(HEAD_LENGTH + Integer.BYTES + (Integer.BYTES + HOP_LENGTH) * hopCount);
+        INT.set(
+                bytes,
+                0,
+                result.verdict.ordinal() << 24
+                        | result.reason.ordinal() << 16
+                        | result.rampCheck.ordinal() << 8
+                        | flags);
+        bytes[4] = (byte) (hopCount >> 8);
+        bytes[5] = (byte) hopCount;
+        int offset = StagingArray.putInts(bytes, HEAD_LENGTH, result.asns, hopCount == 0 ? 0 : hopCount + 1);
+        for (int hop = 0; hop < hopCount; hop++, offset += HOP_LENGTH) {
             // An epoch without an answer is undefined in the reused result, and is sent as 0.
-            int code = result.hopCodes[hop];
-            output.writeByte(code);
-            output.writeInt((code & 0x3) == 0 ? 0 : result.getSenderEpoch(hop));
-            output.writeInt((code & 0xC) == 0 ? 0 : result.getReceiverEpoch(hop));
+            byte code = result.hopCodes[hop];
+            bytes[offset] = code;
+            INT.set(bytes, offset + 1, (code & 0x3) == 0 ? 0 : result.getSenderEpoch(hop));
+            INT.set(bytes, offset + 5, (code & 0xC) == 0 ? 0 : result.getReceiverEpoch(hop));
         }
+        output.writeBytes(bytes, 0, offset);
         if (detail != null) {
             writeBlock(
                     output,

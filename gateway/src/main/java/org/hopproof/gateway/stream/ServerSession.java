@@ -71,33 +71,53 @@ final class ServerSession implements VerdictListener {
 
         private final VerifierSession session;
 
+        /** The announce in progress. Most are decided during the call, and never enter the map. */
+        private long currentRequestId = NO_REQUEST;
+
+        private long currentRouteId;
+
         WatchedRoutes() {
             requestIds.defaultReturnValue(NO_REQUEST);
             session = verifier.openSession(this);
         }
 
         void announce(int requestId, long routeId, Update update, boolean isOverloaded) {
-            completeRequest(requestIds.put(routeId, Integer.toUnsignedLong(requestId)), routeId, SUPERSEDED);
+            completeRequest(removeRequest(routeId), routeId, SUPERSEDED);
+            currentRouteId = routeId;
+            currentRequestId = Integer.toUnsignedLong(requestId);
             if (isOverloaded) {
                 session.announceOverloaded(routeId, update);
             } else {
                 session.announce(routeId, update);
             }
+            if (currentRequestId != NO_REQUEST) {
+                requestIds.put(routeId, currentRequestId);
+                currentRequestId = NO_REQUEST;
+            }
         }
 
         void withdraw(long routeId) {
-            completeRequest(requestIds.remove(routeId), routeId, SUPERSEDED);
+            completeRequest(removeRequest(routeId), routeId, SUPERSEDED);
             session.withdraw(routeId);
         }
 
         @Override
         public void onVerdict(long routeId, Result result) {
-            completeRequest(requestIds.remove(routeId), routeId, result);
+            completeRequest(removeRequest(routeId), routeId, result);
         }
 
         @Override
         public void onVerdictChange(long routeId, Result result) {
             group.writeVerdictChange(id, routeId, result);
+        }
+
+        private long removeRequest(long routeId) {
+            if (currentRequestId == NO_REQUEST || routeId != currentRouteId) {
+                return requestIds.remove(routeId);
+            }
+            long requestId = currentRequestId;
+            currentRequestId = NO_REQUEST;
+            return requestId;
         }
 
         private void completeRequest(long requestId, long routeId, Result result) {

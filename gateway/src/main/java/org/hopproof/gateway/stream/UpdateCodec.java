@@ -1,5 +1,8 @@
 package org.hopproof.gateway.stream;
 
+import static org.hopproof.core.crypto.Sha256.INT;
+import static org.hopproof.core.crypto.Sha256.LONG;
+
 import io.netty.buffer.ByteBuf;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
@@ -39,14 +42,9 @@ public final class UpdateCodec {
         } else if (update.ipVersion == 6) {
             output.writeLong(update.prefixHigh).writeLong(update.prefixLow);
         }
-        writeInts(output, update.path, update.pathLength);
-        writeInts(output, update.communities, 3 * update.communityCount);
-    }
-
-    static void writeInts(ByteBuf output, int[] values, int count) {
-        for (int index = 0; index < count; index++) {
-            output.writeInt(values[index]);
-        }
+        byte[] bytes = StagingArray.getArray(4 * update.pathLength + 12 * update.communityCount);
+        int offset = StagingArray.putInts(bytes, 0, update.path, update.pathLength);
+        output.writeBytes(bytes, 0, StagingArray.putInts(bytes, offset, update.communities, 3 * update.communityCount));
     }
 
     /** Returns whether the well-formed update at {@code index} asks for proofs. */
@@ -59,12 +57,14 @@ public final class UpdateCodec {
         if (end - index < FIXED_LENGTH) {
             return "the update has " + (end - index) + " bytes; expected at least " + FIXED_LENGTH;
         }
-        int head = input.getInt(index);
+        byte[] bytes = StagingArray.getArray(end - index);
+        input.getBytes(index, bytes, 0, end - index);
+        int head = (int) INT.get(bytes, 0);
         int flags = head >>> 24;
         int role = head >> 16 & 0xFF;
         int ipVersion = head >> 8 & 0xFF;
         int prefixLength = head & 0xFF;
-        int counts = input.getInt(index + 8);
+        int counts = (int) INT.get(bytes, 8);
         int pathLength = counts >>> 16;
         int communityCount = counts & 0xFFFF;
         int addressLength = ipVersion == 4 ? 4 : ipVersion == 6 ? 16 : 0;
@@ -87,22 +87,23 @@ public final class UpdateCodec {
         update.clear();
         update.hasAsSet = (flags & AS_SET_FLAG) != 0;
         update.role = ROLES[role];
-        update.neighborAsn = input.getInt(index + 4);
+        update.neighborAsn = (int) INT.get(bytes, 4);
         update.ipVersion = ipVersion;
         update.prefixLength = prefixLength;
-        int position = index + FIXED_LENGTH;
+        int position = FIXED_LENGTH;
         if (ipVersion == 4) {
-            update.prefixHigh = (long) input.getInt(position) << 32;
+            update.prefixHigh = (long) (int) INT.get(bytes, position) << 32;
         } else if (ipVersion == 6) {
-            update.prefixHigh = input.getLong(position);
-            update.prefixLow = input.getLong(position + 8);
+            update.prefixHigh = (long) LONG.get(bytes, position);
+            update.prefixLow = (long) LONG.get(bytes, position + 8);
         }
         position += addressLength;
         for (int count = 0; count < pathLength; count++, position += 4) {
-            update.addAsn(input.getInt(position));
+            update.addAsn((int) INT.get(bytes, position));
         }
-        for (; position < end; position += 12) {
-            update.addCommunity(input.getInt(position), input.getInt(position + 4), input.getInt(position + 8));
+        for (; position < expectedLength; position += 12) {
+            update.addCommunity((int) INT.get(bytes, position), (int) INT.get(bytes, position + 4), (int)
+                    INT.get(bytes, position + 8));
         }
         return checkSize(update);
     }

@@ -31,9 +31,13 @@ final class Frames {
     private Frames() {}
 
     static void writeQuestion(ByteBuf body, int id, Question question) {
-        body.writeInt(id).writeInt(question.querier).writeInt(question.prover).writeInt(question.subject);
-        body.writeInt(question.proverEpoch).writeInt(question.subjectEpoch);
+        body.writeLong(joinInts(id, question.querier)).writeLong(joinInts(question.prover, question.subject));
+        body.writeLong(joinInts(question.proverEpoch, question.subjectEpoch));
         body.writeLong(question.linkToken).writeLong(question.answerToken);
+    }
+
+    private static long joinInts(int first, int second) {
+        return (long) first << 32 | Integer.toUnsignedLong(second);
     }
 
     static void readQuestion(byte[] bytes, int offset, Question question) {
