@@ -60,6 +60,9 @@ final class FaultsCommand implements Callable<Integer> {
     @Option(names = "--no-replica-faults", description = "Keeps the log replicas healthy during host faults.")
     private boolean skipsReplicaFaults;
 
+    @Option(names = "--no-warm-up", description = "Hosts report ready with a cold JVM, so that restarts are short.")
+    private boolean skipsWarmUp;
+
     @Option(names = "--jvm-option", paramLabel = "OPTION", description = "An extra JVM option for every process.")
     private @Nullable List<String> jvmOptions;
 
@@ -84,6 +87,7 @@ final class FaultsCommand implements Callable<Integer> {
         parameters.checksDeadlines = !check.skipsDeadlines;
         parameters.lab.hostCount = hostCount;
         parameters.lab.replicaCount = replicaCount;
+        parameters.lab.hasWarmUp = !skipsWarmUp;
         parameters.lab.jvmOptions = jvmOptions == null ? List.of() : jvmOptions;
         parameters.lab.progress = spec.commandLine().getErr()::println;
 

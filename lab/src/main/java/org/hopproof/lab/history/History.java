@@ -27,6 +27,7 @@ record History(Path directory, Topology topology, List<Event> events) {
     private static final ObjectReader EVENT_READER = Json.MAPPER
             .readerFor(Event.class)
             .with(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
+            .with(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
             .with(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES);
 
     static History load(Path directory) throws IOException {
