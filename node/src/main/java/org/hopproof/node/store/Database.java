@@ -36,6 +36,7 @@ final class Database implements Closeable {
     /** Opens {@code file}, which must exist. SQLite gives the rollback journal the mode of the file. */
     Database(Path file) throws IOException {
         this.file = file;
+        SqliteLibrary.load();
         SQLiteConfig config = new SQLiteConfig();
         config.resetOpenMode(SQLiteOpenMode.CREATE);
         config.setBusyTimeout(BUSY_TIMEOUT_MILLIS);

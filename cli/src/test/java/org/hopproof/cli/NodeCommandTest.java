@@ -1,0 +1,82 @@
+package org.hopproof.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.hopproof.core.policy.Policy;
+import org.hopproof.gateway.daemon.NodeConfig;
+import org.hopproof.gateway.http.HttpSettings;
+import org.hopproof.lab.cluster.Polling;
+import org.hopproof.log.client.InMemoryLog;
+import org.hopproof.log.directory.Federation;
+import org.hopproof.log.directory.HostRecord;
+import org.hopproof.net.Address;
+import org.hopproof.net.Identity;
+import org.hopproof.node.store.Provisioning;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(300)
+class NodeCommandTest {
+    private static final Address FREE_PORT = new Address("127.0.0.1", 0);
+
+    @TempDir
+    private Path directory;
+
+    private Path createNodeFiles(int replicaPort) throws IOException {
+        NodeConfig config = new NodeConfig();
+        config.peerListen = FREE_PORT;
+        config.streamListen = FREE_PORT;
+        config.http = HttpSettings.of(FREE_PORT);
+        config.threads = 1;
+        config.warmUpSeconds = 0;
+        Path dataDirectory = directory.resolve(config.dataDirectory);
+        Provisioning.provisionHost(dataDirectory, List.of(new Policy(64500, new int[0], new int[0], new int[0])));
+        Identity.generate().save(dataDirectory.resolve(NodeConfig.IDENTITY_FILE_NAME));
+        HostRecord replica = new HostRecord(
+                new Address("127.0.0.1", replicaPort), Identity.generate().getFingerprint());
+        Federation.of(new InMemoryLog().getFederation().publicKey(), List.of(replica))
+                .save(directory.resolve(config.federationFile));
+        Path configFile = directory.resolve("node.toml");
+        config.save(configFile);
+        return configFile;
+    }
+
+    @Test
+    void exitsWithZeroOnSigtermAndLeavesNoTemporaryFile() throws Exception {
+        Path temporaryDirectory = Files.createDirectory(directory.resolve("tmp"));
+        Path outputFile = directory.resolve("node.log");
+        try (ServerSocket silentReplica = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+            Process node = new ProcessBuilder(
+                            Path.of(System.getProperty("java.home"), "bin", "java")
+                                    .toString(),
+                            "-Djava.io.tmpdir=" + temporaryDirectory,
+                            "-cp",
+                            System.getProperty("java.class.path"),
+                            Main.class.getName(),
+                            "node",
+                            "--config=" + createNodeFiles(silentReplica.getLocalPort()))
+                    .redirectErrorStream(true)
+                    .redirectOutput(outputFile.toFile())
+                    .start();
+            try {
+                Polling.waitUntil(
+                        "the node's listeners",
+                        Duration.ofMinutes(2),
+                        () -> !node.isAlive() || Files.readString(outputFile).contains("listening"));
+                node.destroy();
+                assertThat(node.waitFor()).as(Files.readString(outputFile)).isZero();
+            } finally {
+                node.destroyForcibly();
+            }
+        }
+        assertThat(temporaryDirectory).isEmptyDirectory();
+    }
+}
