@@ -36,8 +36,8 @@ The JDK 17 runs coincided with the highest load. `ArityBenchmark`, a model of th
 2.03 µs on JDK 17 in a quieter minute.
 
 Arity 3 saves about a third of both costs, with the same hash length and the same privacy. It adds 128 bytes to each
-answer, whose cost in TLS and in the kernel was not measured here. The design specifies 2; the constant switches
-between them, and the tests of `core` pass with 2, 3 and 4.
+answer, whose cost in TLS and in the kernel was not measured here. The tree uses 3. The constant switches
+the arity, and the tests of `core` pass with 2, 3 and 4.
 
 Not built: a binary tree of 27-byte nodes, which fits one block (17 blocks, 17 calls). By the first table it is no faster
 than arity 3, and it lowers collision resistance to 108 bits.

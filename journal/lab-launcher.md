@@ -34,8 +34,8 @@ mirror shows every commitment and the mesh is complete. Otherwise the first verd
 
 The 64-host runs had 133 JVMs on 32 cores and a load average of 170. They test the procedure and say nothing about
 capacity. In the first phase some load generators started up to 5.8 s late, so 35 s of lead time was too short there.
-The hosts used 20 cores at either rate. The likely cause, not profiled, is compilation: the warm-up is limited to 4 s of
-wall time, in which a host had half a core. On one-core machines, raise it with `--host-setting warm_up_seconds=30`.
+The hosts used 20 cores at either rate. The likely cause, not profiled, is compilation: the warm-up was then limited to 4 s
+of wall time, in which a host had half a core. The default limit is now 25 s.
 
 **A wrong guess.** The first distributed `hub-change` reported 20,928 wrong results, among them stale watched routes, and
 the suspect was the hub's worker undoing its change before the others had checked. A single lab failed too, which ruled

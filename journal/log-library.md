@@ -13,8 +13,7 @@ cut it.
 | Transport | gRPC or Netty, or a new `RpcType` | One `send` method and plain message objects |
 | Size | Several modules and shaded dependencies | About 17,000 lines with comments; SLF4J only |
 
-Ratis was not built or measured here, and its column is from general knowledge of it. The design study had measured 2,000 to 4,000
-appends/s and 0.6 s failover with it. MicroRaft was chosen because recovery can then run entirely before a Raft node exists, which
+Ratis was not built or measured here, and its column is from general knowledge of it. MicroRaft was chosen because recovery can then run entirely before a Raft node exists, which
 makes "does not vote or acknowledge" true by construction, and because its message handlers are short enough to read in full.
 
 **What it cost.** A write-ahead log (`RaftFile`) and a codec (`RaftCodec`), about 450 lines. Failover takes 1.5 to 1.8 s

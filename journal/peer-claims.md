@@ -25,10 +25,10 @@ by argument and by `PeerClaimTest`. It is not a proof, and no cryptographer has 
 | When either end rotates its key, only a peer's fields would change for the same epochs. Asking before and after one rotation would identify a peering from one end | The decoy secret depends on both public keys, and all entries switch in one step |
 | A prover that has not yet seen a new member's key would use the decoy, and the verifier would cache a claim that never opens | It refuses a question that names an epoch of a subject that it knows as a non-member. That depends on public data only |
 | The same happens while a rotation propagates, and there is no public sign of it in a question | The rotating network commits a new epoch 10 s later, which replaces those answers |
-| A stranger's opening takes 80 µs and a customer's 20 ns. Repeating one question 1,000 times costs one guess and makes that 80 ms | The first admitted question stores an entry, which later epochs keep. The computation runs on another thread while the answer waits for the ledger |
+| A non-neighbor's opening takes 80 µs and a customer's 20 ns. Repeating one question 1,000 times costs one guess and makes that 80 ms | The first admitted question stores an entry, which later epochs keep. The computation runs on another thread while the answer waits for the ledger |
 | A closed budget refuses without limit, so even a hit or miss of the entry table could be averaged out of the noise | The budget looks the relation up only after its guess limits |
 
-The first plan for a stranger was to compute before asking the budget. That would have made refusals slow for strangers
+The first plan for a non-neighbor was to compute before asking the budget. That would have made refusals slow for non-neighbors
 only, and given any member 80 µs of CPU for each refused question.
 
 ## What remains
@@ -38,7 +38,7 @@ None of these was measured.
 - Y knows the pair secret, so Y and any querier can test whether X lists Y. That is Y's own link.
 - The querier chooses the subject's epoch in its question. It can collect Y's pad for a future epoch of X, and later
   open X's claim while Y's old epoch is no longer answered. Y did admit a question about X from that querier.
-- The first question about a stranger costs the event loop one task submission, and is late if the worker needs longer
+- The first question about a non-neighbor costs the event loop one task submission, and is late if the worker needs longer
   than the ledger's commit. That is one sample for each subject and process start, and it costs a guess.
 - With a `disclosure_limit`, the lookup precedes some refusals.
 - After a rotation, a prover switches its fields one X25519 operation later if the rotating network is its peer.

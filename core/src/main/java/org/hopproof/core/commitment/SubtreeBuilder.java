@@ -7,7 +7,7 @@ import org.hopproof.core.crypto.Sha256;
 
 /** Hashes one subtree at a time in scratch buffers that fit the L1 cache. Each thread has its own instance. */
 final class SubtreeBuilder {
-    /** The height of the smallest full subtree with at least 200 leaves: 8 for a binary tree. */
+    /** The height of the smallest full subtree with at least 200 leaves: 5 for a ternary tree. */
     static final int MAX_HEIGHT = TreeLevels.getHeight(200);
 
     static final int MAX_LEAF_COUNT = (int) Math.pow(TreeLevels.ARITY, MAX_HEIGHT);

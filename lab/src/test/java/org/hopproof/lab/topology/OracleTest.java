@@ -62,7 +62,7 @@ class OracleTest {
         "stated role changes the verdict, 5, CUSTOMER, 2 1 4, UNKNOWN",
         "stated role does not matter, 5, CUSTOMER, 2 3, VALID",
         "default role of a peer, 6, UNSPECIFIED, 2 1 4, INVALID",
-        "default role of a stranger, 7, UNSPECIFIED, 2 1 4, VALID",
+        "default role of a non-neighbor, 7, UNSPECIFIED, 2 1 4, VALID",
         "AS0, 5, PROVIDER, 2 0 4, REFUSED"
     })
     void judgesPath(String description, int verifier, Role role, String path, Verdict expected) {

@@ -87,9 +87,9 @@ class ClientServiceTest {
     void accessFollowsAdmissionAndRevocation() {
         assertThatThrownBy(connectHost(Map.of(ASN, NetworkKeys.generate())).sync()::join)
                 .hasMessageContaining("AS64500 is not admitted");
-        RemoteLogClient stranger = group.registerClient(
+        RemoteLogClient nonMember = group.registerClient(
                 RemoteLogClient.createForOperator(group.federation, SigningKey.generate(), Environment.SYSTEM));
-        assertThatThrownBy(stranger.append(group.createListing(1))::join)
+        assertThatThrownBy(nonMember.append(group.createListing(1))::join)
                 .hasMessageContaining("neither the federation's");
 
         RemoteLogClient member = connectHost(Map.of(1, NetworkKeys.generate(), ASN, keys));
