@@ -78,7 +78,7 @@ public final class RotateCommand {
     @Command(
             name = "credential",
             description =
-                    "Replaces a credential and writes its profile. The node rejects the old one within a second; open sessions continue.")
+                    "Replaces a credential and writes its profile. Within seconds the node rejects the old one and closes its connections.")
     void rotateCredential(
             @Parameters(paramLabel = "router|operator", description = "The credential to replace.") Access access,
             @Mixin ConfigOption config,

@@ -74,7 +74,7 @@ public final class NodeDaemon implements Closeable {
         Transport streamTransport = new Transport(
                 "stream", Math.max(1, threadCount / VERIFIER_LOOPS_PER_STREAM_LOOP), environment.interceptor());
         resources.push(streamTransport);
-        streamServer = StreamServer.start(streamTransport, config.streamListen, identity, this::authenticateSession);
+        streamServer = StreamServer.start(streamTransport, config.streamListen, identity, new HostAuthenticator(host));
         resources.push(streamServer);
         httpServer = HttpServer.start(resolveHttpSettings(config), host);
         resources.push(httpServer);
@@ -132,9 +132,17 @@ public final class NodeDaemon implements Closeable {
                 http.hostNames());
     }
 
-    private @Nullable Verifier authenticateSession(int asn, String credential) {
-        Node node = host.findNode(asn);
-        return node != null && node.authenticate(credential) != null ? node.getVerifier() : null;
+    private record HostAuthenticator(Host host) implements StreamServer.Authenticator {
+        @Override
+        public @Nullable Verifier findVerifier(int asn, String credential) {
+            Node node = host.findNode(asn);
+            return node != null && node.authenticate(credential) != null ? node.getVerifier() : null;
+        }
+
+        @Override
+        public long getCredentialVersion() {
+            return host.getProvers().getCredentialVersion();
+        }
     }
 
     private Verifier getVerifier(String table, long asn) {

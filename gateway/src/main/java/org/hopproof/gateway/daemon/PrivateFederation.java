@@ -60,6 +60,10 @@ public final class PrivateFederation implements Closeable {
         return daemon;
     }
 
+    public Path getDataDirectory() {
+        return directory;
+    }
+
     public InMemoryLog getLog() {
         return log;
     }

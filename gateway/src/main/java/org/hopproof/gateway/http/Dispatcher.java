@@ -99,12 +99,18 @@ final class Dispatcher {
         if (node == null) {
             throw new ApiException(HttpResponseStatus.NOT_FOUND, "this host runs no node for " + Asn.format(asn));
         }
-        Access access = authenticateRequest(request, node);
+        String credential = parseCredential(request);
+        Access access = node.authenticate(credential);
+        if (access == null) {
+            throw new ApiException(
+                    HttpResponseStatus.UNAUTHORIZED, "the credential is not valid for " + Asn.format(asn));
+        }
         if (!access.includes(operation.access())) {
             throw new ApiException(
                     HttpResponseStatus.FORBIDDEN,
                     path.group(2) + " needs the operator credential; this is the router credential");
         }
+        connection.scheduleCredentialCheck(() -> node.authenticate(credential) == access);
         return operation.factory().openExchange(node, access, query, connection);
     }
 
@@ -115,16 +121,11 @@ final class Dispatcher {
         }
     }
 
-    private static Access authenticateRequest(HttpRequest request, Node node) throws ApiException {
+    private static String parseCredential(HttpRequest request) throws ApiException {
         Matcher bearer = BEARER.matcher(request.headers().get(HttpHeaderNames.AUTHORIZATION, ""));
         if (!bearer.matches()) {
             throw new ApiException(HttpResponseStatus.UNAUTHORIZED, "expected 'Authorization: Bearer CREDENTIAL'");
         }
-        Access access = node.authenticate(bearer.group(1));
-        if (access == null) {
-            throw new ApiException(
-                    HttpResponseStatus.UNAUTHORIZED, "the credential is not valid for " + Asn.format(node.getAsn()));
-        }
-        return access;
+        return bearer.group(1);
     }
 }

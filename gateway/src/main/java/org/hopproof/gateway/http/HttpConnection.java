@@ -23,6 +23,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import java.io.IOException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.hopproof.core.BadInputException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,6 +45,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private final Dispatcher dispatcher;
     private Exchange exchange = Exchange.DISCARD;
     private @Nullable Future<?> timeout;
+    private @Nullable Future<?> credentialCheck;
     private boolean isReceiving;
     private boolean isResponding;
     private boolean isKeptAlive = true;
@@ -105,6 +107,23 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         }
     }
 
+    /** Until the current response ends, calls {@code isValid} each second and closes the connection on false. */
+    void scheduleCredentialCheck(BooleanSupplier isValid) {
+        Runnable check = () -> {
+            if (!isValid.getAsBoolean()) {
+                channel.close();
+            }
+        };
+        credentialCheck = channel.eventLoop().scheduleWithFixedDelay(check, 1, 1, TimeUnit.SECONDS);
+    }
+
+    private void cancelCredentialCheck() {
+        if (credentialCheck != null) {
+            credentialCheck.cancel(false);
+            credentialCheck = null;
+        }
+    }
+
     private void sendContinue() {
         if (isContinueExpected) {
             isContinueExpected = false;
@@ -162,6 +181,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     private void finishResponse() {
+        cancelCredentialCheck();
         isResponding = false;
         exchange = Exchange.DISCARD;
         if (!isReceiving) {
@@ -200,6 +220,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         cancelTimeout();
+        cancelCredentialCheck();
         exchange.onAbort();
         exchange = Exchange.DISCARD;
     }

@@ -51,15 +51,19 @@ final class ServerConnection extends ByteToMessageDecoder {
         }
     }
 
+    private record Login(int asn, String credential) {}
+
     private final StreamServer server;
     private final Channel channel;
     private final StreamServer.Authenticator authenticator;
     private final StreamLimits limits;
     private final Map<EventLoop, Lane> lanesByLoop = new HashMap<>();
     private final Int2ObjectOpenHashMap<Lane> lanesBySession = new Int2ObjectOpenHashMap<>();
+    private final Int2ObjectOpenHashMap<Login> loginsBySession = new Int2ObjectOpenHashMap<>();
     private final List<Lane> lanes = new ArrayList<>();
     private final AtomicInteger queuedBytes = new AtomicInteger();
     private final Future<?> ticker;
+    private long credentialVersion;
     private boolean isGreeted;
     private boolean isAuthenticated;
     private boolean isFailed;
@@ -73,6 +77,7 @@ final class ServerConnection extends ByteToMessageDecoder {
         this.channel = channel;
         this.authenticator = authenticator;
         this.limits = limits;
+        credentialVersion = authenticator.getCredentialVersion();
         int highWaterMark = Math.min(UNWRITABLE_BYTES, limits.maxUnsentBytes());
         channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(highWaterMark / 2, highWaterMark));
         ticker = channel.eventLoop().scheduleWithFixedDelay(this::advanceSecond, 1, 1, TimeUnit.SECONDS);
@@ -116,7 +121,7 @@ final class ServerConnection extends ByteToMessageDecoder {
             openSession(sessionId, input, body, bodyLength);
             return;
         }
-        Lane lane = type == Frames.CLOSE ? lanesBySession.remove(sessionId) : lanesBySession.get(sessionId);
+        Lane lane = type == Frames.CLOSE ? removeSession(sessionId) : lanesBySession.get(sessionId);
         if (lane != null) {
             ByteBuf batch = getBatch(lane).writeBytes(input, start, Frames.HEADER_LENGTH + bodyLength);
             if (batch.writerIndex() >= BATCH_BYTES) {
@@ -146,9 +151,8 @@ final class ServerConnection extends ByteToMessageDecoder {
             return;
         }
         int asn = input.getInt(body + 4);
-        Verifier verifier = bodyLength - 8 > MAX_CREDENTIAL_LENGTH
-                ? null
-                : authenticator.findVerifier(asn, input.toString(body + 8, bodyLength - 8, UTF_8));
+        String credential = input.toString(body + 8, Math.min(bodyLength - 8, MAX_CREDENTIAL_LENGTH), UTF_8);
+        Verifier verifier = bodyLength - 8 > MAX_CREDENTIAL_LENGTH ? null : authenticator.findVerifier(asn, credential);
         if (verifier == null) {
             denySession(sessionId, "the credential is not valid for " + Asn.format(asn) + " on this host");
             return;
@@ -159,10 +163,31 @@ final class ServerConnection extends ByteToMessageDecoder {
         }
         Lane lane = lanesByLoop.computeIfAbsent(verifier.getEventLoop(), this::createLane);
         lanesBySession.put(sessionId, lane);
+        loginsBySession.put(sessionId, new Login(asn, credential));
         lane.group.addOpeningVerifier(verifier);
         ByteBuf batch = getBatch(lane);
         Frames.writeHeader(batch, Frames.OPEN, 4);
         batch.writeInt(sessionId);
+    }
+
+    private @Nullable Lane removeSession(int sessionId) {
+        loginsBySession.remove(sessionId);
+        return lanesBySession.remove(sessionId);
+    }
+
+    /** Hashes the credentials only after a change, because a connection may have 100,000 sessions. */
+    private void closeIfCredentialReplaced() {
+        long version = authenticator.getCredentialVersion();
+        if (version == credentialVersion) {
+            return;
+        }
+        credentialVersion = version;
+        for (Login login : loginsBySession.values()) {
+            if (authenticator.findVerifier(login.asn(), login.credential()) == null) {
+                closeWithError("the credential of " + Asn.format(login.asn()) + " has been replaced");
+                return;
+            }
+        }
     }
 
     private Lane createLane(EventLoop loop) {
@@ -251,6 +276,7 @@ final class ServerConnection extends ByteToMessageDecoder {
     }
 
     private void advanceSecond() {
+        closeIfCredentialReplaced();
         if (!isAuthenticated && ++ageSeconds >= limits.authenticationSeconds()) {
             closeWithError("no session was opened within " + limits.authenticationSeconds() + " s");
         } else if (!channel.isWritable()) {
@@ -269,7 +295,7 @@ final class ServerConnection extends ByteToMessageDecoder {
             return;
         }
         isFailed = true;
-        // A stranger must not be able to fill the log file.
+        // An unauthenticated client must not be able to fill the log file.
         LOG.atLevel(isAuthenticated ? Level.WARN : Level.DEBUG)
                 .log("closing the stream connection from {}: {}", channel.remoteAddress(), cause);
         ByteBuf reply = channel.alloc().ioBuffer();

@@ -34,6 +34,11 @@ public final class StreamServer implements AutoCloseable {
         /** Returns null if this host does not run {@code asn} or {@code credential} is not one of that network's. */
         @Nullable
         Verifier findVerifier(int asn, String credential);
+
+        /** When this value changes, open sessions are authenticated again. The default suits fixed credentials. */
+        default long getCredentialVersion() {
+            return 0;
+        }
     }
 
     private static final int MAX_CONSOLIDATED_FLUSHES = 64;

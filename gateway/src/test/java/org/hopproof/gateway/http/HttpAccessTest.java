@@ -6,6 +6,7 @@ import static org.hopproof.gateway.http.HttpFixture.LEAKER;
 import static org.hopproof.gateway.http.HttpFixture.VERIFIER;
 import static org.hopproof.gateway.http.HttpFixture.exchangeText;
 
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketException;
@@ -16,6 +17,8 @@ import org.hopproof.gateway.stream.ClientProfile;
 import org.hopproof.net.Address;
 import org.hopproof.net.Identity;
 import org.hopproof.net.PinnedTls;
+import org.hopproof.node.store.Access;
+import org.hopproof.node.store.NodeStore;
 import org.junit.jupiter.api.Test;
 
 class HttpAccessTest extends HttpTestBase {
@@ -139,5 +142,21 @@ class HttpAccessTest extends HttpTestBase {
         assertThat(fixture.sendAsOperator("DELETE", "policy", "").statusCode()).isEqualTo(405);
         assertThat(fixture.send("GET", "/v1/networks/64999/status", "x", "").statusCode())
                 .isEqualTo(404);
+    }
+
+    @Test
+    void closesOnlyTheEventStreamsOfAReplacedCredential() throws Exception {
+        ApiClient router = fixture.createClient(
+                fixture.server, VERIFIER, fixture.getNetwork(VERIFIER).routerCredential());
+        try (BufferedReader routerEvents = router.openLines("events");
+                BufferedReader operatorEvents = fixture.createOperator(VERIFIER).openLines("events");
+                NodeStore store = NodeStore.open(directory)) {
+            store.saveCredential(VERIFIER, Access.ROUTER, "replacement");
+            assertThatThrownBy(routerEvents::readLine)
+                    .isInstanceOf(IOException.class)
+                    .hasMessageContaining("closed");
+            fixture.awaitVerdict(HttpFixture.LEAKED_PATH);
+            assertThat(operatorEvents.readLine()).contains("\"leaker\":" + LEAKER);
+        }
     }
 }

@@ -1,6 +1,7 @@
 package org.hopproof.gateway.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.hopproof.gateway.Polling.waitUntil;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -12,10 +13,8 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Predicate;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.gateway.stream.ClientProfile;
 import org.hopproof.log.client.InMemoryLog;
@@ -90,21 +89,6 @@ final class HttpFixture implements AutoCloseable {
                 new Environment(clock, Transport.Interceptor.NONE));
         server = HttpServer.start(HttpSettings.of(FREE_PORT), host);
         host.whenReady().get(TIMEOUT_SECONDS, TimeUnit.SECONDS);
-    }
-
-    /** Polls until {@code condition} holds. A first verdict may be Unknown on a loaded machine. */
-    static <T> T waitUntil(Callable<T> read, Predicate<T> condition) throws Exception {
-        long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(TIMEOUT_SECONDS);
-        while (true) {
-            T value = read.call();
-            if (condition.test(value)) {
-                return value;
-            }
-            if (System.nanoTime() - deadlineNanos > 0) {
-                throw new AssertionError("timeout; the last value was " + value);
-            }
-            Thread.sleep(20);
-        }
     }
 
     ProvisionedNetwork getNetwork(int asn) {

@@ -1,10 +1,10 @@
 package org.hopproof.gateway.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.hopproof.gateway.Polling.waitUntil;
 import static org.hopproof.gateway.http.HttpFixture.LEAKED_PATH;
 import static org.hopproof.gateway.http.HttpFixture.VALID_PATH;
 import static org.hopproof.gateway.http.HttpFixture.VERIFIER;
-import static org.hopproof.gateway.http.HttpFixture.waitUntil;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.File;

@@ -10,8 +10,6 @@ import java.io.IOException;
 import java.net.Socket;
 import java.security.GeneralSecurityException;
 import java.util.List;
-import java.util.concurrent.Callable;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
@@ -40,14 +38,6 @@ final class StreamFixture implements AutoCloseable {
                         ? verifiers.get(asn - 1)
                         : null,
                 limits);
-    }
-
-    static void waitUntil(Callable<Boolean> condition) throws Exception {
-        long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(60);
-        while (!condition.call()) {
-            assertThat(endNanos - System.nanoTime()).as("time left").isPositive();
-            Thread.sleep(10);
-        }
     }
 
     /** A client that is written from docs/protocol.md on the JDK's TLS, and shares no code with the server. */

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
 import org.hopproof.core.path.Asn;
 import org.hopproof.log.client.LogMirror;
 import org.hopproof.log.directory.Command;
@@ -45,6 +46,7 @@ final class Committer {
     private final Clock clock;
     private Directory directory;
     private KeyDirectory keyDirectory;
+    private final AtomicLong reloadCount = new AtomicLong();
     private long dataVersion;
     private boolean isIdle;
 
@@ -147,7 +149,13 @@ final class Committer {
             }
         }
         dataVersion = version;
+        reloadCount.incrementAndGet();
         isIdle = false;
+    }
+
+    /** Returns how often the provers' networks have been reloaded from the store. May be called on any thread. */
+    long getReloadCount() {
+        return reloadCount.get();
     }
 
     /** Returns the networks that now have a root to append. */

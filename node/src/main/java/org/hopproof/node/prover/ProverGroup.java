@@ -125,6 +125,11 @@ public final class ProverGroup implements QuestionHandler, Closeable {
         return proverByAsn.get(asn);
     }
 
+    /** Returns a number that changes after any network's credential has been replaced, and rarely otherwise. */
+    public long getCredentialVersion() {
+        return committer.getReloadCount();
+    }
+
     /** Returns the budgets, or null before the first log sync. */
     public @Nullable BudgetGroup findBudgets() {
         return budgets;

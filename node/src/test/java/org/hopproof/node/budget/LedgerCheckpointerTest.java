@@ -1,15 +1,15 @@
 package org.hopproof.node.budget;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.hopproof.node.Polling.waitUntil;
 import static org.hopproof.node.budget.BudgetFixture.CUSTOMER;
 import static org.hopproof.node.budget.BudgetFixture.NETWORK;
 import static org.hopproof.node.budget.BudgetFixture.QUERIER;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import org.hopproof.log.client.InMemoryLog;
 import org.hopproof.log.client.LogMirror;
 import org.hopproof.log.directory.Commands;
@@ -23,13 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class LedgerCheckpointerTest {
-    private static void waitUntil(BooleanSupplier condition) throws InterruptedException {
-        long deadlineNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(2);
-        while (!condition.getAsBoolean()) {
-            assertThat(deadlineNanos - System.nanoTime()).isPositive();
-            Thread.sleep(10);
-        }
-    }
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
     @Test
     void checkpointReachesTheLogAfterAnOutageAndLocksNoIntactLedger(@TempDir Path directory) throws Exception {
@@ -50,10 +44,10 @@ class LedgerCheckpointerTest {
 
             log.setAvailable(false);
             fixture.ask(QUERIER, CUSTOMER);
-            waitUntil(() -> !fixture.group.getLedger().isCheckpointDue());
+            waitUntil(TIMEOUT, () -> !fixture.group.getLedger().isCheckpointDue());
             assertThat(log.getDirectory().getLedgerSequence(0)).isZero();
             log.setAvailable(true);
-            waitUntil(() -> log.getDirectory().getLedgerSequence(0) > 0);
+            waitUntil(TIMEOUT, () -> log.getDirectory().getLedgerSequence(0) > 0);
 
             fixture.restart(log.getDirectory().getLedgerSequence(0));
             assertThat(fixture.budget.createReport().parseStatus()).isEqualTo(Status.OPEN);

@@ -1,6 +1,7 @@
 package org.hopproof.node.prover;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.hopproof.node.Polling.waitUntil;
 
 import io.netty.channel.DefaultEventLoop;
 import io.netty.channel.EventLoop;
@@ -17,8 +18,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.hopproof.core.commitment.OpeningVerifier;
@@ -85,14 +84,6 @@ final class ProverFixture implements AutoCloseable {
 
     static Policy withPeers(int asn, int... peers) {
         return new Policy(asn, NONE, peers, NONE);
-    }
-
-    static void waitUntil(BooleanSupplier condition) {
-        long startNanos = System.nanoTime();
-        while (!condition.getAsBoolean()) {
-            assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(60));
-            LockSupport.parkNanos(2_000_000);
-        }
     }
 
     void advanceClock(Duration duration) {

@@ -2,10 +2,10 @@ package org.hopproof.node.prover;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.hopproof.node.Polling.waitUntil;
 import static org.hopproof.node.prover.ProverFixture.NONE;
 import static org.hopproof.node.prover.ProverFixture.QUERIER;
 import static org.hopproof.node.prover.ProverFixture.asns;
-import static org.hopproof.node.prover.ProverFixture.waitUntil;
 import static org.hopproof.node.prover.ProverFixture.withProviders;
 
 import java.io.IOException;
