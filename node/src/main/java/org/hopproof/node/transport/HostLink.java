@@ -10,6 +10,7 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.log.directory.HostRecord;
@@ -31,6 +32,7 @@ public final class HostLink {
     private static final int FIRST_PING_INTERVAL_MILLIS = 150;
     private static final int MIN_RETRY_MILLIS = 20;
     private static final int MAX_RETRY_MILLIS = 1_000;
+    private static final int BATCH_INTERVAL_MILLIS = Integer.getInteger("hopproof.batch", 0);
     private static final Refusal[] REFUSALS = Refusal.values();
 
     private final HostLinks links;
@@ -56,16 +58,15 @@ public final class HostLink {
     /** The later of the last receipt and the time at which a reply became due. */
     private int silenceStartMillis;
 
-    private int roundTripMillis = -1;
+    private final RoundTripEstimator roundTrip = new RoundTripEstimator();
 
     HostLink(HostLinks links, HostRecord host) {
         this.links = links;
         this.host = host;
     }
 
-    /** Returns the smallest round trip seen on the current connection, or 0 before the first. */
     int getRoundTripMillis() {
-        return Math.max(0, roundTripMillis);
+        return roundTrip.getMillis();
     }
 
     /** Returns whether this link holds more than its share of a full window, so that new work should be refused. */
@@ -186,7 +187,7 @@ public final class HostLink {
             connection = null;
             isReady = false;
             isPingOutstanding = false;
-            roundTripMillis = -1;
+            roundTrip.reset();
             failQuestions(Reason.UNREACHABLE);
         }
     }
@@ -206,8 +207,23 @@ public final class HostLink {
 
     /** The handler of one connection attempt. */
     final class Connection extends FrameHandler {
+        private int flushMillis = links.getNowMillis() - BATCH_INTERVAL_MILLIS;
+
         Connection(Channel channel) {
             super(channel);
+        }
+
+        @Override
+        void scheduleFlush(Runnable task) {
+            int nowMillis = links.getNowMillis();
+            int delayMillis = flushMillis + BATCH_INTERVAL_MILLIS - nowMillis;
+            if (delayMillis > 0 && delayMillis <= BATCH_INTERVAL_MILLIS) {
+                flushMillis = nowMillis + delayMillis;
+                channel.eventLoop().schedule(task, delayMillis, TimeUnit.MILLISECONDS);
+            } else {
+                flushMillis = nowMillis;
+                super.scheduleFlush(task);
+            }
         }
 
         void sendQuestion(int id, Question question) {
@@ -258,8 +274,7 @@ public final class HostLink {
                 }
             } else if (type == Frames.HELLO) {
                 Frames.checkHello(bytes, offset, length);
-                int sampleMillis = silenceStartMillis - pingMillis;
-                roundTripMillis = roundTripMillis < 0 ? sampleMillis : Math.min(roundTripMillis, sampleMillis);
+                roundTrip.addSample(silenceStartMillis - pingMillis);
                 isPingOutstanding = false;
                 isReady = true;
             } else {
