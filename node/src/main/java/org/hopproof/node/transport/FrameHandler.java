@@ -74,15 +74,10 @@ abstract class FrameHandler extends ChannelInboundHandlerAdapter {
             output = buffer;
             if (!isFlushScheduled) {
                 isFlushScheduled = true;
-                scheduleFlush(flushTask);
+                channel.eventLoop().execute(flushTask);
             }
         }
         return buffer.writeMedium(bodyLength << 8 | type);
-    }
-
-    /** Arranges one run of {@code task}, which writes the pending frames. */
-    void scheduleFlush(Runnable task) {
-        channel.eventLoop().execute(task);
     }
 
     final void sendHello() {

@@ -10,7 +10,6 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.log.directory.HostRecord;
@@ -32,7 +31,6 @@ public final class HostLink {
     private static final int FIRST_PING_INTERVAL_MILLIS = 150;
     private static final int MIN_RETRY_MILLIS = 20;
     private static final int MAX_RETRY_MILLIS = 1_000;
-    private static final int BATCH_INTERVAL_MILLIS = Integer.getInteger("hopproof.batch", 0);
     private static final Refusal[] REFUSALS = Refusal.values();
 
     private final HostLinks links;
@@ -207,23 +205,8 @@ public final class HostLink {
 
     /** The handler of one connection attempt. */
     final class Connection extends FrameHandler {
-        private int flushMillis = links.getNowMillis() - BATCH_INTERVAL_MILLIS;
-
         Connection(Channel channel) {
             super(channel);
-        }
-
-        @Override
-        void scheduleFlush(Runnable task) {
-            int nowMillis = links.getNowMillis();
-            int delayMillis = flushMillis + BATCH_INTERVAL_MILLIS - nowMillis;
-            if (delayMillis > 0 && delayMillis <= BATCH_INTERVAL_MILLIS) {
-                flushMillis = nowMillis + delayMillis;
-                channel.eventLoop().schedule(task, delayMillis, TimeUnit.MILLISECONDS);
-            } else {
-                flushMillis = nowMillis;
-                super.scheduleFlush(task);
-            }
         }
 
         void sendQuestion(int id, Question question) {
