@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.hopproof.core.BadInputException;
+import org.hopproof.node.verifier.Questioning;
 import org.hopproof.node.verifier.VerifierSettings;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,6 +29,12 @@ class NodeConfigTest {
         assertThat(config.streamListen.host()).isEqualTo("127.0.0.1");
         assertThat(config.http.listen().host()).isEqualTo("127.0.0.1");
         assertThat(config.resolvePath(config.dataDirectory)).isEqualTo(directory.resolve("data"));
+    }
+
+    @Test
+    void readsTheQuestioningStrategyAsTheManualSpellsIt() throws IOException {
+        assertThat(loadText("verifier.questioning = 'both_ends'").verifier.questioning())
+                .isEqualTo(Questioning.BOTH_ENDS);
     }
 
     @Test
