@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -54,15 +52,8 @@ class BudgetCommandsTest {
         federation.close();
     }
 
-    /** Returns the standard output and error together. */
     private String runCommand(int expectedStatus, String command) {
-        StringWriter output = new StringWriter();
-        int status = Main.createCommandLine()
-                .setOut(new PrintWriter(output))
-                .setErr(new PrintWriter(output))
-                .execute((command + " --profile " + directory.resolve("operator.toml")).split(" "));
-        assertThat(status).as(output.toString()).isEqualTo(expectedStatus);
-        return output.toString();
+        return CommandOutput.runWithProfile(directory.resolve("operator.toml"), expectedStatus, command);
     }
 
     private BudgetReport runForReport(String command) throws IOException {

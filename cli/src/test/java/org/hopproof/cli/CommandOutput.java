@@ -1,9 +1,12 @@
 package org.hopproof.cli;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import org.hopproof.net.Json;
@@ -18,6 +21,14 @@ record CommandOutput(int status, String out, String err) {
                 .setErr(new PrintWriter(err))
                 .execute(Arrays.stream(arguments).map(String::valueOf).toArray(String[]::new));
         return new CommandOutput(status, out.toString(), err.toString());
+    }
+
+    /** Splits {@code command} at spaces, checks its exit status, and returns its standard output and error together. */
+    static String runWithProfile(Path profileFile, int expectedStatus, String command) {
+        CommandOutput output = runCommand((Object[]) (command + " --profile " + profileFile).split(" "));
+        String text = output.out + output.err;
+        assertThat(output.status).as(text).isEqualTo(expectedStatus);
+        return text;
     }
 
     static List<JsonNode> parseLines(String text) throws IOException {

@@ -3,8 +3,6 @@ package org.hopproof.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -48,15 +46,8 @@ class OperatorCommandsTest {
         federation.close();
     }
 
-    /** Returns the standard output and error together. */
     private String runCommand(int expectedStatus, String command) {
-        StringWriter output = new StringWriter();
-        int status = Main.createCommandLine()
-                .setOut(new PrintWriter(output))
-                .setErr(new PrintWriter(output))
-                .execute((command + " --profile " + directory.resolve("operator.toml")).split(" "));
-        assertThat(status).as(output.toString()).isEqualTo(expectedStatus);
-        return output.toString();
+        return CommandOutput.runWithProfile(directory.resolve("operator.toml"), expectedStatus, command);
     }
 
     @Test

@@ -2,7 +2,6 @@ package org.hopproof.gateway.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
@@ -107,11 +106,6 @@ public final class ApiClient {
 
     public NetworkStatus getNetworkStatus() throws IOException {
         return get("status", NetworkStatus.class);
-    }
-
-    /** Returns the number of hop questions that each network of the host has received, by unsigned ASN. */
-    public Map<Long, Long> getQuestionCounts() throws IOException {
-        return Json.MAPPER.convertValue(get("/status/questions", JsonNode.class), new TypeReference<>() {});
     }
 
     private ClientCall startCall(HttpMethod method, String path, @Nullable Object body) throws IOException {

@@ -40,7 +40,7 @@ class HttpStatusTest extends HttpTestBase {
         ApiClient client = fixture.createOperator(VERIFIER);
         waitUntil(
                 () -> client.getHostStatus().statistics().verifier().verdicts().get("invalid"), count -> count == 1);
-        assertThat(client.getQuestionCounts().get(64505L)).isPositive();
+        assertThat(fixture.getJson("/status/questions").path("64505").asLong()).isPositive();
         assertThat(getText("/metrics")).contains("hopproof_verdicts_total{verdict=\"invalid\"} 1.0");
         assertThat(getText("/metrics") + getText("/status") + getText("/health"))
                 .doesNotContainPattern("\\b645\\d\\d\\b")

@@ -1,8 +1,7 @@
 package org.hopproof.lab.bench;
 
-import org.hopproof.core.path.Update;
 import org.hopproof.lab.topology.UpdatePlan;
-import org.hopproof.lab.workload.Workload;
+import org.hopproof.lab.workload.PlannedWorkload;
 
 /**
  * The updates of {@code plan}, evenly spaced over an interval of a phase. Each traffic has its own line in the report.
@@ -18,7 +17,7 @@ record Traffic(
         double durationSeconds,
         double passingShare,
         long firstRouteId)
-        implements Workload {
+        implements PlannedWorkload {
 
     static final double NORMAL_PASSING_SHARE = 0.999;
 
@@ -43,23 +42,8 @@ record Traffic(
     }
 
     @Override
-    public int getSize() {
-        return plan.getSize();
-    }
-
-    @Override
     public long getTimeNanos(int index) {
         return (long) (1e9 * (startSeconds + durationSeconds * index / plan.getSize()));
-    }
-
-    @Override
-    public int getVerifier(int index) {
-        return plan.getVerifier(index);
-    }
-
-    @Override
-    public void readUpdate(int index, Update update) {
-        plan.readUpdate(index, update);
     }
 
     @Override

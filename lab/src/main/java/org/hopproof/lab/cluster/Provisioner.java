@@ -4,13 +4,13 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.hopproof.core.BadInputException;
+import org.hopproof.core.crypto.Secrets;
 import org.hopproof.gateway.daemon.NodeConfig;
 import org.hopproof.gateway.http.HttpSettings;
 import org.hopproof.lab.topology.Topology;
@@ -37,7 +37,6 @@ public record Provisioner(
         @Nullable String listenHost,
         BiConsumer<HostSpec, NodeConfig> hostConfigurer) {
     private static final int SECRET_LENGTH = 32;
-    private static final SecureRandom RANDOM = new SecureRandom();
 
     /** The addresses at which others reach a host. */
     public record HostAddresses(Address peer, Address stream, Address http) {}
@@ -102,8 +101,7 @@ public record Provisioner(
     private HostSpec provisionHost(Federation federation, int index, HostAddresses addresses, int[] asns)
             throws IOException {
         Identity identity = Identity.generate();
-        byte[] secret = new byte[SECRET_LENGTH];
-        RANDOM.nextBytes(secret);
+        byte[] secret = Secrets.generateBytes(SECRET_LENGTH);
         HostSpec host = new HostSpec(
                 ProcessKind.HOST.formatName(index),
                 addresses.peer,

@@ -13,6 +13,7 @@ import org.hopproof.lab.topology.UpdatePlan;
 import org.hopproof.lab.workload.LinkTokenWorkload;
 import org.hopproof.lab.workload.LoadDriver;
 import org.hopproof.lab.workload.LoadReport;
+import org.hopproof.lab.workload.PlannedWorkload;
 import org.hopproof.lab.workload.Workload;
 
 /**
@@ -33,25 +34,11 @@ final class HonestTraffic {
     private final AtomicLong wrongCount = new AtomicLong();
     private int unusedEnd;
 
-    private record PlanWorkload(UpdatePlan plan) implements Workload {
-        @Override
-        public int getSize() {
-            return plan.getSize();
-        }
+    private record PacedWorkload(UpdatePlan plan) implements PlannedWorkload {
 
         @Override
         public long getTimeNanos(int index) {
             return index * INTERVAL_NANOS;
-        }
-
-        @Override
-        public int getVerifier(int index) {
-            return plan.getVerifier(index);
-        }
-
-        @Override
-        public void readUpdate(int index, Update update) {
-            plan.readUpdate(index, update);
         }
     }
 
@@ -88,7 +75,7 @@ final class HonestTraffic {
 
     Outcome send(UpdatePlan plan, boolean hasLinkTokens) {
         byte[] expected = plan.computeVerdicts(oracle);
-        Workload workload = new PlanWorkload(plan);
+        Workload workload = new PacedWorkload(plan);
         if (hasLinkTokens) {
             workload = new LinkTokenWorkload(workload, testbed.lab::getLinkToken);
         }

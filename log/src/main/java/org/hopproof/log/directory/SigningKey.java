@@ -3,8 +3,8 @@ package org.hopproof.log.directory;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
+import org.hopproof.core.crypto.Secrets;
 import org.hopproof.net.DurableFiles;
 import org.hopproof.net.Json;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +19,6 @@ public final class SigningKey {
         COMMAND,
         SESSION
     }
-
-    private static final SecureRandom RANDOM = new SecureRandom();
 
     private final byte[] secret;
     private volatile byte @Nullable [] publicKey;
@@ -41,9 +39,7 @@ public final class SigningKey {
     }
 
     static byte[] generateSecret() {
-        byte[] secret = new byte[KEY_LENGTH];
-        RANDOM.nextBytes(secret);
-        return secret;
+        return Secrets.generateBytes(KEY_LENGTH);
     }
 
     public static SigningKey load(Path file) throws IOException {

@@ -3,9 +3,9 @@ package org.hopproof.node.budget;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.security.SecureRandom;
 import java.util.Arrays;
 import org.hopproof.core.BadInputException;
+import org.hopproof.core.crypto.Secrets;
 import org.hopproof.core.crypto.Sha256;
 import org.hopproof.node.budget.KeyedHash.Purpose;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +18,6 @@ public final class BudgetState {
     private static final byte VERSION = 1;
     private static final int MAX_ENCODED_LENGTH = 128;
     private static final int NO_DISCLOSURE_LIMIT = -1;
-    private static final SecureRandom RANDOM = new SecureRandom();
 
     final byte[] tokenKey;
     final byte[] previousTokenKey;
@@ -114,8 +113,7 @@ public final class BudgetState {
     }
 
     BudgetState rotateTokenKey(long newOverlapEndMillis) {
-        byte[] newKey = new byte[KeyedHash.KEY_LENGTH];
-        RANDOM.nextBytes(newKey);
+        byte[] newKey = Secrets.generateBytes(KeyedHash.KEY_LENGTH);
         return new BudgetState(limitSeed, newKey, tokenKey, newOverlapEndMillis, settingsOverride);
     }
 

@@ -11,7 +11,6 @@ import static org.hopproof.node.budget.BudgetFixture.QUERIER;
 
 import io.netty.channel.EventLoop;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
@@ -22,24 +21,9 @@ import org.hopproof.net.Json;
 import org.hopproof.node.budget.BudgetFixture.Reply;
 import org.hopproof.node.budget.BudgetReport.Status;
 import org.hopproof.node.transport.Refusal;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
-class BudgetTest {
-    private BudgetFixture fixture;
-
-    @BeforeEach
-    void createFixture(@TempDir Path directory) {
-        fixture = new BudgetFixture(directory);
-    }
-
-    @AfterEach
-    void closeFixture() throws IOException {
-        fixture.close();
-    }
-
+class BudgetTest extends BudgetTestBase {
     @Test
     void neighborsCostNothing() throws IOException {
         fixture.start(BudgetSettings.DEFAULT);

@@ -20,24 +20,10 @@ import org.hopproof.node.budget.BudgetReport.Status;
 import org.hopproof.node.budget.LedgerEntry.EntryType;
 import org.hopproof.node.budget.LedgerFiles.Content;
 import org.hopproof.node.transport.Refusal;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class LedgerTest {
-    private BudgetFixture fixture;
-
-    @BeforeEach
-    void createFixture(@TempDir Path directory) {
-        fixture = new BudgetFixture(directory);
-    }
-
-    @AfterEach
-    void closeFixture() throws IOException {
-        fixture.close();
-    }
-
+class LedgerTest extends BudgetTestBase {
     private static void copyLedger(Path source, Path target) throws IOException {
         for (String name : List.of(LedgerFiles.SNAPSHOT_NAME, LedgerFiles.JOURNAL_NAME)) {
             Files.copy(source.resolve(name), target.resolve(name), StandardCopyOption.REPLACE_EXISTING);

@@ -7,31 +7,15 @@ import static org.hopproof.node.budget.BudgetFixture.PROVIDER;
 import static org.hopproof.node.budget.BudgetFixture.QUERIER;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.node.budget.BudgetFixture.Reply;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
-class TokensTest {
-    private BudgetFixture fixture;
-
-    @BeforeEach
-    void createFixture(@TempDir Path directory) {
-        fixture = new BudgetFixture(directory);
-    }
-
-    @AfterEach
-    void closeFixture() throws IOException {
-        fixture.close();
-    }
-
+class TokensTest extends BudgetTestBase {
     @Test
     void linkTokenOpensOnlyItsOwnLink() throws IOException {
         fixture.start(BudgetSettings.DEFAULT);

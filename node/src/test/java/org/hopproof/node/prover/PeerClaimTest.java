@@ -8,7 +8,6 @@ import static org.hopproof.node.prover.ProverFixture.asns;
 import static org.hopproof.node.prover.ProverFixture.withPeers;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import org.hopproof.core.policy.Policy;
@@ -17,26 +16,11 @@ import org.hopproof.node.prover.ProverFixture.Reply;
 import org.hopproof.node.prover.ProverFixture.TestHost;
 import org.hopproof.node.prover.ProverStatus.State;
 import org.hopproof.node.store.NodeStore;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class PeerClaimTest {
-    private ProverFixture fixture;
-
-    @BeforeEach
-    void createFixture(@TempDir Path directory) {
-        fixture = new ProverFixture(directory);
-    }
-
-    @AfterEach
-    void closeFixture() throws IOException {
-        fixture.close();
-    }
-
+class PeerClaimTest extends ProverTestBase {
     private void assertPeeringOpens(TestHost host, int first, int second) {
         Reply firstReply = host.ask(first, second);
         Reply secondReply = host.ask(second, first);

@@ -9,7 +9,6 @@ import static org.hopproof.node.prover.ProverFixture.asns;
 import static org.hopproof.node.prover.ProverFixture.withProviders;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -24,24 +23,9 @@ import org.hopproof.node.prover.ProverStatus.State;
 import org.hopproof.node.store.Access;
 import org.hopproof.node.store.NodeStore;
 import org.hopproof.node.transport.Refusal;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
-class ProverTest {
-    private ProverFixture fixture;
-
-    @BeforeEach
-    void createFixture(@TempDir Path directory) {
-        fixture = new ProverFixture(directory);
-    }
-
-    @AfterEach
-    void closeFixture() throws IOException {
-        fixture.close();
-    }
-
+class ProverTest extends ProverTestBase {
     @Test
     void provesEachSubjectOfTheInitialPolicy() throws IOException {
         TestHost host = fixture.startHost(new Policy(1, asns(2, 300), asns(3), asns(4, 300)));

@@ -11,7 +11,6 @@ import static org.hopproof.node.prover.ProverFixture.withProviders;
 
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -31,27 +30,12 @@ import org.hopproof.node.prover.ProverStatus.State;
 import org.hopproof.node.store.DataDirectoryLock;
 import org.hopproof.node.store.NodeStore;
 import org.hopproof.node.transport.Refusal;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class RecoveryTest {
-    private ProverFixture fixture;
-
-    @BeforeEach
-    void createFixture(@TempDir Path directory) {
-        fixture = new ProverFixture(directory);
-    }
-
-    @AfterEach
-    void closeFixture() throws IOException {
-        fixture.close();
-    }
-
+class RecoveryTest extends ProverTestBase {
     private static final Policy OLD_POLICY = withProviders(1, 2);
     private static final Policy NEW_POLICY = withProviders(1, 3);
 
