@@ -1,6 +1,7 @@
 package org.hopproof.lab.bench;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -11,6 +12,7 @@ import org.hopproof.core.policy.Policy;
 import org.hopproof.gateway.format.PolicyChange;
 import org.hopproof.gateway.format.PolicyList;
 import org.hopproof.gateway.http.ApiClient;
+import org.hopproof.lab.cluster.Polling;
 import org.hopproof.lab.topology.Oracle;
 import org.hopproof.lab.topology.UpdatePlan;
 import org.hopproof.lab.workload.Workload.Operation;
@@ -26,6 +28,7 @@ final class HubChange {
     private static final int LOADING_RATE = 250_000;
     private static final int MIN_LOADING_RATE = 10_000;
     private static final long MAX_ROUTE_UPDATE_MILLIS = 20_000;
+    private static final Duration SYNC_TIMEOUT = Duration.ofMinutes(1);
 
     /** Longer than an epoch stays usable, so a refresh that every change postpones would show. */
     private static final int REPEATED_CHANGE_COUNT = 31;
@@ -98,7 +101,20 @@ final class HubChange {
             phase.run();
         }
         if (run.cluster.isLocal(initial.asn())) {
-            createHubClient().changePolicy(PolicyChange.compare(changed, initial));
+            restoreHubPolicy();
+        }
+    }
+
+    /** Waits for the local hosts' mirrors, because the next case or scenario checks verdicts against {@code initial}. */
+    private void restoreHubPolicy() throws IOException {
+        ApiClient hubClient = createHubClient();
+        hubClient.changePolicy(PolicyChange.compare(changed, initial));
+        long height = hubClient.getHostStatus().log().height();
+        for (ApiClient host : run.createHostClients()) {
+            Polling.waitUntil(
+                    "the host at " + host.getProfile().httpAddress() + " to sync log height " + height,
+                    SYNC_TIMEOUT,
+                    () -> host.getHostStatus().log().height() >= height);
         }
     }
 
