@@ -2,6 +2,8 @@ package org.hopproof.lab.bench;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.hopproof.core.BadInputException;
@@ -10,7 +12,8 @@ import org.hopproof.lab.topology.Topology;
 
 /**
  * Hands out verifiers that have had no traffic, by network index, in an order that every worker derives from the
- * seed. One verifier of each host that has several is reserved for warm-up. Not thread-safe.
+ * seed. Consecutive verifiers are on different hosts, as they would be with one network per host. One verifier of each
+ * host that has several is reserved for warm-up. Not thread-safe.
  */
 final class VerifierPool {
     private final int[] warmUpVerifiers;
@@ -20,12 +23,21 @@ final class VerifierPool {
     VerifierPool(Topology topology, int hostCount, SplittableRandom random) {
         int[] members = topology.getMemberIndices();
         Shuffles.shufflePrefix(members, members.length, random);
-        int[] memberCounts = new int[hostCount];
+        Map<Integer, IntArrayList> membersByHost = new LinkedHashMap<>();
+        for (int member : members) {
+            membersByHost
+                    .computeIfAbsent(
+                            topology.getHostIndex(topology.getAsn(member), hostCount), host -> new IntArrayList())
+                    .add(member);
+        }
         IntArrayList reserved = new IntArrayList();
         IntArrayList measured = new IntArrayList();
-        for (int member : members) {
-            boolean isSecondOfHost = ++memberCounts[topology.getHostIndex(topology.getAsn(member), hostCount)] == 2;
-            (isSecondOfHost ? reserved : measured).add(member);
+        for (int rank = 0; reserved.size() + measured.size() < members.length; rank++) {
+            for (IntArrayList hostMembers : membersByHost.values()) {
+                if (rank < hostMembers.size()) {
+                    (rank == 1 ? reserved : measured).add(hostMembers.getInt(rank));
+                }
+            }
         }
         warmUpVerifiers = reserved.toIntArray();
         measuredVerifiers = measured.toIntArray();
