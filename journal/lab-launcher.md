@@ -13,7 +13,7 @@ the client commands exist once.
 | Admission | Signed at provisioning, appended by the process of `log-0` | A separate step in the launcher: one more ordered command across machines |
 | Binding networks to hosts | Each host binds itself, as in production | Pre-signed bindings: written first, then removed as a second path to the same state |
 | Link tokens for load generators | A table of tokens, 8.9 MB at 40,000 networks | Token keys: they derive from the networks' private keys |
-| Ports | Aligned groups of 32 below the ephemeral range, claimed only if wholly free | Port 0: an outbound connection can take a killed process's port, and the restart fails. A 127.x address for each lab: proxy exceptions often name only 127.0.0.1 |
+| Ports | Aligned groups of 32 outside the ephemeral range, which is read from the kernel (see fault-history.md), claimed only if wholly free | Port 0: an outbound connection can take a killed process's port, and the restart fails. A 127.x address for each lab: proxy exceptions often name only 127.0.0.1 |
 | Process identity | pid, start ticks and boot id from `/proc` | `ProcessHandle`: it reports a zombie as alive and does not show a paused process |
 | A killed owner | Each process polls the owner, and kills its siblings before it exits | A pipe on standard input: a paused process never reads its end, and `lab up` must detach |
 

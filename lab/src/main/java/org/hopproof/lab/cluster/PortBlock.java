@@ -4,21 +4,26 @@ import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 
 /**
  * Free loopback ports for one lab.
  *
- * <p>The ports are below Linux's ephemeral range, so no outbound connection takes the port of a killed process. A lab
+ * <p>The ports are outside the kernel's ephemeral range, so no outbound connection takes the port of a killed process. A lab
  * claims whole aligned groups and only when each of their ports is free, so one listening process of another lab
  * protects that lab's group. Until the processes listen, this object keeps the first port of each group bound.
  */
 public final class PortBlock implements AutoCloseable {
-    private static final int FIRST_PORT = 16_384;
-    private static final int END_PORT = 32_768;
+    private static final Path EPHEMERAL_RANGE_FILE = Path.of("/proc/sys/net/ipv4/ip_local_port_range");
+    private static final int MIN_PORT = 10_000;
+    private static final int END_PORT = 65_536;
     private static final int GROUP_SIZE = 32;
+    private static final int MIN_GROUP_COUNT = 32;
     private static final int MAX_ATTEMPTS = 200;
 
     private final List<ServerSocket> guards = new ArrayList<>();
@@ -28,15 +33,28 @@ public final class PortBlock implements AutoCloseable {
 
     public static PortBlock reserve(int portCount) throws IOException {
         PortBlock block = new PortBlock();
+        String[] range = Files.readAllLines(EPHEMERAL_RANGE_FILE).get(0).strip().split("\\s+", 2);
+        int[] groups = findGroups(Integer.parseInt(range[0]), Integer.parseInt(range[1]));
         for (int failureCount = 0; block.ports.size() < portCount; ) {
-            int group = ThreadLocalRandom.current().nextInt((END_PORT - FIRST_PORT) / GROUP_SIZE);
-            if (!block.claimGroup(FIRST_PORT + group * GROUP_SIZE) && ++failureCount == MAX_ATTEMPTS) {
+            int firstPort = groups[ThreadLocalRandom.current().nextInt(groups.length)];
+            if (!block.claimGroup(firstPort) && ++failureCount == MAX_ATTEMPTS) {
                 block.close();
                 throw new IOException(
-                        "found no " + portCount + " free loopback ports from " + FIRST_PORT + " to " + END_PORT);
+                        "found no " + portCount + " free loopback ports outside the range in " + EPHEMERAL_RANGE_FILE);
             }
         }
         return block;
+    }
+
+    /** Returns the first port of each group outside the ephemeral range, or of every group if it leaves too few. */
+    static int[] findGroups(int firstEphemeralPort, int lastEphemeralPort) {
+        int[] groups = IntStream.range(MIN_PORT, END_PORT)
+                .filter(port -> port % GROUP_SIZE == 0)
+                .toArray();
+        int[] outside = IntStream.of(groups)
+                .filter(port -> port + GROUP_SIZE <= firstEphemeralPort || port > lastEphemeralPort)
+                .toArray();
+        return outside.length >= MIN_GROUP_COUNT ? outside : groups;
     }
 
     /** Returns the next unused port of the block. Not thread-safe. */

@@ -16,7 +16,22 @@ class PortBlockTest {
             List<Integer> ports = IntStream.range(0, 2 * portCount)
                     .mapToObj(index -> (index % 2 == 0 ? first : second).takePort())
                     .toList();
-            assertThat(ports).doesNotHaveDuplicates().allMatch(port -> port < 32_768);
+            assertThat(ports).doesNotHaveDuplicates();
         }
+    }
+
+    @Test
+    void groupsAvoidTheEphemeralRange() {
+        assertThat(IntStream.of(PortBlock.findGroups(32_768, 60_999)))
+                .isNotEmpty()
+                .allMatch(port -> port + 31 < 32_768 || port > 60_999);
+        assertThat(IntStream.of(PortBlock.findGroups(16_000, 65_535)))
+                .isNotEmpty()
+                .allMatch(port -> port + 31 < 16_000);
+    }
+
+    @Test
+    void ephemeralRangeThatCoversEveryPortStillLeavesGroups() {
+        assertThat(PortBlock.findGroups(1_024, 65_535)).isNotEmpty();
     }
 }

@@ -119,8 +119,11 @@ final class FaultPlayer {
         int startMillis = history.getNowMillis();
         progress.accept("%5.1f s: %s of %s for %.1f s"
                 .formatted(startMillis / 1e3, fault.kind(), process, fault.durationMillis() / 1e3));
-        applyFault(fault, process, new SplittableRandom(fault.seed()));
-        history.writeEvent(new Event.Fault(fault.kind(), process, startMillis, history.getNowMillis()));
+        try {
+            applyFault(fault, process, new SplittableRandom(fault.seed()));
+        } finally {
+            history.writeEvent(new Event.Fault(fault.kind(), process, startMillis, history.getNowMillis()));
+        }
     }
 
     private void applyFault(Fault fault, String process, SplittableRandom random)
