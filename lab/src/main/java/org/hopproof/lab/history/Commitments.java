@@ -32,12 +32,15 @@ final class Commitments implements PolicyHistory {
 
     private record Attempt(Policy policy, int sentMillis, int receivedMillis, int epoch) {}
 
+    private record Interval(int fromMillis, int toMillis) {}
+
     private static final class Network {
         /** In order of submission. The first is the initial policy. */
         final List<Attempt> attempts = new ArrayList<>();
 
         final TreeMap<Integer, Attempt> firstAcknowledgements = new TreeMap<>();
         final Map<Integer, List<Attempt>> candidatesByEpoch = new HashMap<>();
+        final Map<Interval, List<Policy>> policiesByInterval = new HashMap<>();
         boolean hasSeveralPolicies;
     }
 
@@ -164,7 +167,8 @@ final class Commitments implements PolicyHistory {
         for (int asn : route.getNetworks().toArray()) {
             Network network = networks.get(asn);
             if (network != null && network.hasSeveralPolicies) {
-                List<Policy> policies = findPolicies(network, fromMillis, toMillis);
+                List<Policy> policies = network.policiesByInterval.computeIfAbsent(
+                        new Interval(fromMillis, toMillis), key -> findPolicies(network, fromMillis, toMillis));
                 oracles = oracles.stream()
                         .flatMap(oracle -> policies.stream().map(oracle::withPolicy))
                         .toList();

@@ -47,7 +47,8 @@ final class WatchChecker {
         if (held.verdict == Verdict.REFUSED) {
             return;
         }
-        for (long time = (long) held.sinceMillis + SAMPLE_INTERVAL_MILLIS;
+        // All routes are sampled at the same times, so that they share the lookup of the policies.
+        for (long time = (held.sinceMillis / SAMPLE_INTERVAL_MILLIS + 1L) * SAMPLE_INTERVAL_MILLIS;
                 time < endMillis;
                 time += SAMPLE_INTERVAL_MILLIS) {
             int nowMillis = (int) time;
