@@ -102,6 +102,8 @@ final class Phase {
         for (LoadRun loadRun : loadRuns) {
             loadReports.add(loadRun.awaitReport());
         }
+        // A machine that sends nothing still answers questions until the phase ends.
+        BenchRun.sleepUntil(startNanos + (long) (1e9 * durationSeconds));
         ResourceUsage usage = meter.stop(loadReports.stream()
                 .mapToLong(LoadReport::getElapsedNanos)
                 .max()
