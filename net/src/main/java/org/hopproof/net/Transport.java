@@ -10,6 +10,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -38,6 +39,7 @@ public final class Transport implements AutoCloseable {
         void interceptConnection(Address target, ChannelPipeline pipeline);
     }
 
+    private static final long POLL_INTERVAL_NANOS = 1_000 * Long.getLong("hopproof.pollMicros", 500);
     private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
     private static final ExecutorService RESOLVER =
             Executors.newFixedThreadPool(4, new DefaultThreadFactory("resolver", true));
@@ -47,11 +49,23 @@ public final class Transport implements AutoCloseable {
     private final Interceptor interceptor;
 
     public Transport(String threadName, int threadCount, Interceptor interceptor) {
+        this(threadName, threadCount, interceptor, 0);
+    }
+
+    /** Creates event loops that trade up to half a millisecond of latency for larger batches under load. */
+    public static Transport createPaced(String threadName, int threadCount, Interceptor interceptor) {
+        return new Transport(threadName, threadCount, interceptor, POLL_INTERVAL_NANOS);
+    }
+
+    private Transport(String threadName, int threadCount, Interceptor interceptor, long pollIntervalNanos) {
+        IoHandlerFactory factory = Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
         this.interceptor = interceptor;
         group = new MultiThreadIoEventLoopGroup(
                 threadCount,
                 new DefaultThreadFactory(threadName, true),
-                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+                pollIntervalNanos == 0
+                        ? factory
+                        : executor -> new PacedIoHandler(factory.newHandler(executor), pollIntervalNanos));
         group.forEach(executor -> eventLoops.add((EventLoop) executor));
     }
 

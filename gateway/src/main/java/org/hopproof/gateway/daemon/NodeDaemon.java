@@ -71,7 +71,7 @@ public final class NodeDaemon implements Closeable {
         resources.push(warmUp);
         host = Host.start(settings, logClient, environment, warmUp::start);
         resources.push(host);
-        Transport streamTransport = new Transport(
+        Transport streamTransport = Transport.createPaced(
                 "stream", Math.max(1, threadCount / VERIFIER_LOOPS_PER_STREAM_LOOP), environment.interceptor());
         resources.push(streamTransport);
         streamServer = StreamServer.start(streamTransport, config.streamListen, identity, new HostAuthenticator(host));

@@ -58,7 +58,7 @@ public final class Host implements Closeable {
         this.warmUp = warmUp;
         identity = settings.identity();
         clock = environment.clock();
-        transport = new Transport("host", settings.threadCount(), environment.interceptor());
+        transport = Transport.createPaced("host", settings.threadCount(), environment.interceptor());
         cleanUps.push(transport::close);
         mirror = LogMirror.start(logClient, clock);
         cleanUps.push(mirror::close);
