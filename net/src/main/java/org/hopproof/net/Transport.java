@@ -39,7 +39,7 @@ public final class Transport implements AutoCloseable {
         void interceptConnection(Address target, ChannelPipeline pipeline);
     }
 
-    private static final long POLL_INTERVAL_NANOS = 1_000 * Long.getLong("hopproof.pollMicros", 500);
+    private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
     private static final ExecutorService RESOLVER =
             Executors.newFixedThreadPool(4, new DefaultThreadFactory("resolver", true));
@@ -52,7 +52,7 @@ public final class Transport implements AutoCloseable {
         this(threadName, threadCount, interceptor, 0);
     }
 
-    /** Creates event loops that trade up to half a millisecond of latency for larger batches under load. */
+    /** Creates event loops that trade up to a millisecond of latency at each step for larger batches under load. */
     public static Transport createPaced(String threadName, int threadCount, Interceptor interceptor) {
         return new Transport(threadName, threadCount, interceptor, POLL_INTERVAL_NANOS);
     }
