@@ -1,0 +1,33 @@
+# JIT compilation in the first reset
+
+## Problem
+
+The first complete version missed 300,000 updates/s (94.8% to 99.0% decided in time) while its hosts used 110 CPU seconds
+in a 5 s phase. A profile of one host showed the C2 compiler at 31% to 40% of all samples during the first reset, and
+still at 24% during the second. Until C2 finishes, the hot path runs as profiled C1 code.
+
+## Options
+
+One run each, `bench mass-reset --networks 10000` on an 8-core virtual machine, at 250,000/s as first traffic. That is
+an overload there, so the share decided in time shows capacity.
+
+| Change | C2 share of samples | Decided in time |
+|---|---|---|
+| Warm-up of at most 4 s | 31% | 9% |
+| Warm-up in rounds, 25 s; no G1 card refinement | 39% | 7% |
+| Also `PerMethodTrapLimit=0`, `PerBytecodeTrapLimit=0` | 25% | 30% |
+| Also smaller inlining limits | 15%, and the warm-up ended by itself after 17 s | 29% |
+
+Our wrong guess was that a longer warm-up would do. It changed nothing alone, because the first real timeout, refusal or
+table growth hit an uncommon trap and discarded the compiled code. With traps off, every branch is compiled in advance.
+
+| Further change | Gain |
+|---|---|
+| No concurrent refinement on Java 17 | Refinement threads fell from 3% to 8% of the samples to none. Pooled requests are old objects whose reference fields are written for each update |
+| `AlwaysPreTouch` with a fixed heap | 87.0% to 98.4% at 100,000/s as first traffic, and 98.2% to 99.999% at 200,000/s later. First touches are slow in a virtual machine. It applies to labs of 10,000 networks or more; one network's heap is too small to need it |
+| Java 25 against 17, baseline commit, 32 cores, three runs each at 1,000,000/s | 90.6%, 95.0%, 96.9% against 92.9%, 96.7%, 97.0%: no difference beyond the noise |
+
+After these changes a host compiled about 50 more methods in the first 2 s of a reset, and discarded one: the adaptive
+allocator's `allocate`. We switched to the pooled allocator; that was not measured alone.
+
+The price is the start: a daemon reports ready after up to 25 s of warm-up, although it answers from its first log sync.
