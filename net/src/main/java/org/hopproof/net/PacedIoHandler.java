@@ -27,9 +27,9 @@ final class PacedIoHandler implements IoHandler {
         if (nextPollNanos - nowNanos > 0 && context.canBlock()) {
             LockSupport.parkNanos(nextPollNanos - nowNanos);
         }
-        int eventCount = delegate.run(context);
+        // Counted from the start of the poll, so that a loop with an interval's worth of work never sleeps.
         nextPollNanos = System.nanoTime() + intervalNanos;
-        return eventCount;
+        return delegate.run(context);
     }
 
     @Override
