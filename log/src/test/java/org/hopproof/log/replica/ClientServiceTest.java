@@ -141,7 +141,7 @@ class ClientServiceTest {
         assertThatThrownBy(() -> callReplica(client, Method.APPEND, new byte[] {0, 0, 0, 1, 99}))
                 .hasMessageContaining("unknown operation type 99");
         assertThatThrownBy(() -> callReplica(client, Method.APPEND, new byte[RpcServer.MAX_CLIENT_PAYLOAD_LENGTH + 1]))
-                .hasMessageContaining("replica 127.0.0.1");
+                .hasMessageContaining("replica " + group.records.get(0).address());
 
         callReplica(client, Method.SYNC, Binary.encode(directory.getHead()::writeTo));
     }

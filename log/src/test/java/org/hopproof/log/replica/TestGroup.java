@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -48,6 +49,14 @@ final class TestGroup implements AutoCloseable {
     private final List<RemoteLogClient> clients = new ArrayList<>();
     private final Set<Link> cutLinks = ConcurrentHashMap.newKeySet();
     private final Map<Channel, Link> channels = new ConcurrentHashMap<>();
+
+    /** One loopback address for each group, so that concurrent groups cannot take each other's ports. */
+    private final String loopbackHost = InetAddress.getByAddress(ByteBuffer.allocate(4)
+                    .putInt(0x7F000000 | ThreadLocalRandom.current().nextInt(1 << 16, 255 << 16))
+                    .array())
+            .getHostAddress();
+
+    private int nextPort = 9_000;
     private RemoteLogClient operator;
 
     TestGroup(Path root, int replicaCount) throws IOException {
@@ -77,11 +86,10 @@ final class TestGroup implements AutoCloseable {
     }
 
     /** Picks a port below the ephemeral range, so that no outbound socket takes it while its replica is stopped. */
-    private static Address findFreeAddress() throws IOException {
+    private Address findFreeAddress() throws IOException {
         for (int attempt = 0; ; attempt++) {
-            int port = ThreadLocalRandom.current().nextInt(10_000, 16_000);
-            try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-                return new Address("127.0.0.1", socket.getLocalPort());
+            try (ServerSocket socket = new ServerSocket(nextPort++, 1, InetAddress.getByName(loopbackHost))) {
+                return new Address(loopbackHost, socket.getLocalPort());
             } catch (IOException e) {
                 if (attempt == 100) {
                     throw e;
