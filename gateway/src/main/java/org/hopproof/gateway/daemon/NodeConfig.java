@@ -46,7 +46,7 @@ public final class NodeConfig {
 
     public Address streamListen = new Address("127.0.0.1", DEFAULT_STREAM_PORT);
 
-    /** The number of event loops for verifiers and questions; 0 means one for each processor. */
+    /** The number of event loops for verifiers and questions; 0 means three for every four processors. */
     public int threads;
 
     /** The longest time spent compiling the hot path before the host reports ready; 0 skips the warm-up. */
@@ -103,6 +103,8 @@ public final class NodeConfig {
     }
 
     public int resolveThreadCount() {
-        return threads > 0 ? threads : Runtime.getRuntime().availableProcessors();
+        int coreCount = Runtime.getRuntime().availableProcessors();
+        // A loop that shares its core with a stream thread or the collector delays every path that crosses it.
+        return threads > 0 ? threads : coreCount - coreCount / 4;
     }
 }
