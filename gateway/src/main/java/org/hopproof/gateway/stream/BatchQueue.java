@@ -8,6 +8,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
+import org.hopproof.node.verifier.VerifierSession;
 
 /**
  * The request batches that wait for one verifier loop, from every connection. Any thread may add a batch.
@@ -18,15 +19,15 @@ import java.util.function.LongSupplier;
  * waited more than a short time. A burst is thus absorbed, while under lasting overload admitted updates stay fast.
  */
 final class BatchQueue {
-    static final long BURST_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    static final long BURST_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(VerifierSession.TIME_LIMIT_MILLIS);
     static final long OVERLOAD_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     static final long OVERLOAD_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
-    /** Decodes a batch on the verifier's event loop and releases it. */
+    /** Decodes a batch on the verifier's event loop and releases it. A time limit of 0 refuses it. */
     @FunctionalInterface
     interface BatchHandler {
-        void handleBatch(ByteBuf frames, boolean isRefused);
+        void handleBatch(ByteBuf frames, int timeLimitMillis);
     }
 
     private record Batch(BatchHandler handler, ByteBuf frames, long arrivalNanos) {}
@@ -81,7 +82,9 @@ final class BatchQueue {
             }
             boolean isOverloaded = now - busySinceNanos > OVERLOAD_INTERVAL_NANOS;
             long maxWaitNanos = isOverloaded ? OVERLOAD_WAIT_NANOS : BURST_WAIT_NANOS;
-            batch.handler().handleBatch(batch.frames(), now - batch.arrivalNanos() > maxWaitNanos);
+            long waitNanos = now - batch.arrivalNanos();
+            long timeLimitNanos = waitNanos > maxWaitNanos ? 0 : BURST_WAIT_NANOS - waitNanos;
+            batch.handler().handleBatch(batch.frames(), (int) TimeUnit.NANOSECONDS.toMillis(timeLimitNanos));
         }
         eventLoop.schedule(drainTask, 0, TimeUnit.NANOSECONDS);
     }

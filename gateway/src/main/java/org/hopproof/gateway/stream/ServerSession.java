@@ -29,10 +29,11 @@ final class ServerSession implements VerdictListener {
         this.verifier = verifier;
     }
 
-    void verify(int requestId, Update update, boolean withEvidence) {
+    void verify(int requestId, Update update, boolean withEvidence, int timeLimitMillis) {
         if (requests == null) {
             requests = verifier.openSession(this);
         }
+        requests.setTimeLimit(timeLimitMillis);
         requests.verify(requestId, update, withEvidence);
     }
 
@@ -41,11 +42,11 @@ final class ServerSession implements VerdictListener {
         group.writeResult(id, (int) requestId, result);
     }
 
-    void announce(int requestId, long routeId, Update update, boolean isOverloaded) {
+    void announce(int requestId, long routeId, Update update, int timeLimitMillis) {
         if (routes == null) {
             routes = new WatchedRoutes();
         }
-        routes.announce(requestId, routeId, update, isOverloaded);
+        routes.announce(requestId, routeId, update, timeLimitMillis);
     }
 
     void withdraw(long routeId) {
@@ -81,15 +82,12 @@ final class ServerSession implements VerdictListener {
             session = verifier.openSession(this);
         }
 
-        void announce(int requestId, long routeId, Update update, boolean isOverloaded) {
+        void announce(int requestId, long routeId, Update update, int timeLimitMillis) {
             completeRequest(removeRequest(routeId), routeId, SUPERSEDED);
             currentRouteId = routeId;
             currentRequestId = Integer.toUnsignedLong(requestId);
-            if (isOverloaded) {
-                session.announceOverloaded(routeId, update);
-            } else {
-                session.announce(routeId, update);
-            }
+            session.setTimeLimit(timeLimitMillis);
+            session.announce(routeId, update);
             if (currentRequestId != NO_REQUEST) {
                 requestIds.put(routeId, currentRequestId);
                 currentRequestId = NO_REQUEST;

@@ -42,13 +42,13 @@ final class SessionGroup implements BatchQueue.BatchHandler {
     }
 
     @Override
-    public void handleBatch(ByteBuf frames, boolean isRefused) {
+    public void handleBatch(ByteBuf frames, int timeLimitMillis) {
         for (int start = 0, limit = frames.writerIndex(); start < limit; ) {
             int header = frames.getInt(start);
             int body = start + Frames.HEADER_LENGTH;
             start = body + Frames.getBodyLength(header);
             try {
-                handleFrame(Frames.getType(header), frames, body, start, isRefused);
+                handleFrame(Frames.getType(header), frames, body, start, timeLimitMillis);
             } catch (RuntimeException e) {
                 connection.abortConnection(e);
             }
@@ -56,7 +56,7 @@ final class SessionGroup implements BatchQueue.BatchHandler {
         connection.releaseBatch(frames);
     }
 
-    private void handleFrame(int type, ByteBuf frames, int body, int end, boolean isRefused) {
+    private void handleFrame(int type, ByteBuf frames, int body, int end, int timeLimitMillis) {
         if (type == Frames.ERROR) {
             sessions.values().forEach(ServerSession::close);
             sessions.clear();
@@ -66,9 +66,13 @@ final class SessionGroup implements BatchQueue.BatchHandler {
         switch (type) {
             case Frames.VERIFY -> {
                 ServerSession session = sessions.get(sessionId);
-                Result refusal = isRefused ? OVERLOADED : readUpdate(frames, body + 8, end);
+                Result refusal = timeLimitMillis == 0 ? OVERLOADED : readUpdate(frames, body + 8, end);
                 if (refusal == null) {
-                    session.verify(frames.getInt(body + 4), update, UpdateCodec.isEvidenceRequested(frames, body + 8));
+                    session.verify(
+                            frames.getInt(body + 4),
+                            update,
+                            UpdateCodec.isEvidenceRequested(frames, body + 8),
+                            timeLimitMillis);
                 } else {
                     writeResult(sessionId, frames.getInt(body + 4), refusal);
                 }
@@ -78,7 +82,7 @@ final class SessionGroup implements BatchQueue.BatchHandler {
                 long routeId = frames.getLong(body + 8);
                 Result refusal = readUpdate(frames, body + 16, end);
                 if (refusal == null) {
-                    session.announce(frames.getInt(body + 4), routeId, update, isRefused);
+                    session.announce(frames.getInt(body + 4), routeId, update, timeLimitMillis);
                 } else {
                     session.withdraw(routeId);
                     writeRouteResult(sessionId, frames.getInt(body + 4), routeId, refusal);

@@ -50,9 +50,7 @@ public final class ManualVerifier implements Verifier {
         }
 
         @Override
-        public void announceOverloaded(long routeId, Update update) {
-            announce(routeId, update);
-        }
+        public void setTimeLimit(int millis) {}
 
         @Override
         public void withdraw(long routeId) {

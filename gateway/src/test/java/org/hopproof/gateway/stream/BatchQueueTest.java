@@ -24,8 +24,8 @@ class BatchQueueTest {
         long arrivalNanos = nowNanos;
         for (int index = 0; index < count; index++) {
             queue.addBatch(
-                    (frames, isRefused) -> {
-                        if (isRefused) {
+                    (frames, timeLimitMillis) -> {
+                        if (timeLimitMillis == 0) {
                             refusedCount++;
                             return;
                         }
@@ -45,9 +45,9 @@ class BatchQueueTest {
 
     @Test
     void absorbsABurstThatFitsTheDeadline() {
-        addBatches(20, 0);
+        addBatches(18, 0);
         drainQueue();
-        assertThat(admittedWaits).hasSize(20);
+        assertThat(admittedWaits).hasSize(18);
     }
 
     @Test
@@ -60,7 +60,7 @@ class BatchQueueTest {
         assertThat(admittedWaits.subList(110, 500)).allMatch(wait -> wait <= BatchQueue.OVERLOAD_WAIT_NANOS);
 
         refusedCount = 0;
-        addBatches(20, 0);
+        addBatches(18, 0);
         drainQueue();
         assertThat(refusedCount).isZero();
     }

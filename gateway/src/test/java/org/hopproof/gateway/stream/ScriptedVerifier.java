@@ -118,9 +118,7 @@ final class ScriptedVerifier implements Verifier {
         }
 
         @Override
-        public void announceOverloaded(long routeId, Update update) {
-            announce(routeId, update);
-        }
+        public void setTimeLimit(int millis) {}
 
         @Override
         public void withdraw(long routeId) {

@@ -31,6 +31,14 @@ public final class HostLink {
     private static final int FIRST_PING_INTERVAL_MILLIS = 150;
     private static final int MIN_RETRY_MILLIS = 20;
     private static final int MAX_RETRY_MILLIS = 1_000;
+
+    /** Enough for full batches, and a few milliseconds of work for the prover's thread. */
+    private static final int WINDOW_SIZE = 512;
+
+    /** Lets a long link carry 50,000 questions a second. */
+    private static final int WINDOW_SIZE_PER_MILLI = 50;
+
+    private static final int MAX_QUEUE_DELAY_MILLIS = 80;
     private static final Refusal[] REFUSALS = Refusal.values();
 
     private final HostLinks links;
@@ -67,9 +75,16 @@ public final class HostLink {
         return roundTrip.getMillis();
     }
 
-    /** Returns whether this link holds more than its share of a full window, so that new work should be refused. */
-    public boolean isCongested() {
-        return links.isOverShare(outstanding.getSize());
+    /** Returns whether new work should wait, because the window is full or the host is answering slowly. */
+    public boolean isCongested(int nowMillis) {
+        int roundTripMillis = getRoundTripMillis();
+        return outstanding.getSize() >= WINDOW_SIZE + WINDOW_SIZE_PER_MILLI * roundTripMillis
+                || getDelayMillis(nowMillis) > roundTripMillis + MAX_QUEUE_DELAY_MILLIS;
+    }
+
+    /** Returns the age of the oldest unanswered question, or 0 when there is none. */
+    public int getDelayMillis(int nowMillis) {
+        return outstanding.getOldestAgeMillis(nowMillis);
     }
 
     /**
@@ -88,7 +103,7 @@ public final class HostLink {
         if (!isReplyDue()) {
             silenceStartMillis = nowMillis;
         }
-        links.countQuestion(1, outstanding.getSize() == 0);
+
         int id = outstanding.add(tag, nowMillis);
         if (connection != null) {
             connection.sendQuestion(id, question);
@@ -153,7 +168,7 @@ public final class HostLink {
             failQuestions(Reason.UNREACHABLE);
         }
         while (outstanding.getOldestAgeMillis(nowMillis) > QUESTION_TIMEOUT_MILLIS) {
-            failQuestion(outstanding.removeOldest(), Reason.TIMEOUT);
+            links.listener.onFailure(outstanding.removeOldest(), Reason.TIMEOUT);
         }
     }
 
@@ -194,13 +209,8 @@ public final class HostLink {
         unsent.clear();
         // The listener may ask again, and those questions belong to the next connection.
         for (int count = outstanding.getSize(); count > 0; count--) {
-            failQuestion(outstanding.removeOldest(), reason);
+            links.listener.onFailure(outstanding.removeOldest(), reason);
         }
-    }
-
-    private void failQuestion(int tag, Reason reason) {
-        links.countQuestion(-1, outstanding.getSize() == 0);
-        links.listener.onFailure(tag, reason);
     }
 
     /** The handler of one connection attempt. */
@@ -240,7 +250,7 @@ public final class HostLink {
             if (type == Frames.ANSWER && length > Frames.OPENING_OFFSET) {
                 int tag = outstanding.remove((int) INT.get(bytes, offset));
                 if (tag != OutstandingQuestions.ABSENT) {
-                    links.countQuestion(-1, outstanding.getSize() == 0);
+
                     links.listener.onAnswer(
                             tag,
                             (long) LONG.get(bytes, offset + 4),
@@ -253,7 +263,7 @@ public final class HostLink {
                 Reason reason = getReason(bytes[offset + 4]);
                 int tag = outstanding.remove((int) INT.get(bytes, offset));
                 if (tag != OutstandingQuestions.ABSENT) {
-                    failQuestion(tag, reason);
+                    links.listener.onFailure(tag, reason);
                 }
             } else if (type == Frames.HELLO) {
                 Frames.checkHello(bytes, offset, length);

@@ -27,8 +27,6 @@ import org.jspecify.annotations.Nullable;
  * a time and from a random starting host.
  */
 public final class HostLinks {
-    /** The window: about 100 ms of one thread's work. */
-    static final int MAX_OUTSTANDING_QUESTIONS = 16_384;
 
     private static final int MAX_CONCURRENT_CONNECTS = 32;
     private static final int TICK_MILLIS = 25;
@@ -42,8 +40,7 @@ public final class HostLinks {
     private final int firstHostSeed = ThreadLocalRandom.current().nextInt(1 << 24);
     private @Nullable HostLink[] links = new HostLink[0];
     private @Nullable Directory directory;
-    private int outstandingCount;
-    private int busyLinkCount;
+
     private int longestRoundTripMillis;
     private volatile int connectedCount;
 
@@ -93,16 +90,6 @@ public final class HostLinks {
     /** Returns the monotonic time in milliseconds. It wraps, so only differences have a meaning. */
     public int getNowMillis() {
         return (int) (clock.getMonotonicNanos() / 1_000_000);
-    }
-
-    boolean isOverShare(int linkOutstandingCount) {
-        return outstandingCount >= MAX_OUTSTANDING_QUESTIONS
-                && 2L * linkOutstandingCount * busyLinkCount >= MAX_OUTSTANDING_QUESTIONS;
-    }
-
-    void countQuestion(int change, boolean changesBusyState) {
-        outstandingCount += change;
-        busyLinkCount += changesBusyState ? change : 0;
     }
 
     void execute(Runnable task) {

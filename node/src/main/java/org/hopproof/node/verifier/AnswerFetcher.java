@@ -34,7 +34,7 @@ final class AnswerFetcher implements AnswerListener {
     /** How long a failed question is not repeated. Longer than the deadline, so that no request asks in a loop. */
     private static final int FAILURE_CACHE_MILLIS = 250;
 
-    /** A verifier with fewer questions in flight is admitted even while others overload the event loop. */
+    /** A verifier with fewer questions in flight is not held, even while others fill a link's window. */
     private static final int GUARANTEED_QUESTION_COUNT = 16;
 
     private static final int MAX_TOKEN_RETRY_ROUND = 2;
@@ -44,6 +44,7 @@ final class AnswerFetcher implements AnswerListener {
     private final Executor eventLoop;
     private final VerifierCounters counters;
     private final Waiters waiterListener;
+    private final HeldRequests held;
     private final Pool<LinkQuery> queries = new Pool<>(LinkQuery::new);
     private final OpeningVerifier openingVerifier = new OpeningVerifier();
     private final Question question = new Question();
@@ -54,7 +55,9 @@ final class AnswerFetcher implements AnswerListener {
             Function<AnswerListener, HostLinks> linksFactory,
             Executor eventLoop,
             VerifierCounters counters,
+            HeldRequests held,
             Waiters waiterListener) {
+        this.held = held;
         this.log = log;
         this.eventLoop = eventLoop;
         this.counters = counters;
@@ -98,6 +101,11 @@ final class AnswerFetcher implements AnswerListener {
         if (!mayAsk) {
             return Reason.TIMEOUT;
         }
+        int queryId = cache.getQueryId(entry);
+        if ((queryId == LinkCache.ABSENT || !queries.get(queryId).getEnd(end).isInFlight)
+                && holdIfCongested(request, cache.getIndex(entry, end))) {
+            return Reason.NONE;
+        }
         LinkQuery query = openQuery(request, key, entry);
         LinkQuery.End asked = query.getEnd(end);
         long otherLinkToken = request.path.getToken(hop, !isReceiver);
@@ -106,9 +114,7 @@ final class AnswerFetcher implements AnswerListener {
         }
         if (!asked.isInFlight) {
             asked.linkToken = linkToken;
-            Reason failure = isRefusedAsOverload(request, cache.getIndex(entry, end))
-                    ? Reason.OVERLOADED
-                    : askEnd(query, entry, end);
+            Reason failure = askEnd(query, entry, end);
             if (failure != Reason.NONE) {
                 closeIfIdle(query, entry);
                 return failure;
@@ -208,12 +214,20 @@ final class AnswerFetcher implements AnswerListener {
         return isRecent ? failure : Reason.NONE;
     }
 
-    /** Only a request's first round is refused, so that work already begun is finished. */
-    private boolean isRefusedAsOverload(PathRequest request, int proverIndex) {
-        return request.round == 0
-                && !request.isBackground
-                && request.verifier.questionsInFlight >= GUARANTEED_QUESTION_COUNT
-                && getLink(proverIndex).isCongested();
+    /** Only a request's first round is held, and only once, so that work already begun is finished. */
+    private boolean holdIfCongested(PathRequest request, int proverIndex) {
+        if (request.round > 0 || request.wasHeld || request.verifier.questionsInFlight < GUARANTEED_QUESTION_COUNT) {
+            return false;
+        }
+        HostLink link = getLink(proverIndex);
+        if (!held.mustHold(link, log.getNowMillis())) {
+            return false;
+        }
+        held.addRequest(link, request.getHandle());
+        request.isHeld = true;
+        request.wasHeld = true;
+        request.awaitedAnswerCount++;
+        return true;
     }
 
     private HostLink getLink(int proverIndex) {

@@ -25,6 +25,9 @@ final class PathEvaluator {
     /** Above this, a second round trip would leave too little of the deadline. */
     private static final int MAX_TWO_ROUND_TRIP_MILLIS = 60;
 
+    /** Up to this, a hop in the middle of a path is asked at one end too, although that guess is often wrong. */
+    private static final int MAX_GUESSING_ROUND_TRIP_MILLIS = 20;
+
     /** Rounds past the second happen only when an epoch changes while a question is in flight. */
     private static final int MAX_ROUND_COUNT = 8;
 
@@ -186,6 +189,7 @@ final class PathEvaluator {
     private void fetchLikelyCustomers(
             PathRequest request, Result result, int gapStart, int gapEnd, boolean isDownstream) {
         int hopCount = request.path.getHopCount();
+        boolean guessesByPosition = fetcher.getLinks().getLongestRoundTripMillis() <= MAX_GUESSING_ROUND_TRIP_MILLIS;
         int upEnd = !isDownstream ? gapEnd : hopCount >= 2 ? 1 : 0;
         int downStart = isDownstream && hopCount >= 4 ? hopCount - 1 : hopCount;
         for (int hop = gapStart; hop < gapEnd && isDownstream; hop++) {
@@ -199,8 +203,12 @@ final class PathEvaluator {
         }
         for (int hop = gapStart; hop < gapEnd && !isOverloaded; hop++) {
             if (result.getHopType(hop) == HopType.UNPROVEN) {
-                boolean isLikelyUp = hop < upEnd && result.getSenderAnswer(hop) == Answer.NONE;
-                boolean isLikelyDown = hop >= downStart && result.getReceiverAnswer(hop) == Answer.NONE;
+                boolean isGuessed = guessesByPosition && hop >= upEnd && hop < downStart;
+                boolean isFirstHalf = 2 * hop <= hopCount;
+                boolean isLikelyUp =
+                        (isGuessed ? isFirstHalf : hop < upEnd) && result.getSenderAnswer(hop) == Answer.NONE;
+                boolean isLikelyDown =
+                        (isGuessed ? !isFirstHalf : hop >= downStart) && result.getReceiverAnswer(hop) == Answer.NONE;
                 if (isLikelyUp || !isLikelyDown) {
                     fetchIfMissing(request, result, hop, false, true);
                 }
@@ -212,7 +220,8 @@ final class PathEvaluator {
     }
 
     private void fetchIfMissing(PathRequest request, Result result, int hop, boolean isReceiver, boolean mayAsk) {
-        if ((isReceiver ? result.getReceiverAnswer(hop) : result.getSenderAnswer(hop)) != Answer.NONE) {
+        if (request.isHeld
+                || (isReceiver ? result.getReceiverAnswer(hop) : result.getSenderAnswer(hop)) != Answer.NONE) {
             return;
         }
         Reason cause = fetcher.fetchAnswer(request, hop, isReceiver, mayAsk);

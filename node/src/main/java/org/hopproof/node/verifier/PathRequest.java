@@ -32,11 +32,16 @@ final class PathRequest {
     @Nullable
     Policy proposedPolicy;
 
-    /** Background work limits itself, so it is never refused as overload. */
+    /** Background work limits itself, so the limit on waiting requests does not apply to it. */
     boolean isBackground;
 
-    /** False when the request is to be refused as overload unless the cache decides it. */
-    boolean mayWait;
+    /** The time left for the request. With 0 it is refused as overload unless the cache decides it. */
+    int timeLimitMillis;
+
+    /** Whether the request is in {@link HeldRequests}, which counts as one awaited answer. */
+    boolean isHeld;
+
+    boolean wasHeld;
 
     /** Whether the result lacks an answer that a later attempt might get. */
     boolean isRetryable;

@@ -7,14 +7,15 @@ import java.util.function.Function;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.node.transport.AnswerListener;
+import org.hopproof.node.transport.HostLink;
 import org.hopproof.node.transport.HostLinks;
 
 /** Runs each request until it has a result or its deadline has passed. Confined to one event loop. */
 final class RequestScheduler implements AnswerFetcher.Waiters {
-    /** Leaves 15 ms of the 200 ms for the way from the router and back. */
-    static final int DEADLINE_MILLIS = 185;
 
     static final int MAX_WAITING_REQUESTS = 1 << 17;
+    private static final int RELEASE_INTERVAL_MICROS = 500;
+    private static final int MIN_ASKING_MILLIS = 10;
 
     private final EventLoop eventLoop;
     private final LogReader log;
@@ -27,6 +28,9 @@ final class RequestScheduler implements AnswerFetcher.Waiters {
     private final LongArrayFIFOQueue deadlines = new LongArrayFIFOQueue();
 
     private final Runnable expiryTask = this::expireRequests;
+    private final HeldRequests held = new HeldRequests();
+    private final Runnable releaseTask = this::releaseHeldRequests;
+    private boolean isReleaseScheduled;
     private boolean isExpiryScheduled;
     private int backgroundCount;
 
@@ -38,7 +42,7 @@ final class RequestScheduler implements AnswerFetcher.Waiters {
             VerifierCounters counters) {
         this.eventLoop = eventLoop;
         this.log = log;
-        fetcher = new AnswerFetcher(log, linksFactory, eventLoop, counters, this);
+        fetcher = new AnswerFetcher(log, linksFactory, eventLoop, counters, held, this);
         evaluator = new PathEvaluator(log, fetcher, questioning);
     }
 
@@ -56,7 +60,9 @@ final class RequestScheduler implements AnswerFetcher.Waiters {
         request.verifier = verifier;
         request.owner = owner;
         request.isBackground = false;
-        request.mayWait = true;
+        request.timeLimitMillis = VerifierSession.TIME_LIMIT_MILLIS;
+        request.isHeld = false;
+        request.wasHeld = false;
         request.round = 0;
         request.awaitedAnswerCount = 0;
         return request;
@@ -72,18 +78,58 @@ final class RequestScheduler implements AnswerFetcher.Waiters {
     void submitRequest(PathRequest request) {
         backgroundCount += request.isBackground ? 1 : 0;
         log.refresh();
-        boolean hasRoom =
-                request.isBackground || (request.mayWait && requests.getAcquiredCount() <= MAX_WAITING_REQUESTS);
-        if (evaluator.evaluatePath(request, result, hasRoom)) {
-            if (!hasRoom && result.reason == Reason.TIMEOUT) {
-                result.setRefused(Reason.OVERLOADED, null);
-            }
-            completeRequest(request);
+        boolean hasRoom = request.isBackground
+                || (request.timeLimitMillis > 0 && requests.getAcquiredCount() <= MAX_WAITING_REQUESTS);
+        if (runFirstRound(request, hasRoom)) {
             return;
         }
-        request.deadlineMillis = log.getNowMillis() + DEADLINE_MILLIS;
+        request.deadlineMillis = log.getNowMillis() + request.timeLimitMillis;
         deadlines.enqueue(request.getHandle());
-        scheduleExpiry(DEADLINE_MILLIS);
+        scheduleExpiry(request.timeLimitMillis);
+        scheduleRelease();
+    }
+
+    private void scheduleRelease() {
+        if (!isReleaseScheduled && !held.isEmpty()) {
+            isReleaseScheduled = true;
+            eventLoop.schedule(releaseTask, RELEASE_INTERVAL_MICROS, TimeUnit.MICROSECONDS);
+        }
+    }
+
+    private void releaseHeldRequests() {
+        isReleaseScheduled = false;
+        log.refresh();
+        held.releaseRequests(log.getNowMillis(), this::releaseHeld);
+        scheduleRelease();
+    }
+
+    /** A request that would miss its deadline at the link's present delay gets only what the cache holds by now. */
+    private void releaseHeld(long handle, HostLink link) {
+        PathRequest request = requests.get((int) handle);
+        if (request.getHandle() == handle) {
+            log.refresh();
+            int nowMillis = log.getNowMillis();
+            request.isHeld = false;
+            request.awaitedAnswerCount--;
+            runFirstRound(
+                    request,
+                    request.deadlineMillis - nowMillis > MIN_ASKING_MILLIS + 2 * link.getDelayMillis(nowMillis));
+        }
+    }
+
+    /** Returns whether the request is complete. */
+    private boolean runFirstRound(PathRequest request, boolean mayAsk) {
+        if (!mayAsk) {
+            request.awaitedAnswerCount = 0;
+        }
+        if (!evaluator.evaluatePath(request, result, mayAsk)) {
+            return false;
+        }
+        if (!mayAsk && result.reason == Reason.TIMEOUT) {
+            result.setRefused(Reason.OVERLOADED, null);
+        }
+        completeRequest(request);
+        return true;
     }
 
     @Override
@@ -129,6 +175,7 @@ final class RequestScheduler implements AnswerFetcher.Waiters {
                     scheduleExpiry(remainingMillis);
                     return;
                 }
+                request.isHeld = false;
                 request.awaitedAnswerCount = 0;
                 request.round++;
                 evaluator.evaluatePath(request, result, false);

@@ -38,7 +38,7 @@ final class RouteTable implements PathRequest.Owner {
         refresher = new RouteRefresher(paths, verifier, this::refreshPath);
     }
 
-    void announceRoute(long routeId, Update update, boolean isOverloaded) {
+    void announceRoute(long routeId, Update update, int timeLimitMillis) {
         PathRequest request = shard.scheduler.createRequest(verifier, this);
         String error = request.path.loadUpdate(update);
         boolean isFull = (routes.getSize() >= MAX_ROUTE_COUNT || shard.routeMemory.isExhausted())
@@ -63,7 +63,7 @@ final class RouteTable implements PathRequest.Owner {
         if (paths.hasFlag(pathId, EVALUATING)) {
             shard.scheduler.releaseRequest(request);
         } else {
-            request.mayWait = !isOverloaded;
+            request.timeLimitMillis = timeLimitMillis;
             submitRequest(request, pathId);
         }
     }

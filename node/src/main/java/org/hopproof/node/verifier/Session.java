@@ -11,6 +11,7 @@ final class Session implements VerifierSession, PathRequest.Owner {
     private final VerifierShard shard;
     private final VerdictListener listener;
     private @Nullable RouteTable table;
+    private int timeLimitMillis = TIME_LIMIT_MILLIS;
     private boolean isFlushPending;
     private boolean isClosed;
 
@@ -30,6 +31,7 @@ final class Session implements VerifierSession, PathRequest.Owner {
             return;
         }
         request.requestId = requestId;
+        request.timeLimitMillis = timeLimitMillis;
         request.route.copyPrefix(update);
         if (withEvidence) {
             request.evidence = new EvidenceCollector(request.path, verifier.cache);
@@ -39,15 +41,7 @@ final class Session implements VerifierSession, PathRequest.Owner {
 
     @Override
     public void announce(long routeId, Update update) {
-        watchRoute(routeId, update, false);
-    }
 
-    @Override
-    public void announceOverloaded(long routeId, Update update) {
-        watchRoute(routeId, update, true);
-    }
-
-    private void watchRoute(long routeId, Update update, boolean isOverloaded) {
         if (isClosed) {
             return;
         }
@@ -56,7 +50,12 @@ final class Session implements VerifierSession, PathRequest.Owner {
             table = new RouteTable(this, verifier);
             shard.routeTables.add(table);
         }
-        table.announceRoute(routeId, update, isOverloaded);
+        table.announceRoute(routeId, update, timeLimitMillis);
+    }
+
+    @Override
+    public void setTimeLimit(int millis) {
+        timeLimitMillis = millis;
     }
 
     @Override

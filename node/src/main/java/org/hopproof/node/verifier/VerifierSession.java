@@ -8,6 +8,9 @@ import org.hopproof.core.path.Update;
  * the call when the answers are cached, otherwise later and in any order.
  */
 public interface VerifierSession {
+    /** Leaves 15 ms of the 200 ms for the way from the router and back. */
+    int TIME_LIMIT_MILLIS = 185;
+
     /** Verifies one path. With {@code withEvidence} the cache is bypassed and the result carries its proofs. */
     void verify(long requestId, Update update, boolean withEvidence);
 
@@ -18,10 +21,11 @@ public interface VerifierSession {
     void announce(long routeId, Update update);
 
     /**
-     * Like {@link #announce}, but asks no question now. If the path needs one, the first result is a refusal as
-     * overloaded, and the verdict follows as a change.
+     * Sets the time left for the following updates, for a caller in whose queue they have waited. With 0 they ask no
+     * question: one that the cache does not decide is refused as overloaded, and a watched route's verdict follows as
+     * a change.
      */
-    void announceOverloaded(long routeId, Update update);
+    void setTimeLimit(int millis);
 
     void withdraw(long routeId);
 

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.hopproof.core.commitment.OpeningVerifier;
 import org.hopproof.core.path.Role;
@@ -194,6 +195,27 @@ class HostTest {
         assertThat(router.verifyPath(Role.PROVIDER, EAST, LEAKER).verdict).isEqualTo(Verdict.VALID);
     }
 
+    /** A request for proofs bypasses the cache, so each one needs its own question. */
+    @Test
+    void burstIsHeldBackFromAStalledHostAndStillAnswered() throws Exception {
+        int burstSize = 3_000;
+        AtomicInteger questionCount = new AtomicInteger();
+        federation.replaceProvers(ORIGIN_HOST, honest -> (question, writer) -> questionCount.incrementAndGet());
+
+        TestFederation.waitUntil(() -> {
+            questionCount.set(0);
+            assertThat(router.verifyBurst(Update.of(Role.OBSERVER, WEST, ORIGIN), true, burstSize))
+                    .allMatch(result -> result.verdict == Verdict.UNKNOWN || result.verdict == Verdict.REFUSED);
+            return questionCount.get() > 0 && questionCount.get() < burstSize / 2;
+        });
+    }
+
+    @Test
+    void burstLargerThanTheWindowIsDecided() throws Exception {
+        TestFederation.waitUntil(() -> router.verifyBurst(Update.of(Role.PROVIDER, EAST, LEAKER), true, 1_000).stream()
+                .allMatch(result -> result.verdict == Verdict.VALID));
+    }
+
     @Test
     void watchedRouteIsPushedWhenItsProverReturns() throws Exception {
         federation.stopHost(ORIGIN_HOST);
@@ -208,7 +230,8 @@ class HostTest {
     @Test
     void routeRefusedAsOverloadedStaysWatchedAndGetsItsVerdict() throws Exception {
         router.runOnSession(session -> {
-            session.announceOverloaded(1, Update.of(Role.PROVIDER, LEAKED_PATH));
+            session.setTimeLimit(0);
+            session.announce(1, Update.of(Role.PROVIDER, LEAKED_PATH));
             assertThat(router.routes.get(1L).reason).isEqualTo(Reason.OVERLOADED);
         });
 

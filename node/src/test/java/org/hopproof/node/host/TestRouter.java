@@ -1,5 +1,6 @@
 package org.hopproof.node.host;
 
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -7,6 +8,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Reason;
@@ -34,11 +36,20 @@ final class TestRouter implements VerdictListener {
     }
 
     Result verifyOnce(Update update, boolean withEvidence) {
-        long requestId = lastRequestId.decrementAndGet();
-        CompletableFuture<Result> future = new CompletableFuture<>();
-        requests.put(requestId, future);
-        runOnSession(open -> open.verify(requestId, update, withEvidence));
-        return future.orTimeout(60, TimeUnit.SECONDS).join();
+        return verifyBurst(update, withEvidence, 1).get(0);
+    }
+
+    List<Result> verifyBurst(Update update, boolean withEvidence, int count) {
+        List<CompletableFuture<Result>> futures =
+                Stream.generate(CompletableFuture<Result>::new).limit(count).toList();
+        runOnSession(open -> futures.forEach(future -> {
+            long requestId = lastRequestId.decrementAndGet();
+            requests.put(requestId, future);
+            open.verify(requestId, update, withEvidence);
+        }));
+        return futures.stream()
+                .map(future -> future.orTimeout(60, TimeUnit.SECONDS).join())
+                .toList();
     }
 
     /** Repeats a request that a slow machine made miss its deadline. */
