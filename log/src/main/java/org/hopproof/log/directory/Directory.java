@@ -89,6 +89,11 @@ public final class Directory {
         return asns.length;
     }
 
+    /** Returns true if this directory was built from {@code older} with no change to any network. */
+    public boolean sharesNetworks(Directory older) {
+        return networks == older.networks;
+    }
+
     public int getMemberCount() {
         return memberCount;
     }

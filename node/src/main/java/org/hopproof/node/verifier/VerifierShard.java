@@ -81,11 +81,11 @@ final class VerifierShard {
     }
 
     private void handleDirectoryChange(LogView previous, LogView current) {
-        if (routeTables.isEmpty()) {
-            return;
-        }
         Directory before = previous.directory();
         Directory after = current.directory();
+        if (routeTables.isEmpty() || after.sharesNetworks(before)) {
+            return;
+        }
         IntList changedAsns = new IntArrayList();
         for (int index = 0; index < after.getSize(); index++) {
             if (index >= before.getSize()
