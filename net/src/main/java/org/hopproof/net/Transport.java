@@ -89,6 +89,7 @@ public final class Transport implements AutoCloseable {
                 .group(eventLoops.next(), eventLoops)
                 .channel(Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
+                .handler(wrapInitializer(SocketTuning::replaceBbr))
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .childHandler(wrapInitializer(initializer))
                 .bind(address.resolve())
@@ -107,6 +108,8 @@ public final class Transport implements AutoCloseable {
                 .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
                 .handler(wrapInitializer(channel -> {
+                    SocketTuning.replaceBbr(channel);
+                    SocketTuning.enlargeReceiveWindow(channel);
                     interceptor.interceptConnection(target, channel.pipeline());
                     initializer.accept(channel);
                 }))
