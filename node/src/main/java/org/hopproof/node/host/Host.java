@@ -76,6 +76,7 @@ public final class Host implements Closeable {
                 clock);
         questionServer.setHandler(provers);
         verifiers = new VerifierGroup(transport, identity, mirror::getView, clock, settings.verifier());
+        questionServer.setConnectListener(verifiers::resetBackoff);
         nodes = provers.getProvers().stream()
                 .map(prover -> new Node(prover, verifiers.createVerifier(prover.getAsn(), prover::findCommitted)))
                 .toList();

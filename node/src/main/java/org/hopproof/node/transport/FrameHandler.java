@@ -8,13 +8,15 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.DecoderException;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.io.IOException;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Splits a connection's bytes into {@link Frames}, and coalesces the frames written during one pass of the event
- * loop into one write. An idle connection holds no buffer but that for one partial frame. Confined to its event loop.
+ * loop, or a longer time that the subclass sets, into one write. An idle connection holds no buffer but that
+ * for one partial frame. Confined to its event loop.
  */
 abstract class FrameHandler extends ChannelInboundHandlerAdapter {
     private static final Logger LOGGER = LoggerFactory.getLogger(FrameHandler.class);
@@ -57,6 +59,11 @@ abstract class FrameHandler extends ChannelInboundHandlerAdapter {
      */
     abstract int prefetchFrame(int type, byte[] bytes, int offset, int length);
 
+    /** Returns how long a batch that starts with a frame of {@code type} collects more. Called once for each batch. */
+    long reserveFlushDelayNanos(int type) {
+        return 0;
+    }
+
     /** Writes a frame's header and returns the buffer, to which the caller appends {@code bodyLength} bytes. */
     final ByteBuf startFrame(int type, int bodyLength) {
         ByteBuf buffer = output;
@@ -74,7 +81,12 @@ abstract class FrameHandler extends ChannelInboundHandlerAdapter {
             output = buffer;
             if (!isFlushScheduled) {
                 isFlushScheduled = true;
-                channel.eventLoop().execute(flushTask);
+                long delayNanos = reserveFlushDelayNanos(type);
+                if (delayNanos > 0) {
+                    channel.eventLoop().schedule(flushTask, delayNanos, TimeUnit.NANOSECONDS);
+                } else {
+                    channel.eventLoop().execute(flushTask);
+                }
             }
         }
         return buffer.writeMedium(bodyLength << 8 | type);

@@ -9,7 +9,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.log.directory.HostRecord;
@@ -30,7 +29,6 @@ public final class HostLink {
     private static final int HEARTBEAT_INTERVAL_MILLIS = 10_000;
     private static final int FIRST_PING_INTERVAL_MILLIS = 150;
     private static final int MIN_RETRY_MILLIS = 20;
-    private static final int MAX_RETRY_MILLIS = 1_000;
 
     /** Enough for full batches, and a few milliseconds of work for the prover's thread. */
     private static final int WINDOW_SIZE = 512;
@@ -42,7 +40,9 @@ public final class HostLink {
     private static final Refusal[] REFUSALS = Refusal.values();
 
     private final HostLinks links;
+    private final int hostIndex;
     private final HostRecord host;
+    private final ConnectBackoff backoff = new ConnectBackoff();
     private final OutstandingQuestions outstanding = new OutstandingQuestions();
 
     /** Questions accepted before the server proved its key. They hold tokens, so they are not written yet. */
@@ -53,9 +53,6 @@ public final class HostLink {
     private boolean isReady;
     private boolean isUnresponsive;
     private boolean isPingOutstanding;
-    private boolean hasAttempted;
-    private int attemptMillis;
-    private int retryDelayMillis;
     private int pingMillis;
 
     /** Starts short, because the first round trip of a connection is often slowed by other handshakes. */
@@ -66,8 +63,9 @@ public final class HostLink {
 
     private final RoundTripEstimator roundTrip = new RoundTripEstimator();
 
-    HostLink(HostLinks links, HostRecord host) {
+    HostLink(HostLinks links, int hostIndex, HostRecord host) {
         this.links = links;
+        this.hostIndex = hostIndex;
         this.host = host;
     }
 
@@ -92,7 +90,11 @@ public final class HostLink {
      * outcome under {@code tag}, and otherwise why the question was not sent.
      */
     public Reason ask(Question question, int tag, int nowMillis) {
-        if (isUnresponsive || (channel == null && hasAttempted && nowMillis - attemptMillis < MIN_RETRY_MILLIS)) {
+        if (channel == null && backoff.isAttemptPostponed(nowMillis)) {
+            // The host may have returned during the backoff.
+            isUnresponsive = false;
+        }
+        if (isUnresponsive || (channel == null && !backoff.hasElapsed(MIN_RETRY_MILLIS, nowMillis))) {
             return Reason.UNREACHABLE;
         }
         if (channel == null) {
@@ -102,6 +104,7 @@ public final class HostLink {
         }
         if (!isReplyDue()) {
             silenceStartMillis = nowMillis;
+            links.activateLink(hostIndex);
         }
 
         int id = outstanding.add(tag, nowMillis);
@@ -128,15 +131,22 @@ public final class HostLink {
     }
 
     boolean isConnectDue(int nowMillis) {
-        return channel == null && (!hasAttempted || nowMillis - attemptMillis >= retryDelayMillis);
+        return channel == null && backoff.isBackgroundAttemptDue(nowMillis);
+    }
+
+    /** Returns whether the link needs no check until its next heartbeat. */
+    boolean isIdle() {
+        return !isReplyDue() && pingIntervalMillis == HEARTBEAT_INTERVAL_MILLIS;
+    }
+
+    void resetBackoff() {
+        backoff.reset();
     }
 
     void connect(int nowMillis) {
-        hasAttempted = true;
+        backoff.recordAttempt(nowMillis, links.getHostCount());
         pingIntervalMillis = FIRST_PING_INTERVAL_MILLIS;
-        attemptMillis = nowMillis;
         silenceStartMillis = nowMillis;
-        retryDelayMillis = ThreadLocalRandom.current().nextInt(MAX_RETRY_MILLIS / 2, MAX_RETRY_MILLIS);
         ChannelFuture attempt = links.openChannel(host.address(), Connection::new);
         Channel opened = attempt.channel();
         channel = opened;
@@ -199,6 +209,7 @@ public final class HostLink {
             channel = null;
             connection = null;
             isReady = false;
+            links.activateLink(hostIndex);
             isPingOutstanding = false;
             roundTrip.reset();
             failQuestions(Reason.UNREACHABLE);
@@ -215,11 +226,22 @@ public final class HostLink {
 
     /** The handler of one connection attempt. */
     final class Connection extends FrameHandler {
+        private final WritePacer pacer = new WritePacer(System.nanoTime());
+
         Connection(Channel channel) {
             super(channel);
         }
 
+        @Override
+        long reserveFlushDelayNanos(int type) {
+            // A ping measures the round trip, so it never waits.
+            return type == Frames.HELLO
+                    ? 0
+                    : pacer.reserveDelayNanos(System.nanoTime(), getRoundTripMillis(), links.getBatchPeriodMillis());
+        }
+
         void sendQuestion(int id, Question question) {
+            links.countSentQuestion();
             Frames.writeQuestion(startFrame(Frames.QUESTION, Frames.QUESTION_LENGTH), id, question);
         }
 
@@ -250,7 +272,6 @@ public final class HostLink {
             if (type == Frames.ANSWER && length > Frames.OPENING_OFFSET) {
                 int tag = outstanding.remove((int) INT.get(bytes, offset));
                 if (tag != OutstandingQuestions.ABSENT) {
-
                     links.listener.onAnswer(
                             tag,
                             (long) LONG.get(bytes, offset + 4),
@@ -270,6 +291,7 @@ public final class HostLink {
                 roundTrip.addSample(silenceStartMillis - pingMillis);
                 isPingOutstanding = false;
                 isReady = true;
+                backoff.reset();
             } else {
                 throw new IllegalArgumentException("unexpected frame of type " + type + " and length " + length);
             }

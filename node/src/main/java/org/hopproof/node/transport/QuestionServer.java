@@ -9,6 +9,7 @@ import io.netty.handler.timeout.ReadTimeoutHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.hopproof.log.directory.Directory;
@@ -37,6 +38,7 @@ public final class QuestionServer implements AutoCloseable {
     private final Channel serverChannel;
     private volatile QuestionHandler handler =
             (question, writer) -> writer.writeRefusal(question.id, Refusal.UNAVAILABLE);
+    private volatile Consumer<Fingerprint> connectListener = key -> {};
 
     public QuestionServer(
             Transport transport, Address address, Identity identity, Supplier<Directory> directorySupplier)
@@ -57,6 +59,11 @@ public final class QuestionServer implements AutoCloseable {
     /** Starts answering. It is a separate step, because the provers need the bound address. */
     public void setHandler(QuestionHandler newHandler) {
         handler = newHandler;
+    }
+
+    /** Sets what gets the key of each host that connects, on that connection's event loop. */
+    public void setConnectListener(Consumer<Fingerprint> listener) {
+        connectListener = listener;
     }
 
     public Address getAddress() {
@@ -88,6 +95,8 @@ public final class QuestionServer implements AutoCloseable {
                                 key, (unused, count) -> count == 1 ? null : count - 1));
                 if (connectionCounts.merge(key, 1, Integer::sum) > MAX_CONNECTIONS_PER_HOST) {
                     channel.close();
+                } else {
+                    connectListener.accept(key);
                 }
             }
         }

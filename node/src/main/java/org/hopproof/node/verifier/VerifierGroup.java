@@ -16,6 +16,7 @@ import org.hopproof.core.verdict.Verdict;
 import org.hopproof.log.client.LogView;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.net.Clock;
+import org.hopproof.net.Fingerprint;
 import org.hopproof.net.Identity;
 import org.hopproof.net.Transport;
 import org.hopproof.node.prover.CommittedPolicy;
@@ -76,6 +77,11 @@ public final class VerifierGroup {
             eventLoop.execute(shard::start);
         }
         return new NetworkVerifier(asn, this::takeNextShard, new LinkCache(answerMemory), commitmentsByEpoch);
+    }
+
+    /** Notes that the host with {@code key} is up, so that the links to it are retried without backoff. */
+    public void resetBackoff(Fingerprint key) {
+        shards.forEach(shard -> shard.scheduler.getLinks().resetBackoff(key));
     }
 
     /** Returns the number of hosts to which every event loop with a verifier is connected. */
