@@ -1,6 +1,12 @@
 package org.hopproof.gateway.daemon;
 
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.Writer;
+import java.nio.charset.StandardCharsets;
+import org.hopproof.gateway.http.ApiClient;
 import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -28,7 +34,8 @@ import org.slf4j.LoggerFactory;
 final class WarmUp implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
     private static final int NON_MEMBER_COUNT = 800;
-    private static final long ROUND_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final int HTTP_UPDATE_COUNT = 2_000;
+private static final long ROUND_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long QUIET_COMPILATION_MILLIS = 400;
     private static final long MIN_DECIDED_COUNT = 100_000;
 
@@ -96,7 +103,8 @@ final class WarmUp implements AutoCloseable {
                 WarmUpTopology.createPolicies(), NON_MEMBER_COUNT, config.verifier, environment)) {
             Host host = federation.getDaemon().getHost();
             host.whenReady().get(endNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
-            WarmUpTopology.getCoreAsns()
+            sendHttpRequests(new ApiClient(federation.getProfiles().get(0)));
+WarmUpTopology.getCoreAsns()
                     .forEach(asn -> getNode(host, asn).getBudget().setSettings(CORE_BUDGET));
             try (WarmUpLoad load = new WarmUpLoad(federation);
                     RouterWarmUp routers = new RouterWarmUp(host)) {
@@ -110,6 +118,16 @@ final class WarmUp implements AutoCloseable {
             }
         } catch (TimeoutException timeIsUp) {
             return 0;
+        }
+    }
+
+    /** Loads the HTTP handlers. Otherwise the first scrape would discard the compiled code of every channel pipeline. */
+    private static void sendHttpRequests(ApiClient client) throws IOException {
+        client.getHostStatus();
+        try (BufferedReader metrics = client.openLines("/metrics");
+                InputStream results = client.postBatch("{\"as_path\": [2, 9]}\n".repeat(HTTP_UPDATE_COUNT).getBytes(StandardCharsets.UTF_8))) {
+            metrics.transferTo(Writer.nullWriter());
+            results.transferTo(OutputStream.nullOutputStream());
         }
     }
 

@@ -12,6 +12,7 @@ import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.hopproof.gateway.http.ApiClient;
 import org.hopproof.lab.topology.Topology;
 import org.hopproof.lab.topology.UpdatePlan;
 import org.hopproof.lab.workload.LoadReport;
@@ -88,7 +89,9 @@ final class Phase {
             double leadSeconds = run.parameters.warmUpSeconds + PREPARATION_SECONDS;
             BenchRun.sleepUntil(agreedStartNanos.getAsLong() - (long) (1e9 * leadSeconds));
         }
-        System.gc();
+        // The first HTTP request discards compiled pipeline code, so it precedes the warm-up.
+ for (ApiClient client : run.createHostClients()) { client.getHostStatus(); }
+ System.gc();
         session.warmUp(traffic.get(0).operation(), checker);
         run.parameters.progress.accept("Measuring " + name + " for " + Math.round(durationSeconds) + " s");
         ResourceMeter meter = new ResourceMeter(run.createHostClients(), run.processSource);
