@@ -223,7 +223,7 @@ final class AnswerFetcher implements AnswerListener {
         if (!held.mustHold(link, log.getNowMillis())) {
             return false;
         }
-        held.addRequest(link, request.getHandle());
+        held.addRequest(link, request.getHandle(), log.getNowMillis());
         request.isHeld = true;
         request.wasHeld = true;
         request.awaitedAnswerCount++;

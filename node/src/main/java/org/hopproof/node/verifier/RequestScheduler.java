@@ -7,7 +7,7 @@ import java.util.function.Function;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.node.transport.AnswerListener;
-import org.hopproof.node.transport.HostLink;
+
 import org.hopproof.node.transport.HostLinks;
 
 /** Runs each request until it has a result or its deadline has passed. Confined to one event loop. */
@@ -15,7 +15,7 @@ final class RequestScheduler implements AnswerFetcher.Waiters {
 
     static final int MAX_WAITING_REQUESTS = 1 << 17;
     private static final int RELEASE_INTERVAL_MICROS = 500;
-    private static final int MIN_ASKING_MILLIS = 10;
+    
 
     private final EventLoop eventLoop;
     private final LogReader log;
@@ -104,16 +104,16 @@ final class RequestScheduler implements AnswerFetcher.Waiters {
     }
 
     /** A request that would miss its deadline at the link's present delay gets only what the cache holds by now. */
-    private void releaseHeld(long handle, HostLink link) {
+    private void releaseHeld(long handle, int requiredMillis) {
         PathRequest request = requests.get((int) handle);
         if (request.getHandle() == handle) {
             log.refresh();
-            int nowMillis = log.getNowMillis();
+            
             request.isHeld = false;
             request.awaitedAnswerCount--;
             runFirstRound(
                     request,
-                    request.deadlineMillis - nowMillis > MIN_ASKING_MILLIS + 2 * link.getDelayMillis(nowMillis));
+                    request.deadlineMillis - log.getNowMillis() > requiredMillis);
         }
     }
 
