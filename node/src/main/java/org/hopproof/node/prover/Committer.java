@@ -132,11 +132,7 @@ final class Committer {
 
     private Round startRound() {
         Directory newest = mirror.getView().directory();
-        if (newest != directory) {
-            directory = newest;
-            keyDirectory = keyDirectory.update(newest);
-            isIdle = false;
-        }
+        if (!newest.sharesNetworks(directory)) { keyDirectory = keyDirectory.update(newest); isIdle = false; } directory = newest;
         return new Round(directory, keyDirectory, host, clock.getMonotonicNanos());
     }
 
