@@ -5,10 +5,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.Writer;
-import java.nio.charset.StandardCharsets;
-import org.hopproof.gateway.http.ApiClient;
 import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +16,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.hopproof.core.policy.Policy;
+import org.hopproof.gateway.http.ApiClient;
 import org.hopproof.net.Environment;
 import org.hopproof.node.budget.BudgetSettings;
 import org.hopproof.node.host.Host;
@@ -35,7 +35,7 @@ final class WarmUp implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
     private static final int NON_MEMBER_COUNT = 800;
     private static final int HTTP_UPDATE_COUNT = 2_000;
-private static final long ROUND_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long ROUND_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long QUIET_COMPILATION_MILLIS = 400;
     private static final long MIN_DECIDED_COUNT = 100_000;
 
@@ -104,7 +104,7 @@ private static final long ROUND_NANOS = TimeUnit.SECONDS.toNanos(2);
             Host host = federation.getDaemon().getHost();
             host.whenReady().get(endNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
             sendHttpRequests(new ApiClient(federation.getProfiles().get(0)));
-WarmUpTopology.getCoreAsns()
+            WarmUpTopology.getCoreAsns()
                     .forEach(asn -> getNode(host, asn).getBudget().setSettings(CORE_BUDGET));
             try (WarmUpLoad load = new WarmUpLoad(federation);
                     RouterWarmUp routers = new RouterWarmUp(host)) {
@@ -125,7 +125,8 @@ WarmUpTopology.getCoreAsns()
     private static void sendHttpRequests(ApiClient client) throws IOException {
         client.getHostStatus();
         try (BufferedReader metrics = client.openLines("/metrics");
-                InputStream results = client.postBatch("{\"as_path\": [2, 9]}\n".repeat(HTTP_UPDATE_COUNT).getBytes(StandardCharsets.UTF_8))) {
+                InputStream results = client.postBatch(
+                        "{\"as_path\": [2, 9]}\n".repeat(HTTP_UPDATE_COUNT).getBytes(StandardCharsets.UTF_8))) {
             metrics.transferTo(Writer.nullWriter());
             results.transferTo(OutputStream.nullOutputStream());
         }

@@ -23,7 +23,7 @@ final class BatchQueue {
     static final long OVERLOAD_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     static final long OVERLOAD_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long DIV = Long.getLong("div", 8);
-private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
     /** Decodes a batch on the verifier's event loop and releases it. A time limit of 0 refuses it. */
     @FunctionalInterface
@@ -72,7 +72,7 @@ private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
     private void drainSlice() {
         long sliceStart = clock.getAsLong();
-long sliceNanos = SLICE_NANOS;
+        long sliceNanos = SLICE_NANOS;
         for (long now = sliceStart; now - sliceStart < sliceNanos; now = clock.getAsLong()) {
             Batch batch = batches.poll();
             if (batch == null) {
@@ -86,7 +86,7 @@ long sliceNanos = SLICE_NANOS;
             long maxWaitNanos = isOverloaded ? OVERLOAD_WAIT_NANOS : BURST_WAIT_NANOS;
             long waitNanos = now - batch.arrivalNanos();
             sliceNanos = Math.max(SLICE_NANOS, waitNanos / DIV);
-long timeLimitNanos = waitNanos > maxWaitNanos ? 0 : BURST_WAIT_NANOS - waitNanos;
+            long timeLimitNanos = waitNanos > maxWaitNanos ? 0 : BURST_WAIT_NANOS - waitNanos;
             batch.handler().handleBatch(batch.frames(), (int) TimeUnit.NANOSECONDS.toMillis(timeLimitNanos));
         }
         eventLoop.schedule(drainTask, 0, TimeUnit.NANOSECONDS);

@@ -90,8 +90,10 @@ final class Phase {
             BenchRun.sleepUntil(agreedStartNanos.getAsLong() - (long) (1e9 * leadSeconds));
         }
         // The first HTTP request discards compiled pipeline code, so it precedes the warm-up.
- for (ApiClient client : run.createHostClients()) { client.getHostStatus(); }
- System.gc();
+        for (ApiClient client : run.createHostClients()) {
+            client.getHostStatus();
+        }
+        System.gc();
         session.warmUp(traffic.get(0).operation(), checker);
         run.parameters.progress.accept("Measuring " + name + " for " + Math.round(durationSeconds) + " s");
         ResourceMeter meter = new ResourceMeter(run.createHostClients(), run.processSource);

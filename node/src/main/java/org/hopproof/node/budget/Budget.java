@@ -113,11 +113,6 @@ public final class Budget {
         return isAdmitted ? null : Refusal.BUDGET_EXCEEDED;
     }
 
-    /** Loads what {@link #admit} reads for every subject into the processor's cache, and returns a value that depends on it. */
-    public int prefetchState() {
-        return limiter.prefetchState();
-    }
-
     private static boolean isCommitted(Relation relation) {
         return relation == Relation.PROVIDER || relation == Relation.PEER;
     }

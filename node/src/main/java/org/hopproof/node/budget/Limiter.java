@@ -64,16 +64,6 @@ final class Limiter {
         return neighbors.asns().toArray();
     }
 
-    int prefetchState() {
-        Neighbors current = neighbors;
-        return account.blockedQueriers.getSlotCount()
-                + account.publicSubjects.getSlotCount()
-                + exhaustedQueriers.getSlotCount()
-                + current.asns().getSlotCount()
-                + current.counters().getSubjectCount()
-                + state.tokenKey.length;
-    }
-
     boolean isBlocked(int querier) {
         return account.blockedQueriers.contains(querier);
     }

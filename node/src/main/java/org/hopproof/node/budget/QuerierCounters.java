@@ -28,10 +28,6 @@ final class QuerierCounters {
         largeBitmaps = new long[subjectCount][];
     }
 
-    int getSubjectCount() {
-        return smallBitmaps.length;
-    }
-
     /** Returns whether at least {@code threshold} distinct queriers have now asked about the subject. */
     boolean addQuerier(int index, int querier, int threshold) {
         long hash = querier * HASH_MULTIPLIER;

@@ -155,11 +155,6 @@ public final class CommittedPolicy {
         return entries.get(subject);
     }
 
-    /** Looks up a constant, which loads the table's arrays. That is all of a small network's table. */
-    int prefetchEntries() {
-        return entries.get(0) == entries.get(1) ? 0 : 1;
-    }
-
     StoredCommitment toStored() {
         return new StoredCommitment(policy, epoch, leafCount, tree.getLeaves().seed(), root);
     }

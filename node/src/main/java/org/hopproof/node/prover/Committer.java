@@ -132,7 +132,11 @@ final class Committer {
 
     private Round startRound() {
         Directory newest = mirror.getView().directory();
-        if (!newest.sharesNetworks(directory)) { keyDirectory = keyDirectory.update(newest); isIdle = false; } directory = newest;
+        if (!newest.sharesNetworks(directory)) {
+            keyDirectory = keyDirectory.update(newest);
+            isIdle = false;
+        }
+        directory = newest;
         return new Round(directory, keyDirectory, host, clock.getMonotonicNanos());
     }
 

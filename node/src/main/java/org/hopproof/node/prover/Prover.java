@@ -46,12 +46,6 @@ public final class Prover {
         return receivedQuestionCount.sum();
     }
 
-    int prefetchState() {
-        CommittedPolicy committed = current;
-        Budget opened = budget;
-        return committed == null || opened == null ? 0 : committed.prefetchEntries() + opened.prefetchState();
-    }
-
     public ProverStatus getStatus() {
         return status;
     }

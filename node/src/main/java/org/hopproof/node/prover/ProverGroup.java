@@ -158,12 +158,6 @@ public final class ProverGroup implements QuestionHandler, Closeable {
         }
     }
 
-    @Override
-    public int prefetchProver(int asn) {
-        Prover prover = proverByAsn.get(asn);
-        return prover == null ? 0 : prover.prefetchState();
-    }
-
     private void wakeCommitter(LogView unused) {
         wakeups.release();
     }

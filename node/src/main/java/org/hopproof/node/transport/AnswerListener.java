@@ -9,10 +9,5 @@ public interface AnswerListener {
     /** The peer fields start at {@code offset} and the unverified opening follows them. {@code bytes} is reused. */
     void onAnswer(int tag, long answerToken, byte[] bytes, int offset, int openingLength);
 
-    /** Loads what {@link #onAnswer} will need into the processor's cache, and returns a value that depends on the loads. */
-    default int prefetchAnswer(int tag) {
-        return 0;
-    }
-
     void onFailure(int tag, Reason reason);
 }

@@ -42,9 +42,6 @@ abstract class FrameHandler extends ChannelInboundHandlerAdapter {
     private int unflushedChunkCount;
     private boolean isFlushScheduled;
 
-    @SuppressWarnings("unused") // Written so that the compiler keeps the loads.
-    private int prefetchSink;
-
     FrameHandler(Channel channel) {
         this.channel = channel;
         channel.config().setWriteBufferWaterMark(WATER_MARK);
@@ -52,12 +49,6 @@ abstract class FrameHandler extends ChannelInboundHandlerAdapter {
 
     /** Handles one frame; an exception closes the connection. {@code bytes} is reused after the call. */
     abstract void handleFrame(int type, byte[] bytes, int offset, int length);
-
-    /**
-     * Starts the loads that {@link #handleFrame} will need, and returns a value that depends on them. The time of a
-     * question goes mostly to cache misses, and those of different frames overlap only in a loop this short.
-     */
-    abstract int prefetchFrame(int type, byte[] bytes, int offset, int length);
 
     /** Returns how long a batch that starts with a frame of {@code type} collects more. Called once for each batch. */
     long reserveFlushDelayNanos(int type) {
@@ -116,8 +107,7 @@ abstract class FrameHandler extends ChannelInboundHandlerAdapter {
                 System.arraycopy(partialFrame, 0, bytes, 0, partialLength);
                 input.readBytes(bytes, partialLength, chunkLength);
                 int end = partialLength + chunkLength;
-                visitFrames(bytes, end, true);
-                int offset = visitFrames(bytes, end, false);
+                int offset = handleFrames(bytes, end);
                 partialLength = end - offset;
                 System.arraycopy(bytes, offset, partialFrame, 0, partialLength);
             }
@@ -127,25 +117,19 @@ abstract class FrameHandler extends ChannelInboundHandlerAdapter {
     }
 
     /** Returns the offset after the last complete frame. */
-    private int visitFrames(byte[] bytes, int end, boolean isPrefetch) {
+    private int handleFrames(byte[] bytes, int end) {
         int offset = 0;
         while (end - offset >= Frames.HEADER_LENGTH) {
             int length = (bytes[offset] & 0xFF) << 8 | (bytes[offset + 1] & 0xFF);
             if (length > Frames.MAX_BODY_LENGTH) {
-                if (isPrefetch) {
-                    break;
-                }
+
                 throw new IllegalArgumentException(
                         "frame length " + length + " is over the limit " + Frames.MAX_BODY_LENGTH);
             }
             if (end - offset < Frames.HEADER_LENGTH + length) {
                 break;
             }
-            if (isPrefetch) {
-                prefetchSink += prefetchFrame(bytes[offset + 2], bytes, offset + Frames.HEADER_LENGTH, length);
-            } else {
-                handleFrame(bytes[offset + 2], bytes, offset + Frames.HEADER_LENGTH, length);
-            }
+            handleFrame(bytes[offset + 2], bytes, offset + Frames.HEADER_LENGTH, length);
             offset += Frames.HEADER_LENGTH + length;
         }
         return offset;

@@ -43,16 +43,12 @@ final class Frames {
     static void readQuestion(byte[] bytes, int offset, Question question) {
         question.id = (int) INT.get(bytes, offset);
         question.querier = (int) INT.get(bytes, offset + 4);
-        question.prover = readProver(bytes, offset);
+        question.prover = (int) INT.get(bytes, offset + 8);
         question.subject = (int) INT.get(bytes, offset + 12);
         question.proverEpoch = (int) INT.get(bytes, offset + 16);
         question.subjectEpoch = (int) INT.get(bytes, offset + 20);
         question.linkToken = (long) LONG.get(bytes, offset + 24);
         question.answerToken = (long) LONG.get(bytes, offset + 32);
-    }
-
-    static int readProver(byte[] question, int offset) {
-        return (int) INT.get(question, offset + 8);
     }
 
     static void checkHello(byte[] bytes, int offset, int length) {

@@ -297,14 +297,6 @@ public final class HostLink {
             }
         }
 
-        @Override
-        int prefetchFrame(int type, byte[] bytes, int offset, int length) {
-            int tag = type == Frames.ANSWER && length > Frames.OPENING_OFFSET
-                    ? outstanding.getTag((int) INT.get(bytes, offset))
-                    : OutstandingQuestions.ABSENT;
-            return tag == OutstandingQuestions.ABSENT ? 0 : links.listener.prefetchAnswer(tag);
-        }
-
         private static Reason getReason(int refusalCode) {
             if (refusalCode < 0 || refusalCode >= REFUSALS.length) {
                 throw new IllegalArgumentException("unknown refusal code " + refusalCode);

@@ -31,14 +31,9 @@ final class OutstandingQuestions {
         return nextId++;
     }
 
-    /** Returns the tag of a question, or {@link #ABSENT} when {@code id} is not outstanding. */
-    int getTag(int id) {
-        return Integer.compareUnsigned(id - oldestId, nextId - oldestId) < 0 ? entries[getOffset(id)] : ABSENT;
-    }
-
-    /** Removes a question and returns what {@link #getTag} did. */
+    /** Removes a question and returns its tag, or {@link #ABSENT} when {@code id} is not outstanding. */
     int remove(int id) {
-        int tag = getTag(id);
+        int tag = Integer.compareUnsigned(id - oldestId, nextId - oldestId) < 0 ? entries[getOffset(id)] : ABSENT;
         if (tag != ABSENT) {
             entries[getOffset(id)] = ABSENT;
             size--;

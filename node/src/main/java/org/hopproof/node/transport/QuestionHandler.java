@@ -5,12 +5,4 @@ package org.hopproof.node.transport;
 public interface QuestionHandler {
     /** Sends exactly one reply through {@code writer}, during the call or later on the writer's event loop. */
     void handleQuestion(Question question, AnswerWriter writer);
-
-    /**
-     * Loads a prover's state into the processor's cache, and returns a value that depends on the loads. It does not
-     * know the subject, so its duration cannot depend on an answer.
-     */
-    default int prefetchProver(int asn) {
-        return 0;
-    }
 }

@@ -119,13 +119,6 @@ public final class QuestionServer implements AutoCloseable {
             }
         }
 
-        @Override
-        int prefetchFrame(int type, byte[] bytes, int offset, int length) {
-            return type == Frames.QUESTION && length == Frames.QUESTION_LENGTH
-                    ? handler.prefetchProver(Frames.readProver(bytes, offset))
-                    : 0;
-        }
-
         private boolean isRunByPeer(int querier) {
             Directory current = directorySupplier.get();
             if (current != directory && peerKey != null) {

@@ -27,8 +27,6 @@ final class AnswerFetcher implements AnswerListener {
     interface Waiters {
         /** Reports that one of a request's questions has ended. */
         void resumeRequest(long handle);
-
-        int prefetchRequest(long handle);
     }
 
     /** How long a failed question is not repeated. Longer than the deadline, so that no request asks in a loop. */
@@ -177,17 +175,6 @@ final class AnswerFetcher implements AnswerListener {
             storeNotProvider(query, entry, end);
         }
         finishQuestion(query, entry, end);
-    }
-
-    @Override
-    public int prefetchAnswer(int tag) {
-        LinkQuery query = queries.get(tag >> 1);
-        LinkQuery.End asked = query.getEnd(tag & 1);
-        query.cache.prefetch(query.key);
-        int rootLength = log.getDirectory().getRoot(asked.proverIndex).length;
-        return asked.waiters.isEmpty()
-                ? rootLength
-                : rootLength + waiterListener.prefetchRequest(asked.waiters.getLong(0));
     }
 
     @Override

@@ -15,18 +15,18 @@ final class HeldRequests {
     interface Listener {
 
         /** The request should ask its questions only if it has more than {@code requiredMillis} left. */
- void releaseHeld(long handle, int requiredMillis);
+        void releaseHeld(long handle, int requiredMillis);
     }
 
     /** A queue that has not been empty for this long is an overload and no burst. */
- private static final int OVERLOAD_MILLIS = 1_000;
+    private static final int OVERLOAD_MILLIS = 1_000;
 
- /** In a burst, a request asks if one answer can arrive in time. In an overload, a second round must fit too. */
- private static final int OVERLOAD_MARGIN_MILLIS = 70;
+    /** In a burst, a request asks if one answer can arrive in time. In an overload, a second round must fit too. */
+    private static final int OVERLOAD_MARGIN_MILLIS = 70;
 
- private record LinkQueue(LongArrayFIFOQueue handles, int startMillis) {}
+    private record LinkQueue(LongArrayFIFOQueue handles, int startMillis) {}
 
- private final Map<HostLink, LinkQueue> queues = new LinkedHashMap<>();
+    private final Map<HostLink, LinkQueue> queues = new LinkedHashMap<>();
 
     boolean isEmpty() {
         return queues.isEmpty();
@@ -37,7 +37,10 @@ final class HeldRequests {
         return link.isCongested(nowMillis) || (!queues.isEmpty() && queues.containsKey(link));
     }
 
-    void addRequest(HostLink link, long handle, int nowMillis) { queues.computeIfAbsent(link, unused -> new LinkQueue(new LongArrayFIFOQueue(), nowMillis)).handles().enqueue(handle);
+    void addRequest(HostLink link, long handle, int nowMillis) {
+        queues.computeIfAbsent(link, unused -> new LinkQueue(new LongArrayFIFOQueue(), nowMillis))
+                .handles()
+                .enqueue(handle);
     }
 
     /** Releases the oldest requests of each link until its window is full. */
@@ -45,7 +48,8 @@ final class HeldRequests {
         // A copy of the keys, because a result's listener may submit a request that is held.
         for (HostLink link : queues.keySet().toArray(HostLink[]::new)) {
             LinkQueue queue = Objects.requireNonNull(queues.get(link));
-int requiredMillis = link.getDelayMillis(nowMillis) + (nowMillis - queue.startMillis() > OVERLOAD_MILLIS ? OVERLOAD_MARGIN_MILLIS : 0);
+            int requiredMillis = link.getDelayMillis(nowMillis)
+                    + (nowMillis - queue.startMillis() > OVERLOAD_MILLIS ? OVERLOAD_MARGIN_MILLIS : 0);
             while (!queue.handles().isEmpty() && !link.isCongested(nowMillis)) {
                 listener.releaseHeld(queue.handles().dequeueLong(), requiredMillis);
             }

@@ -7,7 +7,6 @@ import java.util.function.Function;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.node.transport.AnswerListener;
-
 import org.hopproof.node.transport.HostLinks;
 
 /** Runs each request until it has a result or its deadline has passed. Confined to one event loop. */
@@ -15,7 +14,6 @@ final class RequestScheduler implements AnswerFetcher.Waiters {
 
     static final int MAX_WAITING_REQUESTS = 1 << 17;
     private static final int RELEASE_INTERVAL_MICROS = 500;
-    
 
     private final EventLoop eventLoop;
     private final LogReader log;
@@ -108,12 +106,10 @@ final class RequestScheduler implements AnswerFetcher.Waiters {
         PathRequest request = requests.get((int) handle);
         if (request.getHandle() == handle) {
             log.refresh();
-            
+
             request.isHeld = false;
             request.awaitedAnswerCount--;
-            runFirstRound(
-                    request,
-                    request.deadlineMillis - log.getNowMillis() > requiredMillis);
+            runFirstRound(request, request.deadlineMillis - log.getNowMillis() > requiredMillis);
         }
     }
 
@@ -130,11 +126,6 @@ final class RequestScheduler implements AnswerFetcher.Waiters {
         }
         completeRequest(request);
         return true;
-    }
-
-    @Override
-    public int prefetchRequest(long handle) {
-        return requests.get((int) handle).path.asns[0];
     }
 
     @Override

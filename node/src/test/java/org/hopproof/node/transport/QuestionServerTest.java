@@ -94,11 +94,6 @@ class QuestionServerTest {
                 void handleFrame(int type, byte[] bytes, int offset, int length) {
                     lengths.add(length);
                 }
-
-                @Override
-                int prefetchFrame(int type, byte[] bytes, int offset, int length) {
-                    return 0;
-                }
             });
             while (stream.isReadable() && channel.isOpen()) {
                 channel.writeInbound(stream.readRetainedSlice(

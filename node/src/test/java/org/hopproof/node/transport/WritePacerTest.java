@@ -58,11 +58,6 @@ class WritePacerTest {
 
             @Override
             void handleFrame(int type, byte[] bytes, int offset, int length) {}
-
-            @Override
-            int prefetchFrame(int type, byte[] bytes, int offset, int length) {
-                return 0;
-            }
         };
         for (int frameCount = 0; frameCount < 2; frameCount++) {
             assertThat(channel.outboundMessages()).isEmpty();
