@@ -12,12 +12,9 @@ import java.util.concurrent.locks.LockSupport;
  * of its time on them. A loop that was idle for the interval, or has tasks to run, polls at once.
  */
 final class PacedIoHandler implements IoHandler {
-    private static final long MAX_RUN_NANOS = 1000 * Long.getLong("run", 4000);
-
     private final IoHandler delegate;
     private final long intervalNanos;
     private long nextPollNanos = System.nanoTime();
-    private long parkedNanos = nextPollNanos;
 
     PacedIoHandler(IoHandler delegate, long intervalNanos) {
         this.delegate = delegate;
@@ -29,12 +26,6 @@ final class PacedIoHandler implements IoHandler {
         long nowNanos = System.nanoTime();
         if (nextPollNanos - nowNanos > 0 && context.canBlock()) {
             LockSupport.parkNanos(nextPollNanos - nowNanos);
-            parkedNanos = nowNanos;
-        } else if (nowNanos - parkedNanos > MAX_RUN_NANOS) {
-            // The kernel picks an idle core at a wake-up, but may leave two threads that never sleep on one core for
-            // long.
-            LockSupport.parkNanos(1_000);
-            parkedNanos = nowNanos;
         }
         // Counted from the start of the poll, so that a loop with an interval's worth of work never sleeps.
         nextPollNanos = System.nanoTime() + intervalNanos;

@@ -22,7 +22,6 @@ final class BatchQueue {
     static final long BURST_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(VerifierSession.TIME_LIMIT_MILLIS);
     static final long OVERLOAD_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     static final long OVERLOAD_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
-    private static final long DIV = Long.getLong("div", 8);
     private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
     /** Decodes a batch on the verifier's event loop and releases it. A time limit of 0 refuses it. */
@@ -72,8 +71,7 @@ final class BatchQueue {
 
     private void drainSlice() {
         long sliceStart = clock.getAsLong();
-        long sliceNanos = SLICE_NANOS;
-        for (long now = sliceStart; now - sliceStart < sliceNanos; now = clock.getAsLong()) {
+        for (long now = sliceStart; now - sliceStart < SLICE_NANOS; now = clock.getAsLong()) {
             Batch batch = batches.poll();
             if (batch == null) {
                 isScheduled.set(false);
@@ -85,7 +83,6 @@ final class BatchQueue {
             boolean isOverloaded = now - busySinceNanos > OVERLOAD_INTERVAL_NANOS;
             long maxWaitNanos = isOverloaded ? OVERLOAD_WAIT_NANOS : BURST_WAIT_NANOS;
             long waitNanos = now - batch.arrivalNanos();
-            sliceNanos = Math.max(SLICE_NANOS, waitNanos / DIV);
             long timeLimitNanos = waitNanos > maxWaitNanos ? 0 : BURST_WAIT_NANOS - waitNanos;
             batch.handler().handleBatch(batch.frames(), (int) TimeUnit.NANOSECONDS.toMillis(timeLimitNanos));
         }
