@@ -80,9 +80,9 @@ public final class HostLink {
                 || getDelayMillis(nowMillis) > roundTripMillis + MAX_QUEUE_DELAY_MILLIS;
     }
 
-    /** Returns the age of the oldest unanswered question, or 0 when there is none. */
+    /** Returns the age of the oldest question that the host may not have read, or 0 when there is none. */
     public int getDelayMillis(int nowMillis) {
-        return outstanding.getOldestAgeMillis(nowMillis);
+        return outstanding.getQueuedAgeMillis(nowMillis);
     }
 
     /**

@@ -9,6 +9,10 @@ final class OutstandingQuestions {
 
     private int oldestId;
     private int nextId;
+
+    /** The id after the newest removed question. */
+    private int firstQueuedId;
+
     private int size;
 
     int getSize() {
@@ -37,6 +41,9 @@ final class OutstandingQuestions {
         if (tag != ABSENT) {
             entries[getOffset(id)] = ABSENT;
             size--;
+            if (id - firstQueuedId >= 0) {
+                firstQueuedId = id + 1;
+            }
             while (oldestId != nextId && entries[getOffset(oldestId)] == ABSENT) {
                 oldestId++;
             }
@@ -51,6 +58,14 @@ final class OutstandingQuestions {
     /** Returns the age of the oldest question, or 0 when there is none. */
     int getOldestAgeMillis(int nowMillis) {
         return size == 0 ? 0 : nowMillis - entries[getOffset(oldestId) + 1];
+    }
+
+    /**
+     * Returns the age of the oldest question that no reply has overtaken, or 0. A host reads its questions in order, so
+     * an overtaken one waits for the host's ledger and not in a queue.
+     */
+    int getQueuedAgeMillis(int nowMillis) {
+        return firstQueuedId == nextId ? 0 : nowMillis - entries[getOffset(firstQueuedId) + 1];
     }
 
     private int getOffset(int id) {
