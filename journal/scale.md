@@ -82,3 +82,78 @@ slow ones. In run 20, 16 more workers gave up because they could not reach the h
 At 5,000,000/s, fewer updates were decided in time than at 300,000/s, and only 19% of the questions were answered. The window of
 16,384 questions is sized as 50 ms of batched work. Unbatched on these machines it is seconds of work, so admission let in far more
 than could meet the deadline. A window that follows the measured delay would bound that; it was not built.
+
+# Second round: pacing, backoff and admission
+
+Hosts have 2 cores and `threads=1`. Runs are `mass-reset` for 5 s with 256 routers, without link tokens unless noted. No verdict was wrong, and
+every machine reported. [questioning.md](questioning.md) has this round's runs on 8 and 16 hosts with delay.
+
+## Coalescing, on 64 hosts at 200,000/s
+
+A trial build changed its settings between runs. In order:
+
+| Setting | In time | p50 | p99.9 | Host CPU |
+|---|---|---|---|---|
+| None, first traffic | 99.197% | 34 ms | 282 ms | 146 s |
+| None | 99.816% | 34 ms | 220 ms | 141 s |
+| Each link writes at most every 16 ms | 99.925% | 27 ms | 189 ms | 144 s |
+| All links write together every 16 ms | 99.991% | 25 ms | 154 ms | 141 s |
+| The event loop polls every 4 ms instead of 1 | 99.970% | 33 ms | 172 ms | 126 s |
+| Both of the last two | 99.987% | 30 ms | 156 ms | 121 s |
+| None | 99.947% | 31 ms | 185 ms | 134 s |
+
+The hosts were still getting faster, so the choice, writing together while the loop is busy, was run again on new machines, alternately.
+That build also had the window for each link.
+
+| Batch period | In time | p50 | p99.9 | Host CPU |
+|---|---|---|---|---|
+| On, first traffic | 99.730% | 26 ms | 201 ms | 150 s |
+| Off | 99.695%, 99.745%, 99.753% | 32 ms | 206, 205, 204 ms | 140, 136, 134 s |
+| On | 99.973%, 99.990%, 99.994% | 23 to 24 ms | 156, 148, 141 ms | 142, 138, 136 s |
+
+The expectation was to pay latency for CPU time. Instead the hosts' CPU time did not fall, and waiting 8 ms on average lowered the median by 8 ms.
+The likely reason is that fewer packets queue in the tunnels, which took about 70% of a core on each machine; a real network may gain less.
+The longer poll interval saved about a tenth of the CPU time, but it delays an unloaded host too and was left at 1 ms. The threshold of
+2,500 questions a second and the period on fewer than 64 hosts were not tuned.
+
+## Admission, on 64 hosts at 1,500,000/s
+
+| Admission | Decided in time | Timeouts |
+|---|---|---|
+| 16,384 questions for each event loop | 480,000/s | 134,857 |
+| A limit for each event loop from Little's law, set once most answers were queued for over 100 ms in three intervals of 100 ms | 528,000/s | 42,524 |
+| A window for each link with held requests, the deadline counted from arrival, and the batch period (other machines) | 799,000/s | 370,725 |
+
+The second rested on a wrong guess. Most answers were queued for under 100 ms, so only one of the 64 hosts ever set
+the limit, and its gain may be noise. The updates were late because they waited before their questions were sent. It was dropped for the third.
+
+## Backoff and the idle tick
+
+A fixed cap on the backoff would either slow a small federation's recovery or not protect a host in a large one. The cap is therefore 20 ms
+for each host, which bounds the background attempts at a host that is down to about 70 a second, and changes nothing up to 50 hosts. A question or
+an inbound connection ends the backoff. The tick checks an idle link once a second instead of 40 times.
+
+Neither has a measured gain. At 128 hosts the cap is 2.6 s, and the mesh completed before as well. `steady` there took 372 µs of CPU per
+question, against 318 µs in run 10 on other machines.
+
+## 128 hosts
+
+A start of 256 machines failed and used up much of the machine time, so 128 hosts was the largest size. In order:
+
+| Run | Scenario | In time | Note |
+|---|---|---|---|
+| 21 | 300,000/s, first traffic | 97.535% | 39 load generators up to 3 s late. Run 9 had 98.8%, with a late start too |
+| 22 | 300,000/s, link tokens | 99.972% | |
+| 23 | 300,000/s | 99.752% | |
+| 24 | `steady` | 100% | |
+| 25 | 400,000/s | 99.332% | |
+| 26 | 600,000/s | 97.622% | Run 9 had 87.8% |
+| 27 | 300,000/s, 7 hosts and the leader paused after 1 s | 99.730% | Of the paths that avoid them. 99.7% of the others had a result in time |
+| 28 | 3,000,000/s | 15.025% | 451,000/s decided, fewer than in run 26 |
+| 29 | 100,000/s, 80 ms | 99.582% | 1,595 of 2,090 misses were refusals |
+| 30 | 200,000/s, 80 ms, link tokens | 95.420% | |
+| 31 | 300,000/s | 99.636% | Nearly all load generators 1 to 5 s late, so the peak rate was lower |
+| 32 | 300,000/s, link tokens | 99.904% | One load generator 1.3 s late. One machine had two thirds of the misses |
+
+With link tokens the hosts used 11% less CPU time, and only those runs passed. A lead of 14 to 19 s was too short for
+some load generators; the manual's 30 s is right.
