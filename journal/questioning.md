@@ -112,7 +112,7 @@ Two federations shared the machines and took turns. "Before" is the parent of th
 
 With real packet sizes, 10 packets hold about 20 answers, and at 50,000/s a link needs more than that in its first round trip. `ss` showed
 blocked sockets for 0.2 s. No socket option raises the initial window, so the manual recommends the sysctl. It helps only a connection that has
-carried a burst before, as these had. Four in five of those misses were refusals: a held request is asked only if twice the link's delay fits
-its deadline, which at 80 ms it almost never does.
+carried a burst before, as these had. Four in five of those misses were refusals: that build asked for a held request only if twice the link's delay fit
+its deadline, which at 80 ms leaves almost no time. The rule has since been relaxed, and that was not run with delay.
 
 CUBIC halves its rate on loss where BBR does not. No run had packet loss.
