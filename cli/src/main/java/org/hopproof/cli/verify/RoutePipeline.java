@@ -107,18 +107,19 @@ final class RoutePipeline implements AutoCloseable {
         List<VerifyClient.Request> requests =
                 routes.stream().map(route -> requireNonNull(route.request)).toList();
         return client.verifyAll(requests, withEvidence).thenCompose(results -> {
-            List<Route> overloaded = new ArrayList<>();
+            List<Route> missed = new ArrayList<>();
             for (int index = 0; index < routes.size(); index++) {
                 Result result = results.get(index);
                 routes.get(index).result = result;
-                if (result.reason == Reason.OVERLOADED && attempt < MAX_ATTEMPT_COUNT) {
-                    overloaded.add(routes.get(index));
+                if ((result.reason == Reason.OVERLOADED || result.reason == Reason.TIMEOUT)
+                        && attempt < MAX_ATTEMPT_COUNT) {
+                    missed.add(routes.get(index));
                 }
             }
             CompletableFuture<Void> done = CompletableFuture.completedFuture(null);
-            return overloaded.isEmpty()
+            return missed.isEmpty()
                     ? done
-                    : done.thenComposeAsync(ignored -> verifyRoutes(overloaded, attempt + 1), RETRY_EXECUTOR);
+                    : done.thenComposeAsync(ignored -> verifyRoutes(missed, attempt + 1), RETRY_EXECUTOR);
         });
     }
 

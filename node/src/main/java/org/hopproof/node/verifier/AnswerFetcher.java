@@ -86,6 +86,9 @@ final class AnswerFetcher implements AnswerListener {
             if (index0 < 0 || index1 < 0 || directory.getEpoch(end == 0 ? index0 : index1) == 0) {
                 return Reason.NO_COMMITMENT;
             }
+            if (!mayAsk) {
+                return Reason.TIMEOUT;
+            }
             entry = cache.insert(key, index0, index1);
         }
         long linkToken = request.path.getToken(hop, isReceiver);

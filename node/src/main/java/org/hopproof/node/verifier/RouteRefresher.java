@@ -3,6 +3,7 @@ package org.hopproof.node.verifier;
 import static org.hopproof.node.verifier.WatchedPaths.DEFERRED;
 import static org.hopproof.node.verifier.WatchedPaths.EVALUATING;
 import static org.hopproof.node.verifier.WatchedPaths.FREE;
+import static org.hopproof.node.verifier.WatchedPaths.POSTPONED;
 import static org.hopproof.node.verifier.WatchedPaths.RETRY;
 
 import it.unimi.dsi.fastutil.ints.IntCollection;
@@ -46,10 +47,14 @@ final class RouteRefresher {
         boolean isSet;
         int dueMillis;
 
+        void set(int millis) {
+            isSet = true;
+            dueMillis = millis;
+        }
+
         void setIfEarlier(int millis) {
             if (!isSet || millis - dueMillis < 0) {
-                isSet = true;
-                dueMillis = millis;
+                set(millis);
             }
         }
 
@@ -82,6 +87,7 @@ final class RouteRefresher {
     private final Timer changeTimer = new Timer();
     private final Timer deferredTimer = new Timer();
     private final Timer retryTimer = new Timer();
+    private final Timer postponedTimer = new Timer();
     private @Nullable Changes waitingChanges;
     private @Nullable Changes scannedChanges;
     private @Nullable LongSet deferredLinks;
@@ -114,6 +120,11 @@ final class RouteRefresher {
         retryTimer.setIfEarlier(shard.log.getNowMillis() + RETRY_INTERVAL_MILLIS);
     }
 
+    /** Retries the postponed paths once none has been refused for a while, so that they do not prolong an overload. */
+    void postponeRetry() {
+        postponedTimer.set(shard.log.getNowMillis() + RETRY_INTERVAL_MILLIS);
+    }
+
     /** Returns the expiry for a verdict whose renewal failed before a scan reached its path. */
     int getExpiryMillis() {
         Changes oldest = scannedChanges != null ? scannedChanges : waitingChanges;
@@ -138,7 +149,8 @@ final class RouteRefresher {
             waitingChanges = null;
         }
         scannedFlags = (deferredTimer.resetIfDue(nowMillis) ? DEFERRED : 0)
-                | (wasLogUsable && retryTimer.resetIfDue(nowMillis) ? RETRY : 0);
+                | (wasLogUsable && retryTimer.resetIfDue(nowMillis) ? RETRY : 0)
+                | (wasLogUsable && postponedTimer.resetIfDue(nowMillis) ? POSTPONED : 0);
         if (scannedChanges != null || scannedFlags != 0) {
             cursor = WatchedPaths.FIRST_ID;
         }

@@ -5,6 +5,7 @@ import static org.hopproof.node.verifier.WatchedPaths.DEFERRED;
 import static org.hopproof.node.verifier.WatchedPaths.EVALUATING;
 import static org.hopproof.node.verifier.WatchedPaths.MIXED;
 import static org.hopproof.node.verifier.WatchedPaths.NO_ROUTE;
+import static org.hopproof.node.verifier.WatchedPaths.POSTPONED;
 import static org.hopproof.node.verifier.WatchedPaths.RETRY;
 
 import org.hopproof.core.path.Update;
@@ -21,6 +22,7 @@ final class RouteTable implements PathRequest.Owner {
     /** Sixteen full tables. */
     static final int MAX_ROUTE_COUNT = 16_000_000;
 
+    private static final Result OVERLOADED = Result.refuse(Reason.OVERLOADED, null);
     private static final long MEMORY_REPORT_BYTES = 16 * 1024;
 
     final WatchedPaths paths = new WatchedPaths();
@@ -56,11 +58,17 @@ final class RouteTable implements PathRequest.Owner {
             return;
         }
         int pathId = paths.internPath(request.path);
+        boolean isNewPath = paths.getFirstRoute(pathId) == NO_ROUTE;
         int oldSize = routes.getSize();
         routes.putRoute(routeId, pathId, update);
         shard.counters.watchedRouteCount += routes.getSize() - oldSize;
         reportMemory();
         if (paths.hasFlag(pathId, EVALUATING)) {
+            shard.scheduler.releaseRequest(request);
+        } else if (timeLimitMillis == 0 && isNewPath) {
+            // The cache rarely decides a new path, and reading it would double the cost of a refusal.
+            request.requestId = pathId;
+            completeRequest(request, OVERLOADED);
             shard.scheduler.releaseRequest(request);
         } else {
             request.timeLimitMillis = timeLimitMillis;
@@ -106,7 +114,11 @@ final class RouteTable implements PathRequest.Owner {
             paths.setResult(pathId, resultCode, findPeeringHop(result, request.path.getHopCount()));
             paths.setFlags(pathId, DECIDED, result.verdict.isDecided());
         }
-        if (request.isRetryable) {
+        if (result.verdict == Verdict.REFUSED && !paths.hasFlag(pathId, DECIDED)) {
+            paths.setFlags(pathId, RETRY, false);
+            paths.setFlags(pathId, POSTPONED, true);
+            refresher.postponeRetry();
+        } else if (request.isRetryable) {
             paths.setFlags(pathId, RETRY, true);
             refresher.scheduleRetry();
         }

@@ -22,8 +22,8 @@ public interface VerifierSession {
 
     /**
      * Sets the time left for the following updates, for a caller in whose queue they have waited. With 0 they ask no
-     * question: one that the cache does not decide is refused as overloaded, and a watched route's verdict follows as
-     * a change.
+     * question: one that needs an answer is refused as overloaded, as is a route with a path that the session does not
+     * watch yet. A watched route's verdict follows as a change.
      */
     void setTimeLimit(int millis);
 

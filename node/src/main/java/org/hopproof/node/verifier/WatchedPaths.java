@@ -38,6 +38,9 @@ final class WatchedPaths {
 
     static final int FREE = 64;
 
+    /** The path was refused as overload, and none of its routes holds a decided verdict that could become stale. */
+    static final int POSTPONED = 128;
+
     private static final int HASH = 0;
     private static final int FIRST_ROUTE = 1;
 
