@@ -10,7 +10,6 @@ import org.hopproof.lab.topology.Topology;
 import org.hopproof.lab.topology.UpdatePlan;
 import org.hopproof.lab.workload.LinkTokenWorkload;
 import org.hopproof.lab.workload.LoadDriver;
-import org.hopproof.lab.workload.LoadRun;
 import org.hopproof.lab.workload.ResultInspector;
 import org.hopproof.lab.workload.Workload;
 import org.hopproof.lab.workload.Workload.Operation;
@@ -85,11 +84,8 @@ final class LoadSession implements AutoCloseable {
         driver.run(attachLinkTokens(traffic), inspectors);
     }
 
-    LoadRun startTraffic(Traffic traffic, Supplier<ResultInspector> inspectors, long startNanos) {
-        return driver.start(attachLinkTokens(traffic), inspectors, startNanos);
-    }
-
-    private Workload attachLinkTokens(Traffic traffic) {
+    /** Takes about a second for each 3,000,000 updates, so call it before the start time is set. */
+    Workload attachLinkTokens(Traffic traffic) {
         return run.parameters.hasLinkTokens ? new LinkTokenWorkload(traffic, run.cluster::getLinkToken) : traffic;
     }
 

@@ -18,6 +18,7 @@ import org.hopproof.lab.topology.UpdatePlan;
 import org.hopproof.lab.workload.LoadReport;
 import org.hopproof.lab.workload.LoadRun;
 import org.hopproof.lab.workload.ResultInspector;
+import org.hopproof.lab.workload.Workload;
 
 /** One measured interval: some kinds of traffic, offered together. Set the fields, then run it once. */
 final class Phase {
@@ -84,6 +85,8 @@ final class Phase {
                 .mapToDouble(part -> part.startSeconds() + part.durationSeconds())
                 .max()
                 .orElse(0);
+        List<Workload> workloads =
+                traffic.stream().map(session::attachLinkTokens).toList();
         OptionalLong agreedStartNanos = run.reservePhaseStart(durationSeconds);
         if (agreedStartNanos.isPresent()) {
             double leadSeconds = run.parameters.warmUpSeconds + PREPARATION_SECONDS;
@@ -100,7 +103,7 @@ final class Phase {
         long startNanos = awaitStart(agreedStartNanos, meter);
         List<LoadRun> loadRuns = new ArrayList<>();
         for (int index = 0; index < traffic.size(); index++) {
-            loadRuns.add(session.startTraffic(traffic.get(index), inspectors.get(index), startNanos));
+            loadRuns.add(session.getDriver().start(workloads.get(index), inspectors.get(index), startNanos));
         }
         action.perform(startNanos);
         List<LoadReport> loadReports = new ArrayList<>();
