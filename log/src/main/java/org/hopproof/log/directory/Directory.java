@@ -2,6 +2,8 @@ package org.hopproof.log.directory;
 
 import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import java.util.List;
 import org.hopproof.net.Fingerprint;
@@ -92,6 +94,28 @@ public final class Directory {
     /** Returns true if this directory was built from {@code older} with no change to any network. */
     public boolean sharesNetworks(Directory older) {
         return networks == older.networks;
+    }
+
+    /** Returns the networks that are new since {@code older}, or have another epoch or host. Takes linear time. */
+    public IntSet findChangedAsns(Directory older) {
+        IntSet changed = new IntOpenHashSet();
+        addMismatches(older.epochs, epochs, changed);
+        addMismatches(older.hostIndices, hostIndices, changed);
+        return changed;
+    }
+
+    /** Event loops call this too rarely to compile it, so the scan is left to the JDK's compiled code. */
+    private void addMismatches(int[] olderColumn, int[] column, IntSet changed) {
+        for (int index = 0; olderColumn != column && index < column.length; index++) {
+            if (index < olderColumn.length) {
+                int offset = Arrays.mismatch(olderColumn, index, olderColumn.length, column, index, column.length);
+                if (offset < 0 || index + offset == column.length) {
+                    return;
+                }
+                index += offset;
+            }
+            changed.add(asns[index]);
+        }
     }
 
     public int getMemberCount() {

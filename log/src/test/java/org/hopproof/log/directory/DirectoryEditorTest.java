@@ -101,6 +101,23 @@ class DirectoryEditorTest {
     }
 
     @Test
+    void changedAsnsAreTheNewOnesAndThoseWithAnotherEpochOrHost() {
+        Directory initial = log.getDirectory();
+        append(createCommit(keys, 1, 1));
+        Directory committed = log.getDirectory();
+        append(Commands.bindHost(committed, OTHER_ASN, otherKeys, HOST));
+        Directory bound = log.getDirectory();
+        log.listAsns(7, 8);
+        Directory listed = log.getDirectory();
+
+        assertThat(initial.findChangedAsns(initial).toIntArray()).isEmpty();
+        assertThat(committed.findChangedAsns(initial).toIntArray()).containsExactly(ASN);
+        assertThat(bound.findChangedAsns(committed).toIntArray()).containsExactly(OTHER_ASN);
+        assertThat(listed.findChangedAsns(bound).toIntArray()).containsExactlyInAnyOrder(7, 8);
+        assertThat(listed.findChangedAsns(initial).toIntArray()).containsExactlyInAnyOrder(ASN, OTHER_ASN, 7, 8);
+    }
+
+    @Test
     void onlyTheNetworksOwnKeyCommitsOrMovesIt() {
         Directory directory = log.getDirectory();
         Operation commit = createCommit(keys, 1, 1).operation();

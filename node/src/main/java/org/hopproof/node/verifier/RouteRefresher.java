@@ -161,8 +161,8 @@ final class RouteRefresher {
         return cursor != 0;
     }
 
-    /** Continues the scan for about {@code workUnits} paths, and returns the units that it did not use. */
-    int continueScan(int workUnits) {
+    /** Continues the scan for about {@code workUnits} paths. */
+    void continueScan(int workUnits) {
         int remainingUnits = workUnits;
         while (remainingUnits > 0 && cursor < paths.getEndId()) {
             int pathId = cursor;
@@ -178,7 +178,6 @@ final class RouteRefresher {
         if (cursor >= paths.getEndId()) {
             finishScan();
         }
-        return remainingUnits;
     }
 
     /** Returns whether the path must be refreshed now. A path that only rests on a changed peering is deferred. */

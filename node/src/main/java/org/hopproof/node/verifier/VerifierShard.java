@@ -1,8 +1,7 @@
 package org.hopproof.node.verifier;
 
 import io.netty.channel.EventLoop;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,7 +10,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.hopproof.log.client.LogView;
-import org.hopproof.log.directory.Directory;
 import org.hopproof.net.Clock;
 import org.hopproof.node.transport.AnswerListener;
 import org.hopproof.node.transport.HostLinks;
@@ -20,8 +18,10 @@ import org.hopproof.node.transport.HostLinks;
 final class VerifierShard {
     private static final int TICK_MILLIS = 50;
 
-    /** A slice takes about 0.2 ms, so a refresh leaves most of the event loop to new updates. */
-    private static final int WORK_UNITS_PER_SLICE = 4_096;
+    /** A refresh leaves most of the event loop to new updates, also while its code is not compiled. */
+    private static final long SLICE_NANOS = TimeUnit.MICROSECONDS.toNanos(300);
+
+    private static final int WORK_UNITS_PER_STEP = 128;
 
     private static final int SLICE_PAUSE_MICROS = 500;
     private static final int MAX_BACKGROUND_REQUESTS = 4_096;
@@ -81,19 +81,10 @@ final class VerifierShard {
     }
 
     private void handleDirectoryChange(LogView previous, LogView current) {
-        Directory before = previous.directory();
-        Directory after = current.directory();
-        if (routeTables.isEmpty() || after.sharesNetworks(before)) {
+        if (routeTables.isEmpty()) {
             return;
         }
-        IntList changedAsns = new IntArrayList();
-        for (int index = 0; index < after.getSize(); index++) {
-            if (index >= before.getSize()
-                    || before.getEpoch(index) != after.getEpoch(index)
-                    || before.getHostIndex(index) != after.getHostIndex(index)) {
-                changedAsns.add(after.getAsn(index));
-            }
-        }
+        IntSet changedAsns = current.directory().findChangedAsns(previous.directory());
         if (!changedAsns.isEmpty()) {
             int expiryMillis = LogReader.toMillis(previous.syncSendMonotonicNanos()) + OLD_VERDICT_LIFETIME_MILLIS;
             routeTables.forEach(table -> table.refresher.addChanges(changedAsns, expiryMillis));
@@ -119,10 +110,12 @@ final class VerifierShard {
 
     private void runSlice() {
         isSliceScheduled = false;
-        int workUnits = scheduler.getBackgroundCount() < MAX_BACKGROUND_REQUESTS ? WORK_UNITS_PER_SLICE : 0;
-        while (workUnits > 0 && !scanningTables.isEmpty()) {
+        long endNanos = System.nanoTime() + SLICE_NANOS;
+        while (!scanningTables.isEmpty()
+                && scheduler.getBackgroundCount() < MAX_BACKGROUND_REQUESTS
+                && endNanos - System.nanoTime() > 0) {
             RouteTable table = scanningTables.removeFirst();
-            workUnits = table.refresher.continueScan(workUnits);
+            table.refresher.continueScan(WORK_UNITS_PER_STEP);
             if (table.refresher.isScanning()) {
                 scanningTables.add(table);
             }
