@@ -37,4 +37,5 @@ Only the first pair ran under similar, moderate load, so this does not establish
 starved machine gets a partial warm-up.
 
 Without tokens, the first reset on a new lab still lost its first 1.5 s to `timeout` and `unreachable`. A second reset on
-other, cold verifiers lost nothing. The budget ledger's first writes are the suspect; this was not confirmed.
+other, cold verifiers lost nothing. The budget ledger's first writes are the suspect; this was not confirmed. A later
+profile blamed the first HTTP request; see [critical-path.md](critical-path.md).

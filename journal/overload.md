@@ -1,0 +1,39 @@
+# Overload
+
+## Problem
+
+`bench overload` offers 3,000,000 updates/s for 5 s. The hosts answered 2,000,000 questions/s throughout, and yet decided
+only 60,000 updates/s in time. Each event loop could have 16,384 questions in flight, 220 ms of work over the whole
+machine, so every admitted update waited too long in a prover's socket, twice. The deadline also began only when an update
+left its queue.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| A smaller window that refuses at once | Not built: the start of a reset is a legitimate burst of 100 ms, and a refusal is a miss |
+| Stop taking updates while the loop's window is full | Not built: one paused host would hold the paths that avoid it |
+| Hold the questions for each link | Not built: a second round would wait behind first rounds, and an expired question would ask the other end |
+| A window for each loop that follows the delay | Built for large meshes and dropped; see [scale.md](scale.md) |
+| Hold the *request* for each link, and count the deadline from arrival | Chosen |
+
+## Results
+
+One run each on 32 shared cores, 40,000 networks, no link tokens. Cells give updates/s decided in time.
+
+| Version | `verify` | `announce` |
+|---|---|---|
+| Window of 16,384 for each loop | 59,935 | |
+| Held requests, and 6 loops for 8 cores | 1,029,027 | 101,162 |
+| Refused routes wait for the end of the overload | | 693,954 |
+
+Announcements still collapsed for two reasons. A refused route stays watched and was retried every second, so the retries
+took the capacity. A refusal also read and filled the link cache, and so cost almost as much as a verdict. Only paths
+without a decided verdict are postponed, since the others need their retry to expire in time.
+
+## Wrong guesses
+
+- A held request was first refused unless twice the link's delay was left. In a reset, that refused 40 requests for each
+  one that timed out. The margin now applies only after a second of unbroken queueing.
+- The link's delay was first the age of its oldest question. One answer that waited for a slow ledger would then have held
+  every path through that host. We found this by reading, not in a run.
