@@ -84,7 +84,7 @@ final class LoadSession implements AutoCloseable {
         driver.run(attachLinkTokens(traffic), inspectors);
     }
 
-    /** Takes about a second for each 3,000,000 updates, so call it before the start time is set. */
+    /** Reads every update, so call it before the start time is set. */
     Workload attachLinkTokens(Traffic traffic) {
         return run.parameters.hasLinkTokens ? new LinkTokenWorkload(traffic, run.cluster::getLinkToken) : traffic;
     }

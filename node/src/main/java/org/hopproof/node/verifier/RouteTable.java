@@ -66,7 +66,7 @@ final class RouteTable implements PathRequest.Owner {
         if (paths.hasFlag(pathId, EVALUATING)) {
             shard.scheduler.releaseRequest(request);
         } else if (timeLimitMillis == 0 && isNewPath) {
-            // The cache rarely decides a new path, and reading it would double the cost of a refusal.
+            // The cache rarely decides a new path, and reading it would add cache misses to each refusal.
             request.requestId = pathId;
             completeRequest(request, OVERLOADED);
             shard.scheduler.releaseRequest(request);
