@@ -12,6 +12,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.hopproof.core.verdict.Reason;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.HostRecord;
 import org.hopproof.net.Address;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * a time and from a random starting host. A tick checks the links that are in use or not ready, and a slice of the
  * idle ones.
  */
-public final class HostLinks {
+public final class HostLinks implements QuestionSender {
     private static final int MAX_CONCURRENT_CONNECTS = 32;
     private static final int TICK_MILLIS = 25;
     private static final int TICKS_PER_SWEEP = 40;
@@ -78,6 +79,30 @@ public final class HostLinks {
     /** Starts to open links and to enforce their timeouts. */
     public void start() {
         eventLoop.scheduleWithFixedDelay(this::runTick, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    @Override
+    public Reason sendQuestion(Directory current, int proverIndex, Question question, int tag) {
+        return getLink(current, current.getHostIndex(proverIndex)).ask(question, tag, getNowMillis());
+    }
+
+    @Override
+    public int getRoundTripMillis(Directory current, int proverIndex) {
+        int hostIndex = current.getHostIndex(proverIndex);
+        return hostIndex < 0 ? 0 : getLink(current, hostIndex).getRoundTripMillis();
+    }
+
+    @Override
+    public int getQueueDelayMillis() {
+        int nowMillis = getNowMillis();
+        int delaySum = 0;
+        int linkCount = 0;
+        for (int index = activeLinks.nextSetBit(0); index >= 0; index = activeLinks.nextSetBit(index + 1)) {
+            HostLink link = Objects.requireNonNull(links[index]);
+            delaySum += Math.max(0, link.getDelayMillis(nowMillis) - link.getRoundTripMillis());
+            linkCount++;
+        }
+        return delaySum / Math.max(1, linkCount);
     }
 
     /** Returns the link to the host with {@code hostIndex} in {@code current}. */
