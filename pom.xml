@@ -19,7 +19,11 @@
     <module>net</module>
     <module>log</module>
     <module>node</module>
-    <module>gateway</module>
+    <module>formats</module>
+    <module>client</module>
+    <module>router</module>
+    <module>http</module>
+    <module>daemon</module>
     <module>lab</module>
     <module>cli</module>
     <module>benchmarks</module>

@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>org.hopproof</groupId>
-      <artifactId>hopproof-gateway</artifactId>
+      <artifactId>hopproof-daemon</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -1,34 +1,66 @@
 package org.hopproof.cli;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 class ArchitectureTest {
-    private static final List<String> MODULES = List.of("core", "net", "log", "node", "gateway", "lab", "cli");
+    private static final Path ROOT = Path.of(System.getProperty("hopproof.root"));
+    private static final Pattern MODULE_ELEMENT = Pattern.compile("<module>(.+)</module>");
+    private static final Pattern DEPENDENCY_ELEMENT =
+            Pattern.compile("<artifactId>hopproof-(?!parent)(.+)</artifactId>");
     private static final JavaClasses CLASSES = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
             .importPackages("org.hopproof");
 
+    private static List<String> findInPom(Path directory, Pattern element) throws IOException {
+        return element.matcher(Files.readString(directory.resolve("pom.xml")))
+                .results()
+                .map(match -> match.group(1))
+                .toList();
+    }
+
     @Test
-    void moduleDependsOnlyOnEarlierModules() {
-        for (int i = 0; i < MODULES.size() - 1; i++) {
-            String[] laterPackages = MODULES.stream()
-                    .skip(i + 1)
-                    .map(module -> "org.hopproof." + module + "..")
-                    .toArray(String[]::new);
-            noClasses()
-                    .that()
-                    .resideInAPackage("org.hopproof." + MODULES.get(i) + "..")
-                    .should()
-                    .dependOnClassesThat()
-                    .resideInAnyPackage(laterPackages)
-                    .check(CLASSES);
+    void moduleDependsOnlyOnEarlierModules() throws IOException {
+        List<String> modules = findInPom(ROOT, MODULE_ELEMENT);
+        assertThat(modules)
+                .containsSubsequence("core", "net", "log", "node", "formats", "client", "router", "http", "daemon");
+        for (int i = 0; i < modules.size(); i++) {
+            assertThat(findInPom(ROOT.resolve(modules.get(i)), DEPENDENCY_ELEMENT))
+                    .isSubsetOf(modules.subList(0, i + 1));
         }
+    }
+
+    @Test
+    void gatewayPackagesHaveNoCycle() {
+        slices().matching("org.hopproof.gateway.(**)").should().beFreeOfCycles().check(CLASSES);
+    }
+
+    @Test
+    void formatsAndClientDoNotDependOnTheNode() {
+        noClasses()
+                .that()
+                .resideInAnyPackage(
+                        "org.hopproof.gateway.bgp.message..",
+                        "org.hopproof.gateway.client..",
+                        "org.hopproof.gateway.evidence..",
+                        "org.hopproof.gateway.format..",
+                        "org.hopproof.gateway.input..",
+                        "org.hopproof.gateway.mrt..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("org.hopproof.node..")
+                .check(CLASSES);
     }
 
     @Test

@@ -6,7 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
-import org.hopproof.gateway.stream.ClientProfile;
+import org.hopproof.gateway.client.ClientProfile;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.node.store.Access;
 import org.hopproof.node.store.Credentials;

@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.regex.Pattern;
 import org.hopproof.cli.TargetOptions;
 import org.hopproof.core.BadInputException;
-import org.hopproof.gateway.format.TokenConfig;
+import org.hopproof.gateway.router.TokenConfig;
 import org.hopproof.net.DurableFiles;
 import org.hopproof.net.Json;
 import org.hopproof.node.budget.Budget;

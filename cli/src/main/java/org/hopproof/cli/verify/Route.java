@@ -1,7 +1,7 @@
 package org.hopproof.cli.verify;
 
 import org.hopproof.core.verdict.Result;
-import org.hopproof.gateway.stream.VerifyClient;
+import org.hopproof.gateway.client.VerifyClient;
 import org.jspecify.annotations.Nullable;
 
 /** One route of {@code verify}'s input. {@code number} is its line or MRT record, or 0 for the command line. */

@@ -17,7 +17,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
-import org.hopproof.gateway.stream.VerifyClient;
+import org.hopproof.gateway.client.VerifyClient;
 
 /**
  * Verifies routes in batches and delivers them in input order on a second thread. A fixed number of batches is in

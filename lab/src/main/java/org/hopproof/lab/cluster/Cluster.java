@@ -1,6 +1,6 @@
 package org.hopproof.lab.cluster;
 
-import org.hopproof.gateway.stream.ClientProfile;
+import org.hopproof.gateway.client.ClientProfile;
 import org.hopproof.lab.topology.Topology;
 
 /** A running federation as a load generator sees it: a {@link Lab}, or one machine of a deployment. Thread-safe. */

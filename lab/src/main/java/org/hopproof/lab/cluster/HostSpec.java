@@ -6,7 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import org.hopproof.core.crypto.Sha256;
 import org.hopproof.core.policy.Policy;
-import org.hopproof.gateway.stream.ClientProfile;
+import org.hopproof.gateway.client.ClientProfile;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.net.Address;
 import org.hopproof.net.Fingerprint;

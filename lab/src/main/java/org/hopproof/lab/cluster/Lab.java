@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
-import org.hopproof.gateway.stream.ClientProfile;
+import org.hopproof.gateway.client.ClientProfile;
 import org.hopproof.lab.cluster.ProcessStatus.State;
 import org.hopproof.lab.topology.Topology;
 import org.hopproof.lab.topology.TopologyFiles;

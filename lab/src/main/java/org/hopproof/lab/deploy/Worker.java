@@ -5,7 +5,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.TreeSet;
 import org.hopproof.core.BadInputException;
-import org.hopproof.gateway.stream.ClientProfile;
+import org.hopproof.gateway.client.ClientProfile;
 import org.hopproof.lab.bench.Bench;
 import org.hopproof.lab.bench.BenchParameters;
 import org.hopproof.lab.cluster.Cluster;

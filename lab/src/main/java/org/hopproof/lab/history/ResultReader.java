@@ -16,8 +16,8 @@ import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipException;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.verdict.Result;
-import org.hopproof.gateway.stream.ResultCodec;
-import org.hopproof.gateway.stream.UpdateCodec;
+import org.hopproof.gateway.client.ResultCodec;
+import org.hopproof.gateway.client.UpdateCodec;
 import org.hopproof.log.directory.Binary;
 import org.jspecify.annotations.Nullable;
 

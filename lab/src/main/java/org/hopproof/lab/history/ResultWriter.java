@@ -18,8 +18,8 @@ import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Result;
-import org.hopproof.gateway.stream.ResultCodec;
-import org.hopproof.gateway.stream.UpdateCodec;
+import org.hopproof.gateway.client.ResultCodec;
+import org.hopproof.gateway.client.UpdateCodec;
 import org.hopproof.lab.workload.Workload;
 import org.jspecify.annotations.Nullable;
 

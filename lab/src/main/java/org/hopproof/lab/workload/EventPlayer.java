@@ -19,10 +19,10 @@ import java.util.concurrent.TimeUnit;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.Labels;
 import org.hopproof.core.path.Asn;
+import org.hopproof.gateway.client.ClientProfile;
 import org.hopproof.gateway.format.PolicyChange;
 import org.hopproof.gateway.format.PolicyList;
 import org.hopproof.gateway.http.ApiClient;
-import org.hopproof.gateway.stream.ClientProfile;
 import org.hopproof.lab.workload.ReplayEvent.Change;
 import org.hopproof.lab.workload.ReplayEvent.Fault;
 

@@ -7,8 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Result;
-import org.hopproof.gateway.stream.ResultCodec;
-import org.hopproof.gateway.stream.UpdateCodec;
+import org.hopproof.gateway.client.ResultCodec;
+import org.hopproof.gateway.client.UpdateCodec;
 
 /**
  * Millions of updates or results in their wire form, outside the heap, where they cause no GC pause. One thread adds them; afterwards any

@@ -1,7 +1,7 @@
 package org.hopproof.lab.workload;
 
 import org.hopproof.core.BadInputException;
-import org.hopproof.gateway.stream.ClientProfile;
+import org.hopproof.gateway.client.ClientProfile;
 import org.hopproof.lab.cluster.Lab;
 import org.jspecify.annotations.Nullable;
 

@@ -7,7 +7,7 @@ import org.hopproof.core.path.Asn;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
-import org.hopproof.gateway.stream.StreamSession;
+import org.hopproof.gateway.client.StreamSession;
 import org.hopproof.lab.workload.Workload.Operation;
 
 /** One driver thread's share of one run. It sends each update when it is due, whether or not results are coming. */

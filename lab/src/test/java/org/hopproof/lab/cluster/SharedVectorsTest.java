@@ -21,7 +21,7 @@ import org.hopproof.core.path.Update;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
-import org.hopproof.gateway.stream.VerifyClient;
+import org.hopproof.gateway.client.VerifyClient;
 import org.hopproof.lab.topology.Topology;
 import org.hopproof.net.Json;
 import org.junit.jupiter.api.Test;

@@ -1,0 +1,132 @@
+package org.hopproof.gateway.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.hopproof.core.crypto.Sha256.INT;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.handler.codec.CorruptedFrameException;
+import java.util.ArrayList;
+import java.util.List;
+import org.hopproof.core.verdict.Evidence;
+import org.hopproof.core.verdict.HopType;
+import org.hopproof.core.verdict.Reason;
+import org.hopproof.core.verdict.Result;
+import org.hopproof.core.verdict.Verdict;
+
+/** The wire form of a {@link Result}. Neither direction allocates unless there is a detail text or evidence. */
+public final class ResultCodec {
+    private static final int HEAD_LENGTH = 6;
+    private static final int HOP_LENGTH = 9;
+    private static final int DETAIL_FLAG = 1;
+    private static final int EVIDENCE_FLAG = 2;
+    private static final int MAX_DETAIL_CHARACTERS = 1024;
+    private static final Verdict[] VERDICTS = Verdict.values();
+    private static final Reason[] REASONS = Reason.values();
+    private static final int HOP_CODE_LIMIT = HopType.values().length << 4;
+
+    private ResultCodec() {}
+
+    public static void writeResult(ByteBuf output, Result result) {
+        String detail = result.detail;
+        int flags = (detail == null ? 0 : DETAIL_FLAG) | (result.evidence.isEmpty() ? 0 : EVIDENCE_FLAG);
+        int hopCount = result.hopCount;
+        byte[] bytes = StagingArray.getArray(HEAD_LENGTH + Integer.BYTES + (Integer.BYTES + HOP_LENGTH) * hopCount);
+        INT.set(
+                bytes,
+                0,
+                result.verdict.ordinal() << 24
+                        | result.reason.ordinal() << 16
+                        | result.rampCheck.ordinal() << 8
+                        | flags);
+        bytes[4] = (byte) (hopCount >> 8);
+        bytes[5] = (byte) hopCount;
+        int offset = StagingArray.putInts(bytes, HEAD_LENGTH, result.asns, hopCount == 0 ? 0 : hopCount + 1);
+        for (int hop = 0; hop < hopCount; hop++, offset += HOP_LENGTH) {
+            // An epoch without an answer is undefined in the reused result, and is sent as 0.
+            byte code = result.hopCodes[hop];
+            bytes[offset] = code;
+            INT.set(bytes, offset + 1, (code & 0x3) == 0 ? 0 : result.getSenderEpoch(hop));
+            INT.set(bytes, offset + 5, (code & 0xC) == 0 ? 0 : result.getReceiverEpoch(hop));
+        }
+        output.writeBytes(bytes, 0, offset);
+        if (detail != null) {
+            writeBlock(
+                    output,
+                    detail.substring(0, Math.min(detail.length(), MAX_DETAIL_CHARACTERS))
+                            .getBytes(UTF_8));
+        }
+        if (!result.evidence.isEmpty()) {
+            writeEvidence(output, result.evidence);
+        }
+    }
+
+    private static void writeEvidence(ByteBuf output, List<Evidence> proofs) {
+        output.writeShort(proofs.size());
+        for (Evidence proof : proofs) {
+            byte[] peerKey = proof.peerKey();
+            output.writeInt(proof.asn()).writeInt(proof.epoch()).writeInt(proof.subject());
+            writeBlock(output, proof.opening());
+            writeBlock(output, peerKey == null ? new byte[0] : peerKey);
+        }
+    }
+
+    private static void writeBlock(ByteBuf output, byte[] block) {
+        output.writeShort(block.length).writeBytes(block);
+    }
+
+    /** Decodes the bytes from the reader index to {@code end}; throws a runtime exception if they are malformed. */
+    public static void readResult(ByteBuf input, int end, Result result) {
+        int head = input.readInt();
+        int hopCount = input.readUnsignedShort();
+        result.reset(hopCount);
+        result.verdict = decodeConstant(VERDICTS, "verdict", head >>> 24);
+        result.reason = decodeConstant(REASONS, "reason", head >> 16 & 0xFF);
+        result.rampCheck = decodeConstant(VERDICTS, "ramp_check", head >> 8 & 0xFF);
+        for (int index = 0; hopCount > 0 && index <= hopCount; index++) {
+            result.asns[index] = input.readInt();
+        }
+        for (int hop = 0; hop < hopCount; hop++) {
+            int code = input.readUnsignedByte();
+            if (code >= HOP_CODE_LIMIT) {
+                throw new CorruptedFrameException("hop type " + (code >> 4) + " is undefined");
+            }
+            result.hopCodes[hop] = (byte) code;
+            result.epochs[2 * hop] = input.readInt();
+            result.epochs[2 * hop + 1] = input.readInt();
+        }
+        if ((head & DETAIL_FLAG) != 0) {
+            result.detail = new String(readBlock(input), UTF_8);
+        }
+        if ((head & EVIDENCE_FLAG) != 0) {
+            result.evidence = readEvidence(input);
+        }
+        if (input.readerIndex() != end) {
+            throw new CorruptedFrameException("a result does not end where its frame ends");
+        }
+    }
+
+    private static <E> E decodeConstant(E[] constants, String field, int value) {
+        if (value >= constants.length) {
+            throw new CorruptedFrameException(field + " " + value + " is undefined");
+        }
+        return constants[value];
+    }
+
+    private static List<Evidence> readEvidence(ByteBuf input) {
+        List<Evidence> proofs = new ArrayList<>();
+        for (int count = input.readUnsignedShort(); count > 0; count--) {
+            int asn = input.readInt();
+            int epoch = input.readInt();
+            int subject = input.readInt();
+            byte[] opening = readBlock(input);
+            byte[] peerKey = readBlock(input);
+            proofs.add(new Evidence(asn, epoch, subject, opening, peerKey.length == 0 ? null : peerKey));
+        }
+        return proofs;
+    }
+
+    private static byte[] readBlock(ByteBuf input) {
+        return ByteBufUtil.getBytes(input.readSlice(input.readUnsignedShort()));
+    }
+}

@@ -1,0 +1,33 @@
+package org.hopproof.gateway.client;
+
+import io.netty.util.concurrent.FastThreadLocal;
+import org.hopproof.core.crypto.Sha256;
+
+/**
+ * A thread's array for the variable part of one message. Each call on a {@code ByteBuf} is virtual and checked, so
+ * one bulk copy through this array is several times faster than a call for each field.
+ */
+final class StagingArray {
+    private static final int INITIAL_LENGTH = 1024;
+    private static final FastThreadLocal<byte[]> ARRAY = new FastThreadLocal<>();
+
+    private StagingArray() {}
+
+    /** Returns an array of at least {@code length} bytes, which is valid until this thread's next call. */
+    static byte[] getArray(int length) {
+        byte[] array = ARRAY.get();
+        if (array == null || array.length < length) {
+            array = new byte[Math.max(length, INITIAL_LENGTH)];
+            ARRAY.set(array);
+        }
+        return array;
+    }
+
+    /** Writes the first {@code count} of {@code values}, big-endian, and returns the offset after them. */
+    static int putInts(byte[] array, int offset, int[] values, int count) {
+        for (int index = 0; index < count; index++) {
+            Sha256.INT.set(array, offset + Integer.BYTES * index, values[index]);
+        }
+        return offset + Integer.BYTES * count;
+    }
+}

@@ -1,0 +1,317 @@
+package org.hopproof.gateway.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.CorruptedFrameException;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.hopproof.core.path.Update;
+import org.hopproof.core.verdict.Reason;
+import org.hopproof.core.verdict.Result;
+import org.hopproof.net.Address;
+import org.hopproof.net.Fingerprint;
+import org.hopproof.net.PinnedTls;
+import org.hopproof.net.Transport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One connection to a host's stream listener, shared by any number of sessions. It does not allocate per request.
+ * Requests made during one event loop task are sent together when the task ends.
+ *
+ * <p>Every request gets exactly one result. The client itself refuses a request as {@code unreachable} once the
+ * connection has ended, as {@code timeout} when the node does not reply, and as {@code overloaded} when the node does
+ * not read. It never reconnects.
+ *
+ * <p>The constructor and every method must be called on one event loop. {@link VerifyClient} is the thread-safe facade.
+ */
+public final class StreamClient {
+    private static final int TICK_MILLIS = 50;
+    private static final int MIN_SILENCE_TICKS = 10_000 / TICK_MILLIS;
+    private static final int WRITE_THRESHOLD_BYTES = 32 * 1024;
+    private static final int MAX_UNSENT_BYTES = 8 * 1024 * 1024;
+
+    private final Address address;
+    private final Channel channel;
+    private final Future<?> ticker;
+    private final int timeoutTicks;
+    private final Int2ObjectOpenHashMap<StreamSession> sessions = new Int2ObjectOpenHashMap<>();
+    private final PendingRequests pending = new PendingRequests();
+    private final Runnable flushTask = this::runScheduledFlush;
+    private final Result timedOut;
+    private final Result overloaded;
+    private @Nullable Result disconnected;
+    private @Nullable ByteBuf output;
+    private boolean isSecured;
+    private boolean isFlushScheduled;
+    private int nextSessionId;
+
+    /** Time is counted in ticks, so that a pause of this process does not expire results that wait in the socket. */
+    private int tick;
+
+    private int lastReadTick;
+
+    /** Starts connecting. {@code timeout} bounds the wait for each result, the connection's set-up included. */
+    public StreamClient(
+            Transport transport, EventLoop eventLoop, Address address, Fingerprint hostFingerprint, Duration timeout) {
+        this.address = address;
+        timeoutTicks = (int) (timeout.toMillis() / TICK_MILLIS) + 1;
+        timedOut = Result.refuse(Reason.TIMEOUT, "no result from " + address + " in " + timeout.toMillis() + " ms");
+        overloaded = Result.refuse(Reason.OVERLOADED, "the send queue to " + address + " is full");
+        SslContext tls = PinnedTls.createClientContext(null, hostFingerprint::equals);
+        ChannelFuture connected = transport.connect(eventLoop, address, created -> {
+            created.config().setWriteBufferWaterMark(new WriteBufferWaterMark(MAX_UNSENT_BYTES / 2, MAX_UNSENT_BYTES));
+            created.pipeline().addLast(tls.newHandler(created.alloc()), new ReplyDecoder());
+        });
+        channel = connected.channel();
+        ticker = eventLoop.scheduleWithFixedDelay(this::advanceTick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+        Frames.writeGreeting(getOutput(), Frames.HELLO);
+        connected.addListener(future -> {
+            if (!future.isSuccess()) {
+                disconnect(future.cause());
+            }
+        });
+    }
+
+    /** Opens a session as network {@code asn}. */
+    public StreamSession openSession(int asn, String credential, StreamListener listener) {
+        StreamSession session = new StreamSession(this, nextSessionId++, listener);
+        if (disconnected != null) {
+            session.opened.completeExceptionally(new IOException(disconnected.detail));
+            return session;
+        }
+        sessions.put(session.id, session);
+        ByteBuf buffer = getOutput();
+        int start = Frames.beginFrame(buffer);
+        buffer.writeInt(session.id).writeInt(asn).writeCharSequence(credential, UTF_8);
+        Frames.endFrame(buffer, start, Frames.OPEN);
+        return session;
+    }
+
+    public boolean isClosed() {
+        return disconnected != null;
+    }
+
+    /** Ends the connection and refuses the requests that have no result. */
+    public void close() {
+        disconnect("the client closed the connection");
+    }
+
+    void sendRequest(StreamSession session, int type, long tag, long routeId, Update update, boolean withEvidence) {
+        Result refusal = findRefusal(session, update);
+        if (refusal != null) {
+            if (type == Frames.ANNOUNCE) {
+                // The route that this one replaces must not stay watched.
+                sendWithdraw(session, routeId);
+            }
+            session.listener.onResult(tag, refusal);
+            return;
+        }
+        ByteBuf buffer = getOutput();
+        int start = Frames.beginFrame(buffer);
+        buffer.writeInt(session.id).writeInt(pending.addRequest(session, tag, tick));
+        if (type == Frames.ANNOUNCE) {
+            buffer.writeLong(routeId);
+        }
+        UpdateCodec.writeUpdate(buffer, update, withEvidence);
+        Frames.endFrame(buffer, start, type);
+        if (buffer.writerIndex() >= WRITE_THRESHOLD_BYTES) {
+            flushOutput();
+        }
+    }
+
+    private @Nullable Result findRefusal(StreamSession session, Update update) {
+        if (disconnected != null) {
+            return disconnected;
+        }
+        if (session.refusal != null) {
+            return session.refusal;
+        }
+        String problem = UpdateCodec.checkSize(update);
+        if (problem != null) {
+            return Result.refuse(Reason.MALFORMED_PATH, problem);
+        }
+        return pending.isFull() || (isSecured && !channel.isWritable()) ? overloaded : null;
+    }
+
+    void sendWithdraw(StreamSession session, long routeId) {
+        if (disconnected == null && session.refusal == null) {
+            ByteBuf buffer = getOutput();
+            Frames.writeHeader(buffer, Frames.WITHDRAW, 12);
+            buffer.writeInt(session.id).writeLong(routeId);
+        }
+    }
+
+    void closeSession(StreamSession session) {
+        if (sessions.containsKey(session.id)) {
+            ByteBuf buffer = getOutput();
+            Frames.writeHeader(buffer, Frames.CLOSE, 4);
+            buffer.writeInt(session.id);
+            endSession(session, "the session is closed");
+        }
+    }
+
+    private void endSession(StreamSession session, String cause) {
+        sessions.remove(session.id);
+        session.refusal = Result.refuse(Reason.UNREACHABLE, cause);
+        session.opened.completeExceptionally(new IOException(cause));
+        pending.completeSession(session, session.refusal);
+    }
+
+    private ByteBuf getOutput() {
+        if (output == null) {
+            output = channel.alloc().ioBuffer(2048);
+        }
+        if (!isFlushScheduled) {
+            isFlushScheduled = true;
+            channel.eventLoop().execute(flushTask);
+        }
+        return output;
+    }
+
+    private void runScheduledFlush() {
+        isFlushScheduled = false;
+        flushOutput();
+    }
+
+    private void flushOutput() {
+        ByteBuf buffer = output;
+        if (buffer != null && isSecured) {
+            output = null;
+            channel.writeAndFlush(buffer, channel.voidPromise());
+        }
+    }
+
+    private void advanceTick() {
+        tick++;
+        pending.completeUntilTick(tick - timeoutTicks, timedOut);
+        int silenceTicks = Math.max(MIN_SILENCE_TICKS, timeoutTicks);
+        if (tick - lastReadTick > silenceTicks) {
+            disconnect("nothing was received for " + silenceTicks * TICK_MILLIS / 1000 + " s");
+        }
+    }
+
+    private void disconnect(Throwable failure) {
+        Throwable root = failure;
+        while (root.getCause() != null) {
+            root = root.getCause();
+        }
+        disconnect(root.getMessage() == null ? root.getClass().getSimpleName() : root.getMessage());
+    }
+
+    private void disconnect(String cause) {
+        if (disconnected != null) {
+            return;
+        }
+        String message = "cannot reach the node at " + address + ": " + cause;
+        disconnected = Result.refuse(Reason.UNREACHABLE, message);
+        ticker.cancel(false);
+        channel.close();
+        if (output != null) {
+            output.release();
+            output = null;
+        }
+        List<StreamSession> lost = List.copyOf(sessions.values());
+        sessions.clear();
+        IOException failure = new IOException(message);
+        lost.forEach(session -> session.opened.completeExceptionally(failure));
+        pending.completeUntilTick(tick, disconnected);
+        lost.forEach(session -> session.listener.onSessionLost(message));
+    }
+
+    private final class ReplyDecoder extends ByteToMessageDecoder {
+        private final Result result = new Result();
+
+        @Override
+        protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
+            lastReadTick = tick;
+            while (disconnected == null && input.readableBytes() >= Frames.HEADER_LENGTH) {
+                int header = input.getInt(input.readerIndex());
+                int end = input.readerIndex() + Frames.HEADER_LENGTH + Frames.getBodyLength(header);
+                if (end > input.writerIndex()) {
+                    return;
+                }
+                handleFrame(Frames.getType(header), input.skipBytes(Frames.HEADER_LENGTH), end);
+                input.readerIndex(end);
+            }
+        }
+
+        private void handleFrame(int type, ByteBuf input, int end) {
+            switch (type) {
+                case Frames.RESULT -> {
+                    int requestId = input.skipBytes(4).readInt();
+                    ResultCodec.readResult(input, end, result);
+                    pending.completeRequest(requestId, result);
+                }
+                case Frames.ROUTE_RESULT, Frames.VERDICT_CHANGE -> handleRouteFrame(type, input, end);
+                case Frames.OPENED, Frames.DENIED -> handleOpenReply(type, input, end);
+                case Frames.WELCOME -> Frames.checkGreeting(input, input.readerIndex(), end - input.readerIndex());
+                case Frames.ERROR -> disconnect(readText(input, end));
+                case Frames.HEARTBEAT -> {}
+                default -> throw new CorruptedFrameException("frame type " + type + " is undefined");
+            }
+        }
+
+        private void handleRouteFrame(int type, ByteBuf input, int end) {
+            int sessionId = input.readInt();
+            int requestId = type == Frames.ROUTE_RESULT ? input.readInt() : 0;
+            long routeId = input.readLong();
+            ResultCodec.readResult(input, end, result);
+            // The result of an announce that has timed out here still describes a watched route.
+            if (type == Frames.VERDICT_CHANGE || !pending.completeRequest(requestId, result)) {
+                StreamSession session = sessions.get(sessionId);
+                if (session != null) {
+                    session.listener.onVerdictChange(routeId, result);
+                }
+            }
+        }
+
+        private void handleOpenReply(int type, ByteBuf input, int end) {
+            StreamSession session = sessions.get(input.readInt());
+            if (session != null && type == Frames.OPENED) {
+                session.opened.complete(null);
+            } else if (session != null) {
+                endSession(session, address + ": " + readText(input, end));
+            }
+        }
+
+        private static String readText(ByteBuf input, int end) {
+            return input.toString(input.readerIndex(), end - input.readerIndex(), UTF_8);
+        }
+
+        @Override
+        public void userEventTriggered(ChannelHandlerContext context, Object event) {
+            if (event instanceof SslHandshakeCompletionEvent handshake) {
+                isSecured = handshake.isSuccess();
+                if (isSecured) {
+                    flushOutput();
+                } else {
+                    disconnect(handshake.cause());
+                }
+            }
+        }
+
+        @Override
+        public void channelInactive(ChannelHandlerContext context) throws Exception {
+            super.channelInactive(context);
+            disconnect("the connection was closed");
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            disconnect(cause);
+        }
+    }
+}

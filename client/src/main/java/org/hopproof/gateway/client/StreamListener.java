@@ -1,0 +1,16 @@
+package org.hopproof.gateway.client;
+
+import org.hopproof.core.verdict.Result;
+
+/** Receives one session's results on the client's event loop. It must not block. The result is reused after a call. */
+@FunctionalInterface
+public interface StreamListener {
+    /** Called exactly once for each verify and each announce, with the {@code tag} that the request was given. */
+    void onResult(long tag, Result result);
+
+    /** Reports a new verdict for the route of the latest announce of {@code routeId} that has had its result. */
+    default void onVerdictChange(long routeId, Result result) {}
+
+    /** Reports that the connection ended, so that the session's routes are no longer watched. */
+    default void onSessionLost(String cause) {}
+}

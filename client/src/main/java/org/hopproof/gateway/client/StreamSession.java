@@ -1,0 +1,52 @@
+package org.hopproof.gateway.client;
+
+import java.util.concurrent.CompletableFuture;
+import org.hopproof.core.path.Update;
+import org.hopproof.core.verdict.Result;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One network's requests and watched routes on a {@link StreamClient}. Every method but {@link #whenOpen} must be
+ * called on the client's event loop. Requests may be sent before the session is open. The update is not retained.
+ */
+public final class StreamSession {
+    final int id;
+    final StreamListener listener;
+    final CompletableFuture<Void> opened = new CompletableFuture<>();
+
+    /** The result of every request once the session is closed or denied. */
+    @Nullable
+    Result refusal;
+
+    private final StreamClient client;
+
+    StreamSession(StreamClient client, int id, StreamListener listener) {
+        this.client = client;
+        this.id = id;
+        this.listener = listener;
+    }
+
+    /** Completes when the node accepts the credential; fails with an IOException if it is denied or unreachable. */
+    public CompletableFuture<Void> whenOpen() {
+        return opened;
+    }
+
+    /** Verifies one path. With {@code withEvidence} the result carries its proofs. */
+    public void verify(long tag, Update update, boolean withEvidence) {
+        client.sendRequest(this, Frames.VERIFY, tag, 0, update, withEvidence);
+    }
+
+    /** Verifies a route and watches it, replacing any route with the same {@code routeId}. */
+    public void announce(long tag, long routeId, Update update) {
+        client.sendRequest(this, Frames.ANNOUNCE, tag, routeId, update, false);
+    }
+
+    public void withdraw(long routeId) {
+        client.sendWithdraw(this, routeId);
+    }
+
+    /** Drops the watched routes. Requests without a result are refused. */
+    public void close() {
+        client.closeSession(this);
+    }
+}

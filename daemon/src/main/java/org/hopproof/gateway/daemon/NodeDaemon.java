@@ -1,0 +1,196 @@
+package org.hopproof.gateway.daemon;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.hopproof.core.BadInputException;
+import org.hopproof.core.path.Asn;
+import org.hopproof.gateway.bgp.BgpSettings;
+import org.hopproof.gateway.bgp.BgpSpeaker;
+import org.hopproof.gateway.bmp.BmpListener;
+import org.hopproof.gateway.bmp.BmpSettings;
+import org.hopproof.gateway.client.ClientProfile;
+import org.hopproof.gateway.http.HttpServer;
+import org.hopproof.gateway.http.HttpSettings;
+import org.hopproof.gateway.stream.StreamServer;
+import org.hopproof.log.client.LogClient;
+import org.hopproof.log.client.RemoteLogClient;
+import org.hopproof.log.directory.Federation;
+import org.hopproof.log.directory.NetworkKeys;
+import org.hopproof.net.Environment;
+import org.hopproof.net.Identity;
+import org.hopproof.net.Transport;
+import org.hopproof.node.host.Host;
+import org.hopproof.node.host.HostSettings;
+import org.hopproof.node.host.Node;
+import org.hopproof.node.store.NodeStore;
+import org.hopproof.node.store.StoredNetwork;
+import org.hopproof.node.verifier.Verifier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A {@link Host} with its listeners for routers and operators: what {@code hopproof node} runs. Thread-safe. */
+public final class NodeDaemon implements Closeable {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeDaemon.class);
+
+    /** Splitting and encrypting costs a small part of verifying, so one stream loop serves several verifier loops. */
+    private static final int VERIFIER_LOOPS_PER_STREAM_LOOP = 4;
+
+    /** In the order of closing. */
+    private final Deque<AutoCloseable> resources;
+
+    private final Host host;
+    private final StreamServer streamServer;
+    private final HttpServer httpServer;
+
+    private NodeDaemon(
+            NodeConfig config,
+            Identity identity,
+            LogClient logClient,
+            Environment environment,
+            Deque<AutoCloseable> resources)
+            throws IOException {
+        this.resources = resources;
+        int threadCount = config.resolveThreadCount();
+        HostSettings settings = new HostSettings(
+                config.resolvePath(config.dataDirectory),
+                identity,
+                config.peerListen,
+                config.peerAddress,
+                threadCount,
+                config.budget,
+                config.verifier);
+        WarmUp warmUp = new WarmUp(config, environment);
+        resources.push(warmUp);
+        host = Host.start(settings, logClient, environment, warmUp::start);
+        resources.push(host);
+        Transport streamTransport = Transport.createPaced(
+                "stream", Math.max(1, threadCount / VERIFIER_LOOPS_PER_STREAM_LOOP), environment.interceptor());
+        resources.push(streamTransport);
+        streamServer = StreamServer.start(streamTransport, config.streamListen, identity, new HostAuthenticator(host));
+        resources.push(streamServer);
+        httpServer = HttpServer.start(resolveHttpSettings(config), host);
+        resources.push(httpServer);
+        for (BgpSettings bgp : config.bgp) {
+            resources.push(BgpSpeaker.start(bgp, getVerifier("bgp", bgp.asn())));
+        }
+        for (BmpSettings bmp : config.bmp) {
+            resources.push(BmpListener.start(bmp, getVerifier("bmp", bmp.asn())));
+        }
+    }
+
+    /** Opens every listener and returns without waiting for the log. A failed start leaves nothing open. */
+    public static NodeDaemon start(NodeConfig config, Environment environment) throws IOException {
+        Path dataDirectory = config.resolvePath(config.dataDirectory);
+        Federation federation = Federation.load(config.resolvePath(config.federationFile));
+        Map<Integer, NetworkKeys> keys;
+        try (NodeStore store = NodeStore.open(dataDirectory)) {
+            keys = store.loadNetworks().stream().collect(Collectors.toMap(StoredNetwork::asn, StoredNetwork::keys));
+        }
+        Path identityFile = dataDirectory.resolve(NodeConfig.IDENTITY_FILE_NAME);
+        if (!Files.exists(identityFile)) {
+            throw new BadInputException(identityFile + " does not exist; restore the host key from a backup");
+        }
+        Identity identity = Identity.load(identityFile);
+        return start(
+                config,
+                identity,
+                RemoteLogClient.createForHost(federation, identity, keys, environment)
+                        .updateFederationFile(config.resolvePath(config.federationFile)),
+                environment);
+    }
+
+    /** Starts with the given key and log, and takes ownership of {@code logClient}. */
+    public static NodeDaemon start(NodeConfig config, Identity identity, LogClient logClient, Environment environment)
+            throws IOException {
+        Deque<AutoCloseable> resources = new ArrayDeque<>();
+        resources.push(logClient);
+        try {
+            return new NodeDaemon(config, identity, logClient, environment, resources);
+        } catch (IOException | RuntimeException e) {
+            closeResources(resources);
+            throw e;
+        }
+    }
+
+    private static HttpSettings resolveHttpSettings(NodeConfig config) {
+        HttpSettings http = config.http;
+        if (http.certificateFile() == null || http.keyFile() == null) {
+            return http;
+        }
+        return new HttpSettings(
+                http.listen(),
+                config.resolvePath(http.certificateFile()).toString(),
+                config.resolvePath(http.keyFile()).toString(),
+                http.hostNames());
+    }
+
+    private record HostAuthenticator(Host host) implements StreamServer.Authenticator {
+        @Override
+        public @Nullable Verifier findVerifier(int asn, String credential) {
+            Node node = host.findNode(asn);
+            return node != null && node.authenticate(credential) != null ? node.getVerifier() : null;
+        }
+
+        @Override
+        public long getCredentialVersion() {
+            return host.getProvers().getCredentialVersion();
+        }
+    }
+
+    private Verifier getVerifier(String table, long asn) {
+        Node node = host.findNode(Asn.fromLong(asn));
+        if (node == null) {
+            throw new BadInputException("[[" + table + "]] asn " + asn + " is not a network of this host");
+        }
+        return node.getVerifier();
+    }
+
+    /** Completes when the host is ready and the warm-up has ended. Requests are served before that, more slowly. */
+    public CompletableFuture<Void> whenReady() {
+        return host.whenReady();
+    }
+
+    public Host getHost() {
+        return host;
+    }
+
+    /** Returns a profile with the addresses that the listeners are bound to. */
+    public ClientProfile createProfile(int asn, String credential) {
+        return new ClientProfile(
+                asn,
+                streamServer.getAddress(),
+                httpServer.getAddress(),
+                host.getIdentity().getFingerprint(),
+                credential);
+    }
+
+    /** Describes the listeners, for a log line. */
+    public String describeListeners() {
+        return "questions on " + host.getPeerAddress() + ", stream on " + streamServer.getAddress() + ", HTTP on "
+                + httpServer.getAddress();
+    }
+
+    /** Closes the listeners first and the store last. Everything that was acknowledged is already on disk. */
+    @Override
+    public synchronized void close() {
+        closeResources(resources);
+    }
+
+    private static void closeResources(Deque<AutoCloseable> resources) {
+        while (!resources.isEmpty()) {
+            try {
+                resources.pop().close();
+            } catch (Exception e) {
+                LOG.warn("a part of the node failed to close", e);
+            }
+        }
+    }
+}
