@@ -1,8 +1,10 @@
 package org.hopproof.cli.bench;
 
 import java.util.List;
+import org.hopproof.cli.LinkTokenOption;
 import org.hopproof.lab.bench.BenchParameters;
 import org.hopproof.lab.bench.Scenario;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that shape the load of a scenario, in a lab or in a deployment. */
@@ -23,8 +25,8 @@ public final class BenchOptions {
     @Option(names = "--routers", paramLabel = "N", description = "Routers that reset, flood or hold watched routes.")
     private int routerCount;
 
-    @Option(names = "--link-tokens", description = "Attaches the link tokens of each path's routers.")
-    private boolean hasLinkTokens;
+    @Mixin
+    private LinkTokenOption linkTokens;
 
     @Option(names = "--load-threads", paramLabel = "N", description = "Load generator threads (default: cores / 6).")
     private int loadThreadCount;
@@ -42,7 +44,7 @@ public final class BenchOptions {
         parameters.variants = variants == null ? List.of() : variants;
         parameters.durationSeconds = durationSeconds;
         parameters.routerCount = routerCount;
-        parameters.hasLinkTokens = hasLinkTokens;
+        parameters.hasLinkTokens = linkTokens.isEnabled(true);
         parameters.loadThreadCount = loadThreadCount;
         parameters.warmUpSeconds = warmUpSeconds;
         return parameters;

@@ -36,6 +36,7 @@ import org.hopproof.lab.cluster.ExampleTopology;
 import org.hopproof.lab.cluster.Lab;
 import org.hopproof.lab.cluster.LabOptions;
 import org.hopproof.lab.cluster.Polling;
+import org.hopproof.lab.workload.StoredLinkTokens;
 import org.hopproof.net.Json;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -116,10 +117,12 @@ public final class DemoCommand implements Callable<Integer> {
 
         /** Asks again while a change spreads, or after a timeout: these processes skip the warm-up. */
         private Result awaitResult(String subject, Update update, Predicate<Result> isExpected) throws IOException {
+            Update sent = update.copy();
+            new StoredLinkTokens(lab).attachTokens(VERIFIER, sent);
             return Polling.waitForValue(
                     subject,
                     TIMEOUT,
-                    () -> Optional.of(client.verify(lab.getRouterProfile(VERIFIER), update, false)
+                    () -> Optional.of(client.verify(lab.getRouterProfile(VERIFIER), sent, false)
                                     .join())
                             .filter(result -> result.reason != Reason.TIMEOUT && isExpected.test(result)));
         }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.hopproof.cli.LinkTokenOption;
 import org.hopproof.cli.TargetOptions;
 import org.hopproof.core.Labels;
 import org.hopproof.core.verdict.Verdict;
@@ -41,8 +42,8 @@ public final class ReplayCommand implements Callable<Integer> {
             description = "Divides every time and duration. Default: 1.")
     private double speed;
 
-    @Option(names = "--link-tokens", description = "Adds the link tokens that each path's routers would attach.")
-    private boolean withLinkTokens;
+    @Mixin
+    private LinkTokenOption linkTokens;
 
     @Option(names = "--output", required = true, paramLabel = "FILE", description = "Receives one result a line.")
     private Path outputFile;
@@ -55,7 +56,7 @@ public final class ReplayCommand implements Callable<Integer> {
         Lab lab = target.findLab();
         Replay.Summary summary = Replay.runReplay(
                 new ReplayTarget(lab, lab == null ? target.loadProfile() : null),
-                new Replay.Options(updatesFile, eventsFile, outputFile, target.findAsn(), speed, withLinkTokens));
+                new Replay.Options(updatesFile, eventsFile, outputFile, target.findAsn(), speed, linkTokens.isEnabled(lab != null)));
         ObjectNode fields = describeSummary(summary);
         if (isJson) {
             spec.commandLine().getOut().println(fields);

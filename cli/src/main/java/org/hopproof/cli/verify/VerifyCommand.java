@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import org.hopproof.cli.LinkTokenOption;
 import org.hopproof.cli.TargetOptions;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.Labels;
@@ -31,6 +32,8 @@ import org.hopproof.gateway.input.InputRecord;
 import org.hopproof.gateway.input.PathText;
 import org.hopproof.gateway.input.UpdateReader;
 import org.hopproof.lab.cluster.Lab;
+import org.hopproof.lab.workload.LinkTokenSource;
+import org.hopproof.lab.workload.StoredLinkTokens;
 import org.hopproof.net.DurableFiles;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -71,6 +74,9 @@ public final class VerifyCommand implements Callable<Integer> {
             description = "Saves the results with their proofs in a new file, for 'audit --evidence'.")
     private @Nullable Path evidenceFile;
 
+    @Mixin
+    private LinkTokenOption linkTokenOption;
+
     @Option(names = "--json", description = "Prints one JSON result a line.")
     private boolean isJson;
 
@@ -80,6 +86,7 @@ public final class VerifyCommand implements Callable<Integer> {
     private final Int2ObjectMap<ClientProfile> profiles = new Int2ObjectOpenHashMap<>();
     private final long[] verdictCounts = new long[Verdict.values().length];
     private Role role = Role.UNSPECIFIED;
+    private LinkTokenSource linkTokens = LinkTokenSource.NONE;
     private @Nullable Result lastFailure;
 
     @Override
@@ -89,6 +96,10 @@ public final class VerifyCommand implements Callable<Integer> {
         }
         if (roleText != null) {
             role = Labels.parse(Role.class, "--role", roleText);
+        }
+        Lab lab = target.findLab();
+        if (linkTokenOption.isEnabled(lab != null)) {
+            linkTokens = new StoredLinkTokens(requireNonNull(lab));
         }
         if (inputFile == null) {
             Route route = parseArguments();
@@ -112,7 +123,12 @@ public final class VerifyCommand implements Callable<Integer> {
         Update update = new Update();
         PathText.parse(String.join(" ", pathWords), update);
         update.role = role;
-        return new Route(0, new VerifyClient.Request(target.loadProfile(), update));
+        return new Route(0, createRequest(target.loadProfile(), update));
+    }
+
+    private VerifyClient.Request createRequest(ClientProfile profile, Update update) {
+        linkTokens.attachTokens(profile.asn(), update);
+        return new VerifyClient.Request(profile, update);
     }
 
     @FunctionalInterface
@@ -190,7 +206,7 @@ public final class VerifyCommand implements Callable<Integer> {
             if (!profiles.containsKey(asn)) {
                 profiles.put(asn, target.loadProfile(asn));
             }
-            return new Route(record.number, new VerifyClient.Request(profiles.get(asn), update));
+            return new Route(record.number, createRequest(profiles.get(asn), update));
         } catch (BadInputException e) {
             String detail = describeLine(record, String.valueOf(e.getMessage()));
             return new Route(record.number, Result.refuse(Reason.UNREACHABLE, detail));

@@ -42,7 +42,7 @@ public final class BenchParameters {
     /** The threads of the load generator; 0 chooses the number from the machine. */
     public int loadThreadCount;
 
-    public boolean hasLinkTokens;
+    public boolean hasLinkTokens = true;
 
     /** The strategy of the verifiers in a new lab. */
     public Questioning questioning = VerifierSettings.DEFAULT.questioning();

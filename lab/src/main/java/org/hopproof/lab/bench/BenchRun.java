@@ -16,10 +16,13 @@ import java.util.stream.IntStream;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.gateway.http.ApiClient;
 import org.hopproof.lab.cluster.Cluster;
+import org.hopproof.lab.cluster.Lab;
 import org.hopproof.lab.topology.RoutePlanner;
 import org.hopproof.lab.topology.Topology;
 import org.hopproof.lab.topology.TrafficPatterns;
 import org.hopproof.lab.topology.UpdatePlan;
+import org.hopproof.lab.workload.LinkTokenSource;
+import org.hopproof.lab.workload.StoredLinkTokens;
 
 /**
  * What the phases of one scenario share on one load generator. Every worker of a distributed run makes the same
@@ -41,6 +44,7 @@ final class BenchRun {
     final Topology topology;
     final BenchParameters parameters;
     final Bench.ProcessSource processSource;
+    final LinkTokenSource linkTokens;
     final RoutePlanner planner;
     final TrafficPatterns patterns;
     final VerifierPool verifiers;
@@ -56,6 +60,7 @@ final class BenchRun {
         this.processSource = processSource;
         this.parameters = parameters;
         topology = cluster.getTopology();
+        linkTokens = cluster instanceof Lab lab ? new StoredLinkTokens(lab) : cluster::getLinkToken;
         planner = new RoutePlanner(topology, parameters.seed, RoutePlanner.DEFAULT_LEAK_SHARE);
         patterns = new TrafficPatterns(planner);
         verifiers = new VerifierPool(topology, cluster.getHostCount(), planner.createRandom(-1, 1));

@@ -86,7 +86,7 @@ final class LoadSession implements AutoCloseable {
 
     /** Reads every update, so call it before the start time is set. */
     Workload attachLinkTokens(Traffic traffic) {
-        return run.parameters.hasLinkTokens ? new LinkTokenWorkload(traffic, run.cluster::getLinkToken) : traffic;
+        return run.parameters.hasLinkTokens ? new LinkTokenWorkload(traffic, run.linkTokens) : traffic;
     }
 
     LoadDriver getDriver() {

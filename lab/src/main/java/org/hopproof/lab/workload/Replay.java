@@ -4,11 +4,16 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.gateway.client.ClientProfile;
+import org.hopproof.gateway.format.PolicyList;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,7 +51,8 @@ public final class Replay {
             RecordedWorkload recorded =
                     new RecordedWorkload(options.updatesFile(), options.defaultVerifier(), options.speed());
             Workload workload = options.withLinkTokens()
-                    ? new LinkTokenWorkload(recorded, target.requireLab("--link-tokens")::getLinkToken)
+                    ? new LinkTokenWorkload(
+ recorded, new StoredLinkTokens(target.requireLab("--link-tokens"), collectAddedNeighbors(events)))
                     : recorded;
             List<ClientProfile> profiles = IntStream.of(recorded.getDistinctVerifiers())
                     .mapToObj(target::findProfile)
@@ -65,6 +71,22 @@ public final class Replay {
                         player.getFailures());
             }
         }
+    }
+
+    /** The routers at both ends of a link that an event adds get its tokens. */
+    private static Map<Integer, Set<Integer>> collectAddedNeighbors(List<ReplayEvent> events) {
+        Map<Integer, Set<Integer>> neighbors = new HashMap<>();
+        for (ReplayEvent event : events) {
+            if (event instanceof ReplayEvent.Change change) {
+                for (PolicyList list : PolicyList.values()) {
+                    for (int neighbor : change.change().getAdded(list)) {
+                        neighbors.computeIfAbsent(change.asn(), asn -> new HashSet<>()).add(neighbor);
+                        neighbors.computeIfAbsent(neighbor, asn -> new HashSet<>()).add(change.asn());
+                    }
+                }
+            }
+        }
+        return neighbors;
     }
 
     private static void checkOptions(Options options) throws IOException {
