@@ -56,7 +56,13 @@ public final class ReplayCommand implements Callable<Integer> {
         Lab lab = target.findLab();
         Replay.Summary summary = Replay.runReplay(
                 new ReplayTarget(lab, lab == null ? target.loadProfile() : null),
-                new Replay.Options(updatesFile, eventsFile, outputFile, target.findAsn(), speed, linkTokens.isEnabled(lab != null)));
+                new Replay.Options(
+                        updatesFile,
+                        eventsFile,
+                        outputFile,
+                        target.findAsn(),
+                        speed,
+                        linkTokens.isEnabled(lab != null)));
         ObjectNode fields = describeSummary(summary);
         if (isJson) {
             spec.commandLine().getOut().println(fields);

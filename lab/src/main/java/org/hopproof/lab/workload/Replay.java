@@ -52,7 +52,8 @@ public final class Replay {
                     new RecordedWorkload(options.updatesFile(), options.defaultVerifier(), options.speed());
             Workload workload = options.withLinkTokens()
                     ? new LinkTokenWorkload(
- recorded, new StoredLinkTokens(target.requireLab("--link-tokens"), collectAddedNeighbors(events)))
+                            recorded,
+                            new StoredLinkTokens(target.requireLab("--link-tokens"), collectAddedNeighbors(events)))
                     : recorded;
             List<ClientProfile> profiles = IntStream.of(recorded.getDistinctVerifiers())
                     .mapToObj(target::findProfile)
@@ -80,8 +81,12 @@ public final class Replay {
             if (event instanceof ReplayEvent.Change change) {
                 for (PolicyList list : PolicyList.values()) {
                     for (int neighbor : change.change().getAdded(list)) {
-                        neighbors.computeIfAbsent(change.asn(), asn -> new HashSet<>()).add(neighbor);
-                        neighbors.computeIfAbsent(neighbor, asn -> new HashSet<>()).add(change.asn());
+                        neighbors
+                                .computeIfAbsent(change.asn(), asn -> new HashSet<>())
+                                .add(neighbor);
+                        neighbors
+                                .computeIfAbsent(neighbor, asn -> new HashSet<>())
+                                .add(change.asn());
                     }
                 }
             }

@@ -61,7 +61,8 @@ public final class StoredLinkTokens implements LinkTokenSource {
         try (NodeStore store = NodeStore.open(lab.getDataDirectory(hostName))) {
             Int2ObjectMap<Policy> latestPolicies = new Int2ObjectOpenHashMap<>();
             store.loadCommitments()
-                    .forEach(commitment -> latestPolicies.put(commitment.policy().asn(), commitment.policy()));
+                    .forEach(
+                            commitment -> latestPolicies.put(commitment.policy().asn(), commitment.policy()));
             for (StoredNetwork network : store.loadNetworks()) {
                 Policy policy = latestPolicies.getOrDefault(network.asn(), network.initialPolicy());
                 if (policy != null) {
