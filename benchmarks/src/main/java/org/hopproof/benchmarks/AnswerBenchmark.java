@@ -74,7 +74,7 @@ public class AnswerBenchmark extends Microbenchmark implements AnswerWriter {
         question.querier = position + 1;
         question.prover = host.provers[position];
         question.subject = host.subjects[position];
-        question.linkToken = host.tokens[position];
+        question.linkTokens[0] = host.tokens[position];
         question.proverEpoch = 1;
         question.subjectEpoch = 1;
         host.group.handleQuestion(question, this);

@@ -63,14 +63,4 @@ public final class OpeningVerifier {
         hasher.hashPeerKey(key, keyOffset, hash, 0);
         return Arrays.equals(hash, 0, LOCK_LENGTH, lock, lockOffset, lockOffset + LOCK_LENGTH);
     }
-
-    /**
-     * Returns whether X's claim that Y is its peer opens. The lock and the masked key come from X's answer about Y,
-     * and the pad from Y's answer about X to the same querier for the same two epochs.
-     */
-    public boolean verifyPeerClaim(
-            byte[] lock, int lockOffset, byte[] maskedKey, int maskedKeyOffset, byte[] pad, int padOffset) {
-        PeerClaims.applyPad(maskedKey, maskedKeyOffset, pad, padOffset, hash, 0);
-        return verifyPeerKey(lock, lockOffset, hash, 0);
-    }
 }

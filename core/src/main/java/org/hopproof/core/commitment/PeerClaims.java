@@ -4,35 +4,40 @@ import java.nio.ByteBuffer;
 import org.hopproof.core.crypto.Sha256;
 
 /**
- * Computes the peer fields of an answer: the prover's masked peer key, then the pad for the subject's masked key.
+ * Computes the peer fields of an answer: a {@link Release} byte, the prover's masked peer key, and the released value.
  * Not thread-safe: each thread has its own instance.
  *
- * <p>Both ends of a peering hash their pair secret with the querier, both ASNs and both epochs. The first half of
- * the hash masks the key of the end with the lower ASN and the second half masks the other key, so a claim opens
- * only for a querier that both ends answered. For a non-peer, the prover runs the same code on a decoy secret.
+ * <p>Both ends of a peering hash their pair secret with the querier, both ASNs and both epochs. The halves of that hash
+ * are the shares of the lower and the higher ASN, and their XOR is the pad seed. The halves of the seed's hash mask the
+ * two peer keys. For a non-peer, the prover runs the same code on a decoy secret.
  */
 public final class PeerClaims {
+    /** What an answer reveals of the pad seed. Ordinals are wire values. */
+    public enum Release {
+        NONE,
+        /** The prover's share, under {@code open_peerings}. The claims open only with the other end's share. */
+        SHARE,
+        /** The whole seed, and so both pads: the question had a link token. */
+        SEED
+    }
+
     public static final int KEY_LENGTH = 16;
     public static final int SECRET_LENGTH = 32;
 
     /** The pair secret followed by the peer key: all that {@link #writePeerFields} needs about one subject. */
     public static final int CLAIM_LENGTH = SECRET_LENGTH + KEY_LENGTH;
 
-    public static final int MASKED_KEY_OFFSET = 0;
-    public static final int PAD_OFFSET = KEY_LENGTH;
-    public static final int FIELDS_LENGTH = 2 * KEY_LENGTH;
+    public static final int MASKED_KEY_OFFSET = 1;
+    public static final int RELEASED_VALUE_OFFSET = MASKED_KEY_OFFSET + KEY_LENGTH;
+    public static final int FIELDS_LENGTH = RELEASED_VALUE_OFFSET + KEY_LENGTH;
+
+    private static final byte[] ZERO_VALUE = new byte[KEY_LENGTH];
 
     private final Sha256 sha256 = new Sha256();
-    private final byte[] input = new byte[1 + SECRET_LENGTH + 5 * Integer.BYTES];
+    private final byte[] shareInput = new byte[1 + SECRET_LENGTH + 5 * Integer.BYTES];
+    private final byte[] shares = new byte[Sha256.LENGTH];
+    private final byte[] padInput = new byte[1 + KEY_LENGTH];
     private final byte[] pads = new byte[Sha256.LENGTH];
-
-    /** Writes {@code key XOR pad}, which masks a peer key or unmasks it. */
-    public static void applyPad(byte[] key, int keyOffset, byte[] pad, int padOffset, byte[] output, int outputOffset) {
-        for (int i = 0; i < KEY_LENGTH; i += Long.BYTES) {
-            long word = (long) Sha256.LONG.get(key, keyOffset + i) ^ (long) Sha256.LONG.get(pad, padOffset + i);
-            Sha256.LONG.set(output, outputOffset + i, word);
-        }
-    }
 
     /**
      * Returns the secret that replaces the pair secret for a non-peer. It depends on both public agreement keys, as a
@@ -56,24 +61,60 @@ public final class PeerClaims {
             int proverEpoch,
             int subject,
             int subjectEpoch,
+            Release release,
             byte[] fields) {
-        boolean isProverLower = Integer.compareUnsigned(prover, subject) < 0;
+        int ownOffset = getHalfOffset(prover, subject);
         int firstEnd = 1 + SECRET_LENGTH + Integer.BYTES;
         int secondEnd = firstEnd + 2 * Integer.BYTES;
-        input[0] = TreeHasher.PAD_TAG;
-        System.arraycopy(claim, claimOffset, input, 1, SECRET_LENGTH);
-        Sha256.INT.set(input, 1 + SECRET_LENGTH, querier);
-        writeEnd(isProverLower ? firstEnd : secondEnd, prover, proverEpoch);
-        writeEnd(isProverLower ? secondEnd : firstEnd, subject, subjectEpoch);
-        sha256.hash(input, 0, input.length, pads, 0);
+        shareInput[0] = TreeHasher.SHARE_TAG;
+        System.arraycopy(claim, claimOffset, shareInput, 1, SECRET_LENGTH);
+        Sha256.INT.set(shareInput, 1 + SECRET_LENGTH, querier);
+        writeEnd(ownOffset == 0 ? firstEnd : secondEnd, prover, proverEpoch);
+        writeEnd(ownOffset == 0 ? secondEnd : firstEnd, subject, subjectEpoch);
+        sha256.hash(shareInput, 0, shareInput.length, shares, 0);
+        derivePads(shares, 0, shares, KEY_LENGTH);
 
-        int ownPadOffset = isProverLower ? 0 : KEY_LENGTH;
-        applyPad(claim, claimOffset + SECRET_LENGTH, pads, ownPadOffset, fields, MASKED_KEY_OFFSET);
-        System.arraycopy(pads, KEY_LENGTH - ownPadOffset, fields, PAD_OFFSET, KEY_LENGTH);
+        fields[0] = (byte) release.ordinal();
+        applyPad(claim, claimOffset + SECRET_LENGTH, prover, subject, fields, MASKED_KEY_OFFSET);
+        switch (release) {
+            case NONE -> System.arraycopy(ZERO_VALUE, 0, fields, RELEASED_VALUE_OFFSET, KEY_LENGTH);
+            case SHARE -> System.arraycopy(shares, ownOffset, fields, RELEASED_VALUE_OFFSET, KEY_LENGTH);
+            case SEED -> System.arraycopy(padInput, 1, fields, RELEASED_VALUE_OFFSET, KEY_LENGTH);
+        }
+    }
+
+    /** Computes both pads from the pad seed at {@code offset}. */
+    void derivePads(byte[] seed, int offset) {
+        derivePads(seed, offset, ZERO_VALUE, 0);
+    }
+
+    /** Computes both pads from the two shares. */
+    void derivePads(byte[] firstShare, int firstOffset, byte[] secondShare, int secondOffset) {
+        padInput[0] = TreeHasher.PAD_TAG;
+        writeXor(firstShare, firstOffset, secondShare, secondOffset, padInput, 1);
+        sha256.hash(padInput, 0, padInput.length, pads, 0);
+    }
+
+    /** Masks or unmasks the peer key of {@code prover} with the pads that were derived last. */
+    void applyPad(byte[] key, int keyOffset, int prover, int subject, byte[] output, int outputOffset) {
+        writeXor(key, keyOffset, pads, getHalfOffset(prover, subject), output, outputOffset);
+    }
+
+    private static int getHalfOffset(int prover, int subject) {
+        return Integer.compareUnsigned(prover, subject) < 0 ? 0 : KEY_LENGTH;
+    }
+
+    private static void writeXor(
+            byte[] first, int firstOffset, byte[] second, int secondOffset, byte[] output, int outputOffset) {
+        for (int i = 0; i < KEY_LENGTH; i += Long.BYTES) {
+            long word =
+                    (long) Sha256.LONG.get(first, firstOffset + i) ^ (long) Sha256.LONG.get(second, secondOffset + i);
+            Sha256.LONG.set(output, outputOffset + i, word);
+        }
     }
 
     private void writeEnd(int offset, int asn, int epoch) {
-        Sha256.INT.set(input, offset, asn);
-        Sha256.INT.set(input, offset + Integer.BYTES, epoch);
+        Sha256.INT.set(shareInput, offset, asn);
+        Sha256.INT.set(shareInput, offset + Integer.BYTES, epoch);
     }
 }

@@ -20,8 +20,9 @@ final class TreeHasher {
     static final byte LEAF_TAG = 0x10;
     static final byte NODE_TAG = 0x11;
     static final byte LOCK_TAG = 0x12;
-    static final byte PAD_TAG = 0x13;
     static final byte DECOY_TAG = 0x14;
+    static final byte SHARE_TAG = 0x15;
+    static final byte PAD_TAG = 0x16;
 
     private final Sha256 sha256 = new Sha256();
     private final byte[] leafInput = new byte[14 + LEAF_SECRET_LENGTH];

@@ -7,7 +7,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.hopproof.core.commitment.OpeningVerifier;
-import org.hopproof.core.commitment.PeerClaims;
+import org.hopproof.core.commitment.PeerClaimOpener;
 import org.hopproof.core.path.Asn;
 import org.hopproof.lab.collusion.QuestionClient.Reply;
 import org.hopproof.log.directory.Directory;
@@ -73,7 +73,7 @@ final class Coalition {
     private Question createQuestion(int querier, int prover, int subject, boolean usesToken) {
         Question question = testbed.client.createQuestion(querier, prover, subject);
         if (usesToken && testbed.census.isReceivedBy(size, prover, subject)) {
-            question.linkToken = testbed.lab.getLinkToken(prover, subject);
+            question.linkTokens[0] = testbed.lab.getLinkToken(prover, subject);
         }
         return question;
     }
@@ -134,13 +134,12 @@ final class Coalition {
         for (int index = 0; index < answers.size(); index++) {
             Reply answer = answers.get(index);
             Reply padSource = otherReplies.get(index).isAnswered() ? otherReplies.get(index) : answer;
-            if (verifier.verifyPeerClaim(
-                    answer.bytes(),
-                    OpeningVerifier.getPeerLockOffset(FIELDS_LENGTH),
-                    answer.bytes(),
-                    PeerClaims.MASKED_KEY_OFFSET,
-                    padSource.bytes(),
-                    PeerClaims.PAD_OFFSET)) {
+            byte[] claim = new byte[PeerClaimOpener.CLAIM_LENGTH];
+            byte[] otherClaim = claim.clone();
+            PeerClaimOpener.copyClaim(answer.bytes(), 0, claim);
+            PeerClaimOpener.copyClaim(padSource.bytes(), 0, otherClaim);
+            int opened = new PeerClaimOpener().openClaims(answer.question().prover, claim, answer.question().subject, otherClaim);
+            if ((opened & PeerClaimOpener.FIRST_IS_PEER) != 0) {
                 Question question = answer.question();
                 peers.add(question.prover == target.getAsn() ? question.subject : question.prover);
             }

@@ -37,7 +37,7 @@ final class TimingExperiment {
                 index -> createQuestion(hub.policy().peers(), index)));
         timings.add(compare("control: customer with a token against repeated guess", index -> {
             Question question = createQuestion(customers, index);
-            question.linkToken = testbed.lab.getLinkToken(question.prover, question.subject);
+            question.linkTokens[0] = testbed.lab.getLinkToken(question.prover, question.subject);
             return question;
         }));
         hub.resetBudget(BudgetSettings.DEFAULT);

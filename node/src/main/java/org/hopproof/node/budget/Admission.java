@@ -3,6 +3,8 @@ package org.hopproof.node.budget;
 import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Objects;
+import org.hopproof.core.commitment.PeerClaims.Release;
+import org.hopproof.node.transport.AnswerListener;
 import org.hopproof.node.transport.AnswerWriter;
 import org.hopproof.node.transport.Refusal;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +18,7 @@ public final class Admission {
     static final int MAX_DEFERRED_COUNT = 32_768;
 
     private static final int MAX_POOLED_COUNT = 4096;
-    private static final int PEER_FIELDS_LENGTH = 32;
+    private static final int PEER_FIELDS_LENGTH = AnswerListener.PEER_FIELDS_LENGTH;
 
     private static final class DeferredAnswer {
         final byte[] peerFields = new byte[PEER_FIELDS_LENGTH];
@@ -31,6 +33,8 @@ public final class Admission {
 
     final Tokens tokens = new Tokens();
     final KeyedHash hash = new KeyedHash();
+
+    boolean hasLinkToken;
 
     private final Ledger ledger;
     private final ArrayDeque<DeferredAnswer> deferredAnswers = new ArrayDeque<>();
@@ -76,6 +80,10 @@ public final class Admission {
     /** Sends the admitted question's reply through {@code replacement}, which must use the same event loop. */
     public void replaceWriter(AnswerWriter replacement) {
         writer = replacement;
+    }
+
+    public Release getRelease() {
+        return hasLinkToken ? Release.SEED : Release.NONE;
     }
 
     boolean isFull() {

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.core.policy.Relation;
@@ -64,10 +65,14 @@ public final class Budget {
         BudgetSettings settings = limiter.getSettings();
         BudgetState state = limiter.getState();
         long nowMillis = ledger.getTimeMillis();
-        boolean needsNoAnswerToken = hasLinkToken(tokens, state, question)
+        boolean hasLinkToken = hasLinkToken(tokens, state, question);
+        boolean usesAnswerToken = !hasLinkToken && hasAnswerToken(tokens, state, question, nowMillis);
+        if (question.requiresToken && !hasLinkToken && !usesAnswerToken) {
+ return refuse(question, writer, Refusal.BUDGET_EXCEEDED);
+}
+        boolean isExempt = hasLinkToken || usesAnswerToken
                 || (settings.guessLimit() > 0 && settings.publicThreshold() > 0 && limiter.isPublic(question.subject));
-        boolean usesAnswerToken = !needsNoAnswerToken && hasAnswerToken(tokens, state, question, nowMillis);
-        boolean isExempt = needsNoAnswerToken || usesAnswerToken;
+        admission.hasLinkToken = hasLinkToken || (usesAnswerToken && Tokens.inheritsLinkToken(question.answerToken));
         boolean isCapped = settings.disclosureLimit() != null;
         if (!isExempt || isCapped) {
             Refusal refusal = chargeQuestion(question, relations, isExempt, settings, admission);
@@ -80,7 +85,7 @@ public final class Budget {
         boolean isProvider = relations.apply(question.subject) == Relation.PROVIDER;
         long answerToken = usesAnswerToken && !isProvider
                 ? question.answerToken
-                : tokens.createAnswerToken(state.tokenKey, question, nowMillis);
+                : tokens.createAnswerToken(state.tokenKey, question, admission.hasLinkToken, nowMillis);
         return admission.prepare(writer, question.id, answerToken, isCapped || (!isExempt && !isProvider));
     }
 
@@ -118,7 +123,7 @@ public final class Budget {
     }
 
     private boolean hasLinkToken(Tokens tokens, BudgetState state, Question question) {
-        return question.linkToken != 0
+        return question.linkTokens[0] != 0
                 && (tokens.hasLinkToken(state.tokenKey, question)
                         || (isInOverlap(state) && tokens.hasLinkToken(state.previousTokenKey, question)));
     }
@@ -146,6 +151,13 @@ public final class Budget {
 
     public BudgetReport createReport() {
         return limiter.createReport(refusedCount.sum());
+    }
+
+    /** Returns the current link token for {@code neighbor}, or 0 if the policy does not list it. */
+    public long findLinkToken(int neighbor) {
+        return IntStream.of(limiter.getNeighbors()).anyMatch(asn -> asn == neighbor)
+                ? limiter.getState().createLinkTokens(asn, new int[] {neighbor})[0]
+                : 0;
     }
 
     /** Returns the current link token of each neighbor. */

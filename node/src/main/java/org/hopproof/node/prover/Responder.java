@@ -60,11 +60,11 @@ final class Responder implements AutoCloseable {
         byte[] entry = committed.findEntry(question.subject);
         if (entry == null) {
             admission.replaceWriter(
-                    new ComputingWriter(submitComputation(committed, question.subject), question.copy(), writer));
+                    new ComputingWriter(submitComputation(committed, question.subject), question.copy(), admission.getRelease(), writer));
             admission.writeAnswer(ZERO_FIELDS, ZERO_FIELDS, 0, 0);
         } else {
             admission.writeAnswer(
-                    computePeerFields(question, entry),
+                    computePeerFields(question, entry, admission.getRelease()),
                     entry,
                     CommittedPolicy.OPENING_OFFSET,
                     entry.length - CommittedPolicy.OPENING_OFFSET);
@@ -72,7 +72,7 @@ final class Responder implements AutoCloseable {
     }
 
     /** Returns this thread's buffer. A provider answer has no peer claim, so its fields are zero. */
-    private static byte[] computePeerFields(Question question, byte[] entry) {
+    private static byte[] computePeerFields(Question question, byte[] entry, PeerClaims.Release release) {
         if (OpeningVerifier.isProvider(entry, CommittedPolicy.OPENING_OFFSET)) {
             return ZERO_FIELDS;
         }
@@ -84,7 +84,7 @@ final class Responder implements AutoCloseable {
                 question.prover,
                 question.proverEpoch,
                 question.subject,
-                question.subjectEpoch,
+                question.subjectEpoch, release,
                 scratch.fields);
         return scratch.fields;
     }
@@ -101,9 +101,11 @@ final class Responder implements AutoCloseable {
     private static final class ComputingWriter implements AnswerWriter {
         private final CompletableFuture<byte[]> computation;
         private final Question question;
+        private final PeerClaims.Release release;
         private final AnswerWriter target;
 
-        ComputingWriter(CompletableFuture<byte[]> computation, Question question, AnswerWriter target) {
+        ComputingWriter(CompletableFuture<byte[]> computation, Question question, PeerClaims.Release release, AnswerWriter target) {
+ this.release = release;
             this.computation = computation;
             this.question = question;
             this.target = target;
@@ -126,7 +128,7 @@ final class Responder implements AutoCloseable {
                             target.writeAnswer(
                                     questionId,
                                     answerToken,
-                                    computePeerFields(question, entry),
+                                    computePeerFields(question, entry, release),
                                     entry,
                                     CommittedPolicy.OPENING_OFFSET,
                                     entry.length - CommittedPolicy.OPENING_OFFSET);

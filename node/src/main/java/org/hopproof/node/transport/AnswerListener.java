@@ -1,10 +1,11 @@
 package org.hopproof.node.transport;
 
+import org.hopproof.core.commitment.PeerClaims;
 import org.hopproof.core.verdict.Reason;
 
 /** Receives exactly one outcome for each question that a {@link HostLink} accepted, on the link's event loop. */
 public interface AnswerListener {
-    int PEER_FIELDS_LENGTH = 32;
+    int PEER_FIELDS_LENGTH = PeerClaims.FIELDS_LENGTH;
 
     /** The peer fields start at {@code offset} and the unverified opening follows them. {@code bytes} is reused. */
     void onAnswer(int tag, long answerToken, byte[] bytes, int offset, int openingLength);

@@ -9,7 +9,7 @@ public interface AnswerWriter {
     /**
      * Copies an answer into the connection's buffer.
      *
-     * @param peerFields the masked peer key followed by the pad for the subject's answer, 16 bytes each
+     * @param peerFields {@link AnswerListener#PEER_FIELDS_LENGTH} bytes
      */
     void writeAnswer(int questionId, long answerToken, byte[] peerFields, byte[] opening, int offset, int length);
 

@@ -1,13 +1,12 @@
 package org.hopproof.node.transport;
 
 import static org.hopproof.core.crypto.Sha256.INT;
-import static org.hopproof.core.crypto.Sha256.LONG;
 
 import io.netty.buffer.ByteBuf;
 
 /** The frames of the host protocol: a 16-bit body length, a type byte and the body, all big-endian. */
 final class Frames {
-    static final int VERSION = 1;
+    static final int VERSION = 2;
 
     /** Body: the version. The server echoes it, so it also serves as a ping. */
     static final int HELLO = 1;
@@ -23,7 +22,7 @@ final class Frames {
     static final int HEADER_LENGTH = 3;
     static final int MAX_BODY_LENGTH = 1200;
     static final int HELLO_LENGTH = 4;
-    static final int QUESTION_LENGTH = 40;
+    static final int QUESTION_LENGTH = Integer.BYTES + Question.LENGTH;
     static final int REFUSAL_LENGTH = 5;
     static final int PEER_FIELDS_OFFSET = 12;
     static final int OPENING_OFFSET = PEER_FIELDS_OFFSET + AnswerListener.PEER_FIELDS_LENGTH;
@@ -31,24 +30,14 @@ final class Frames {
     private Frames() {}
 
     static void writeQuestion(ByteBuf body, int id, Question question) {
-        body.writeLong(joinInts(id, question.querier)).writeLong(joinInts(question.prover, question.subject));
-        body.writeLong(joinInts(question.proverEpoch, question.subjectEpoch));
-        body.writeLong(question.linkToken).writeLong(question.answerToken);
-    }
-
-    private static long joinInts(int first, int second) {
-        return (long) first << 32 | Integer.toUnsignedLong(second);
+        byte[] bytes = new byte[Question.LENGTH];
+        question.write(bytes, 0);
+        body.writeInt(id).writeBytes(bytes);
     }
 
     static void readQuestion(byte[] bytes, int offset, Question question) {
         question.id = (int) INT.get(bytes, offset);
-        question.querier = (int) INT.get(bytes, offset + 4);
-        question.prover = (int) INT.get(bytes, offset + 8);
-        question.subject = (int) INT.get(bytes, offset + 12);
-        question.proverEpoch = (int) INT.get(bytes, offset + 16);
-        question.subjectEpoch = (int) INT.get(bytes, offset + 20);
-        question.linkToken = (long) LONG.get(bytes, offset + 24);
-        question.answerToken = (long) LONG.get(bytes, offset + 32);
+        question.read(bytes, offset + Integer.BYTES);
     }
 
     static void checkHello(byte[] bytes, int offset, int length) {

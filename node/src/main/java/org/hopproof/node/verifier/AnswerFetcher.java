@@ -5,7 +5,7 @@ import java.util.Arrays;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.hopproof.core.commitment.OpeningVerifier;
-import org.hopproof.core.commitment.PeerClaims;
+import org.hopproof.core.commitment.PeerClaimOpener;
 import org.hopproof.core.verdict.Answer;
 import org.hopproof.core.verdict.Evidence;
 import org.hopproof.core.verdict.Reason;
@@ -45,6 +45,7 @@ final class AnswerFetcher implements AnswerListener {
     private final HeldRequests held;
     private final Pool<LinkQuery> queries = new Pool<>(LinkQuery::new);
     private final OpeningVerifier openingVerifier = new OpeningVerifier();
+    private final PeerClaimOpener claimOpener = new PeerClaimOpener();
     private final Question question = new Question();
     private final LongArrayList readyWaiters = new LongArrayList();
 
@@ -168,13 +169,7 @@ final class AnswerFetcher implements AnswerListener {
         if (OpeningVerifier.isProvider(bytes, openingOffset)) {
             query.cache.setAnswer(entry, end, asked.epoch, Answer.PROVIDER);
         } else {
-            System.arraycopy(bytes, offset, asked.claim, 0, PEER_FIELDS_LENGTH);
-            System.arraycopy(
-                    bytes,
-                    OpeningVerifier.getPeerLockOffset(openingOffset),
-                    asked.claim,
-                    LinkQuery.End.LOCK_OFFSET,
-                    OpeningVerifier.LOCK_LENGTH);
+            PeerClaimOpener.copyClaim(bytes, offset, asked.claim);
             storeNotProvider(query, entry, end);
         }
         finishQuestion(query, entry, end);
@@ -254,7 +249,7 @@ final class AnswerFetcher implements AnswerListener {
             question.subject = LinkCache.getAsn(query.key, 1 - end);
             question.proverEpoch = asked.epoch;
             question.subjectEpoch = asked.subjectEpoch;
-            question.linkToken = asked.linkToken;
+            question.setLinkToken(asked.linkToken);
             question.answerToken = query.cache.getAnswerToken(entry, end);
             Reason failure = getLink(proverIndex).ask(question, query.id << 1 | end, log.getNowMillis());
             if (failure != Reason.NONE) {
@@ -292,8 +287,10 @@ final class AnswerFetcher implements AnswerListener {
         LinkQuery.End other = query.getEnd(1 - end);
         asked.hasClaim = true;
         if (other.hasClaim && other.epoch == asked.subjectEpoch && other.subjectEpoch == asked.epoch) {
-            cache.setAnswer(entry, end, asked.epoch, openPeerClaim(query, end));
-            cache.setAnswer(entry, 1 - end, other.epoch, openPeerClaim(query, 1 - end));
+            int opened = claimOpener.openClaims(
+                    LinkCache.getAsn(query.key, 0), query.getEnd(0).claim, LinkCache.getAsn(query.key, 1), query.getEnd(1).claim);
+            cache.setAnswer(entry, end, asked.epoch, getClaimAnswer(query, end, opened));
+            cache.setAnswer(entry, 1 - end, other.epoch, getClaimAnswer(query, 1 - end, opened));
             return;
         }
         cache.setAnswer(entry, end, asked.epoch, Answer.NOT_PROVIDER);
@@ -304,22 +301,12 @@ final class AnswerFetcher implements AnswerListener {
         }
     }
 
-    private Answer openPeerClaim(LinkQuery query, int end) {
-        byte[] claim = query.getEnd(end).claim;
-        byte[] otherClaim = query.getEnd(1 - end).claim;
-        if (!openingVerifier.verifyPeerClaim(
-                claim,
-                LinkQuery.End.LOCK_OFFSET,
-                claim,
-                PeerClaims.MASKED_KEY_OFFSET,
-                otherClaim,
-                PeerClaims.PAD_OFFSET)) {
+    private Answer getClaimAnswer(LinkQuery query, int end, int opened) {
+        if ((opened & PeerClaimOpener.FIRST_IS_PEER << end) == 0) {
             return Answer.NOT_PROVIDER;
         }
         if (query.evidence != null) {
-            byte[] peerKey = new byte[PeerClaims.KEY_LENGTH];
-            PeerClaims.applyPad(claim, PeerClaims.MASKED_KEY_OFFSET, otherClaim, PeerClaims.PAD_OFFSET, peerKey, 0);
-            query.evidence.addPeerKey(LinkCache.getAsn(query.key, end), LinkCache.getAsn(query.key, 1 - end), peerKey);
+            query.evidence.addPeerKey(LinkCache.getAsn(query.key, end), LinkCache.getAsn(query.key, 1 - end), claimOpener.copyPeerKey(end));
         }
         return Answer.PEER;
     }

@@ -1,8 +1,7 @@
 package org.hopproof.node.verifier;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import org.hopproof.core.commitment.OpeningVerifier;
-import org.hopproof.core.commitment.PeerClaims;
+import org.hopproof.core.commitment.PeerClaimOpener;
 import org.jspecify.annotations.Nullable;
 
 /** The questions in flight to the two ends of one link, for one verifier. Pooled, and confined to one event loop. */
@@ -10,10 +9,8 @@ import org.jspecify.annotations.Nullable;
 final class LinkQuery {
     /** The state of the question to one end. */
     static final class End {
-        static final int LOCK_OFFSET = PeerClaims.FIELDS_LENGTH;
-
         /** The peer fields and the peer lock of a not_provider answer, kept until the other end has answered. */
-        final byte[] claim = new byte[LOCK_OFFSET + OpeningVerifier.LOCK_LENGTH];
+        final byte[] claim = new byte[PeerClaimOpener.CLAIM_LENGTH];
 
         /** Handles of the requests that wait for this end. */
         final LongArrayList waiters = new LongArrayList(2);

@@ -99,13 +99,13 @@ final class BudgetFixture implements AutoCloseable, Clock {
         question.prover = NETWORK;
         question.querier = querier;
         question.subject = subject;
-        question.linkToken = linkToken;
+        question.setLinkToken(linkToken);
         question.answerToken = answerToken;
         ReplyWriter writer = new ReplyWriter(eventLoop);
         eventLoop.execute(() -> {
             Admission admission = budget.admit(question, POLICY::getRelation, writer);
             if (admission != null) {
-                admission.writeAnswer(new byte[32], new byte[64], 0, 64);
+                admission.writeAnswer(new byte[33], new byte[64], 0, 64);
             }
             writer.hasReturned = true;
         });

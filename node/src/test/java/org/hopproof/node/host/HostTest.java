@@ -59,7 +59,7 @@ class HostTest {
                         List.of(
                                 new Policy(WEST, listAsns(0), listAsns(EAST), listAsns(ORIGIN, LEAKER, NON_MEMBER)),
                                 new Policy(LEAKER, listAsns(WEST, EAST), NONE, NONE))));
-        router = new TestRouter(federation.getNode(VERIFIER));
+        router = new TestRouter(federation, VERIFIER);
     }
 
     @AfterEach
@@ -99,7 +99,7 @@ class HostTest {
 
     @Test
     void pathOrderMattersToTheUpstreamProcedure() throws Exception {
-        TestRouter west = new TestRouter(federation.getNode(WEST));
+        TestRouter west = new TestRouter(federation, WEST);
 
         assertThat(west.verifyPath(Role.PEER, EAST, VERIFIER).verdict).isEqualTo(Verdict.VALID);
         assertThat(west.verifyPath(Role.CUSTOMER, VERIFIER, EAST).verdict).isEqualTo(Verdict.INVALID);
@@ -139,7 +139,7 @@ class HostTest {
 
         router.verifyPath(Role.OBSERVER, VALID_PATH);
         assertThat(origin.getReceivedQuestionCount()).isEqualTo(questionCount);
-        new TestRouter(federation.getNode(EAST)).verifyPath(Role.OBSERVER, VALID_PATH);
+        new TestRouter(federation, EAST).verifyPath(Role.OBSERVER, VALID_PATH);
         assertThat(origin.getReceivedQuestionCount()).isGreaterThan(questionCount);
     }
 

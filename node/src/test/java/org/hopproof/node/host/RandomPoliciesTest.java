@@ -42,7 +42,7 @@ class RandomPoliciesTest {
                 .toList();
         try (TestFederation federation = new TestFederation(
                 directory, questioning, List.of(initial.subList(0, 7), initial.subList(7, NETWORK_COUNT)))) {
-            TestRouter router = new TestRouter(federation.getNode(VERIFIER));
+            TestRouter router = new TestRouter(federation, VERIFIER);
             Map<Long, Route> routes = new HashMap<>();
             Set<Reason> seenReasons = EnumSet.noneOf(Reason.class);
             for (int round = 0; round < 8; round++) {

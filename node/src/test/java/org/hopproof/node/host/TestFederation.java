@@ -9,6 +9,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
+import org.hopproof.core.path.LinkTokens;
+import org.hopproof.core.path.Update;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.log.client.InMemoryLog;
 import org.hopproof.log.client.LogMirror;
@@ -93,6 +95,23 @@ final class TestFederation implements AutoCloseable {
                 .findFirst()
                 .orElseThrow()
                 .findNode(asn);
+    }
+
+    /** Adds the link tokens that the routers of the running networks on the path would attach. */
+    Update attachLinkTokens(Update update) {
+        Update tagged = update.copy();
+        for (int index = 1; index < update.pathLength; index++) {
+            attachLinkToken(tagged, update.path[index], update.path[index - 1], LinkTokens.EXPORT_MARKER);
+            attachLinkToken(tagged, update.path[index - 1], update.path[index], LinkTokens.IMPORT_MARKER);
+        }
+        return tagged;
+    }
+
+    private void attachLinkToken(Update update, int asn, int neighbor, int marker) {
+        hosts.stream()
+                .filter(host -> host != null && host.findNode(asn) != null)
+                .findFirst()
+                .ifPresent(host -> LinkTokens.attachToken(update, asn, marker, host.findNode(asn).getBudget().findLinkToken(neighbor)));
     }
 
     int setPolicy(Policy policy) throws Exception {

@@ -23,11 +23,13 @@ final class TestRouter implements VerdictListener {
     final AtomicInteger changeCount = new AtomicInteger();
     private final Map<Long, CompletableFuture<Result>> requests = new ConcurrentHashMap<>();
     private final AtomicLong lastRequestId = new AtomicLong();
+    private final TestFederation federation;
     private final Verifier verifier;
     private final VerifierSession session;
 
-    TestRouter(Node node) {
-        verifier = node.getVerifier();
+    TestRouter(TestFederation federation, int asn) {
+        this.federation = federation;
+        verifier = federation.getNode(asn).getVerifier();
         session = verifier.openSession(this);
     }
 
@@ -42,10 +44,11 @@ final class TestRouter implements VerdictListener {
     List<Result> verifyBurst(Update update, boolean withEvidence, int count) {
         List<CompletableFuture<Result>> futures =
                 Stream.generate(CompletableFuture<Result>::new).limit(count).toList();
+        Update tagged = federation.attachLinkTokens(update);
         runOnSession(open -> futures.forEach(future -> {
             long requestId = lastRequestId.decrementAndGet();
             requests.put(requestId, future);
-            open.verify(requestId, update, withEvidence);
+            open.verify(requestId, tagged, withEvidence);
         }));
         return futures.stream()
                 .map(future -> future.orTimeout(60, TimeUnit.SECONDS).join())
@@ -67,7 +70,7 @@ final class TestRouter implements VerdictListener {
     }
 
     void announceRoute(long routeId, Role role, int... path) {
-        runOnSession(open -> open.announce(routeId, Update.of(role, path)));
+        runOnSession(open -> open.announce(routeId, federation.attachLinkTokens(Update.of(role, path))));
     }
 
     void waitForReason(long routeId, Reason reason) throws InterruptedException {

@@ -10,6 +10,11 @@ import static org.hopproof.node.prover.ProverFixture.withPeers;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.nio.ByteBuffer;
+import org.hopproof.core.commitment.PeerClaims;
+import org.hopproof.core.commitment.PeerClaimOpener;
+import org.hopproof.node.budget.BudgetState;
+import org.hopproof.node.transport.Question;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.node.prover.ProverFixture.Reply;
@@ -21,17 +26,52 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PeerClaimTest extends ProverTestBase {
+    private static final int BOTH_ARE_PEERS = PeerClaimOpener.FIRST_IS_PEER | PeerClaimOpener.SECOND_IS_PEER;
+
+    private static byte[] copyClaim(Reply reply) {
+        byte[] claim = new byte[PeerClaimOpener.CLAIM_LENGTH];
+        PeerClaimOpener.copyClaim(
+                ByteBuffer.allocate(reply.peerFields().length + reply.opening().length).put(reply.peerFields()).put(reply.opening()).array(), 0, claim);
+        return claim;
+    }
+
+    private static int openClaims(Reply first, Reply second) {
+        return new PeerClaimOpener().openClaims(first.question().prover, copyClaim(first), second.question().prover, copyClaim(second));
+    }
+
+    private static long getLinkToken(TestHost host, int prover, int subject) {
+        return BudgetState.decode(host.getProver(prover).getNetwork().budgetState()).createLinkTokens(prover, asns(subject))[0];
+    }
+
+    /** Repeats the question of {@code reply} with the given candidate link tokens. */
+    private static Reply repeatWithTokens(TestHost host, Reply reply, long... linkTokens) {
+        Question question = reply.question().copy();
+        System.arraycopy(linkTokens, 0, question.linkTokens, 0, linkTokens.length);
+        return host.sendQuestion(question);
+    }
+
+    private static Reply repeatWithLinkToken(TestHost host, Reply reply) {
+        return repeatWithTokens(host, reply, getLinkToken(host, reply.question().prover, reply.question().subject));
+    }
+
+    private static Reply repeatWithAnswerToken(TestHost host, Reply reply, long answerToken) {
+        Question question = reply.question().copy();
+        question.setLinkToken(0);
+        question.answerToken = answerToken;
+        return host.sendQuestion(question);
+    }
+
     private void assertPeeringOpens(TestHost host, int first, int second) {
         Reply firstReply = host.ask(first, second);
         Reply secondReply = host.ask(second, first);
         assertThat(fixture.verifyReply(firstReply)).isFalse();
         assertThat(fixture.verifyReply(secondReply)).isFalse();
-        assertThat(fixture.opensClaim(firstReply, secondReply)).isTrue();
-        assertThat(fixture.opensClaim(secondReply, firstReply)).isTrue();
+        assertThat(openClaims(repeatWithLinkToken(host, firstReply), secondReply)).isEqualTo(BOTH_ARE_PEERS);
+        assertThat(openClaims(firstReply, repeatWithLinkToken(host, secondReply))).isEqualTo(BOTH_ARE_PEERS);
     }
 
     @Test
-    void opensWithBothAnswersInEveryEpoch() throws IOException {
+    void opensWithALinkTokenOfEitherEndInEveryEpoch() throws IOException {
         TestHost host = fixture.startHost(withPeers(1, -2), withPeers(-2, 1));
         assertPeeringOpens(host, 1, -2);
         host.getProver(1).setPolicy(withPeers(1, -2, 5)).join();
@@ -39,21 +79,44 @@ class PeerClaimTest extends ProverTestBase {
     }
 
     @Test
-    void doesNotOpenWithOneAnswerOrWithAnswersToAnotherQuerierOrEpoch() throws IOException {
-        TestHost host = fixture.startHost(withPeers(1, 2), withPeers(2, 1));
-        Reply claim = host.ask(1, 2);
-        assertThat(fixture.opensClaim(claim, claim)).isFalse();
-        assertThat(fixture.opensClaim(claim, host.ask(QUERIER - 1, 2, 1, 1, 1))).isFalse();
-        assertThat(fixture.opensClaim(claim, host.ask(QUERIER, 2, 1, 1, 2))).isFalse();
-        assertThat(fixture.opensClaim(host.ask(QUERIER, 1, 1, 2, 2), host.ask(2, 1)))
-                .isFalse();
+    void withholdsPadsUnlessACandidateIsTheLinkToken() throws IOException {
+        TestHost host = fixture.startHost(withPeers(1, 2, 3), withPeers(2, 1));
+        Reply first = host.ask(1, 2);
+        Reply second = host.ask(2, 1);
+        long token = getLinkToken(host, 1, 2);
+        assertThat(openClaims(first, second)).isEqualTo(PeerClaimOpener.WITHHELD);
+        assertThat(Arrays.copyOfRange(first.peerFields(), PeerClaims.RELEASED_VALUE_OFFSET, PeerClaims.FIELDS_LENGTH)).containsOnly(0);
+        assertThat(openClaims(repeatWithTokens(host, first, token + 1, getLinkToken(host, 1, 3)), second)).isEqualTo(PeerClaimOpener.WITHHELD);
+        assertThat(openClaims(repeatWithTokens(host, first, token, 7), second)).isEqualTo(BOTH_ARE_PEERS);
+        assertThat(openClaims(repeatWithTokens(host, first, 5, 6, 7, token), second)).isEqualTo(BOTH_ARE_PEERS);
     }
 
     @Test
-    void hidesAOneSidedClaim() throws IOException {
+    void answerTokenReleasesPadsOnlyIfItInheritsALinkToken() throws IOException {
+        TestHost host = fixture.startHost(withPeers(1, 2), withPeers(2, 1));
+        Reply first = host.ask(1, 2);
+        Reply second = host.ask(2, 1);
+        long inheritingToken = repeatWithLinkToken(host, first).answerToken();
+        assertThat(openClaims(repeatWithAnswerToken(host, first, inheritingToken), second)).isEqualTo(BOTH_ARE_PEERS);
+        for (long token : new long[] {first.answerToken(), first.answerToken() | Long.MIN_VALUE}) {
+            assertThat(openClaims(repeatWithAnswerToken(host, first, token), second)).isEqualTo(PeerClaimOpener.WITHHELD);
+        }
+    }
+
+    @Test
+    void padsDoNotOpenTheAnswerToAnotherQuerierOrEpoch() throws IOException {
+        TestHost host = fixture.startHost(withPeers(1, 2), withPeers(2, 1));
+        Reply released = repeatWithLinkToken(host, host.ask(1, 2));
+        assertThat(openClaims(released, host.ask(QUERIER - 1, 2, 1, 1, 1))).isEqualTo(PeerClaimOpener.FIRST_IS_PEER);
+        assertThat(openClaims(released, host.ask(QUERIER, 2, 1, 1, 2))).isEqualTo(PeerClaimOpener.FIRST_IS_PEER);
+    }
+
+    @Test
+    void oneSidedClaimOpensOnlyWithTheClaimantsToken() throws IOException {
         TestHost host = fixture.startHost(withPeers(1, 2), new Policy(2, NONE, NONE, asns(1)));
-        assertThat(fixture.opensClaim(host.ask(1, 2), host.ask(2, 1))).isFalse();
-        assertThat(fixture.opensClaim(host.ask(2, 1), host.ask(1, 2))).isFalse();
+        Reply customerClaim = repeatWithLinkToken(host, host.ask(2, 1));
+        assertThat(openClaims(customerClaim, host.ask(1, 2))).isZero();
+        assertThat(openClaims(customerClaim, repeatWithLinkToken(host, host.ask(1, 2)))).isEqualTo(PeerClaimOpener.SECOND_IS_PEER);
     }
 
     /** AS2 is a peer, AS3 a customer and AS4 no neighbor. */
@@ -67,8 +130,8 @@ class PeerClaimTest extends ProverTestBase {
         TestHost host = startHostWithEachRelation();
         byte[] fields = host.ask(1, subject).peerFields();
         assertThat(host.ask(1, subject).peerFields()).isEqualTo(fields);
-        assertBothHalvesDiffer(fields, host.ask(QUERIER - 1, 1, 1, subject, 1).peerFields());
-        assertBothHalvesDiffer(fields, host.ask(QUERIER, 1, 1, subject, 2).peerFields());
+        assertMaskedKeysDiffer(fields, host.ask(QUERIER - 1, 1, 1, subject, 1).peerFields());
+        assertMaskedKeysDiffer(fields, host.ask(QUERIER, 1, 1, subject, 2).peerFields());
 
         host.restartFrom(host.readStoreFile());
         assertThat(host.ask(1, subject).peerFields()).isEqualTo(fields);
@@ -85,9 +148,8 @@ class PeerClaimTest extends ProverTestBase {
         }
     }
 
-    private static void assertBothHalvesDiffer(byte[] first, byte[] second) {
-        assertThat(Arrays.equals(first, 0, 16, second, 0, 16)).isFalse();
-        assertThat(Arrays.equals(first, 16, 32, second, 16, 32)).isFalse();
+    private static void assertMaskedKeysDiffer(byte[] first, byte[] second) {
+        assertThat(first).isNotEqualTo(second);
     }
 
     private static NetworkKeys requestRotation(TestHost host, int asn) throws IOException {

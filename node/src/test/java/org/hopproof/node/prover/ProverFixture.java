@@ -21,7 +21,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.hopproof.core.commitment.OpeningVerifier;
-import org.hopproof.core.commitment.PeerClaims;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.log.client.InMemoryLog;
 import org.hopproof.log.client.LogClient;
@@ -47,7 +46,7 @@ final class ProverFixture implements AutoCloseable {
     static final int QUERIER = 600;
     static final int[] NONE = {};
 
-    record Reply(Question question, Refusal refusal, byte[] peerFields, byte[] opening) {}
+    record Reply(Question question, Refusal refusal, long answerToken, byte[] peerFields, byte[] opening) {}
 
     final InMemoryLog log = new InMemoryLog();
     final Map<Integer, ProvisionedNetwork> networks = new HashMap<>();
@@ -143,16 +142,6 @@ final class ProverFixture implements AutoCloseable {
         return OpeningVerifier.isProvider(reply.opening(), 0);
     }
 
-    boolean opensClaim(Reply claim, Reply other) {
-        return verifier.verifyPeerClaim(
-                claim.opening(),
-                OpeningVerifier.getPeerLockOffset(0),
-                claim.peerFields(),
-                PeerClaims.MASKED_KEY_OFFSET,
-                other.peerFields(),
-                PeerClaims.PAD_OFFSET);
-    }
-
     @Override
     public void close() throws IOException {
         for (TestHost host : hosts) {
@@ -230,6 +219,10 @@ final class ProverFixture implements AutoCloseable {
             question.proverEpoch = proverEpoch;
             question.subject = subject;
             question.subjectEpoch = subjectEpoch;
+            return sendQuestion(question);
+        }
+
+        Reply sendQuestion(Question question) {
             CompletableFuture<Reply> reply = new CompletableFuture<>();
             eventLoop.execute(() -> group.handleQuestion(question, new AnswerWriter() {
                 @Override
@@ -243,12 +236,12 @@ final class ProverFixture implements AutoCloseable {
                         reply.completeExceptionally(new AssertionError("an answer was written off its event loop"));
                     }
                     reply.complete(new Reply(
-                            question, null, fields.clone(), Arrays.copyOfRange(opening, offset, offset + length)));
+                            question, null, token, fields.clone(), Arrays.copyOfRange(opening, offset, offset + length)));
                 }
 
                 @Override
                 public void writeRefusal(int id, Refusal refusal) {
-                    reply.complete(new Reply(question, refusal, null, null));
+                    reply.complete(new Reply(question, refusal, 0, null, null));
                 }
             }));
             return reply.orTimeout(60, TimeUnit.SECONDS).join();
