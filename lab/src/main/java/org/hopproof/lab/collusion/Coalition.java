@@ -138,7 +138,8 @@ final class Coalition {
             byte[] otherClaim = claim.clone();
             PeerClaimOpener.copyClaim(answer.bytes(), 0, claim);
             PeerClaimOpener.copyClaim(padSource.bytes(), 0, otherClaim);
-            int opened = new PeerClaimOpener().openClaims(answer.question().prover, claim, answer.question().subject, otherClaim);
+            int opened = new PeerClaimOpener()
+                    .openClaims(answer.question().prover, claim, answer.question().subject, otherClaim);
             if ((opened & PeerClaimOpener.FIRST_IS_PEER) != 0) {
                 Question question = answer.question();
                 peers.add(question.prover == target.getAsn() ? question.subject : question.prover);

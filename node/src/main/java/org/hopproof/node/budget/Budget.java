@@ -68,9 +68,10 @@ public final class Budget {
         boolean hasLinkToken = hasLinkToken(tokens, state, question);
         boolean usesAnswerToken = !hasLinkToken && hasAnswerToken(tokens, state, question, nowMillis);
         if (question.requiresToken && !hasLinkToken && !usesAnswerToken) {
- return refuse(question, writer, Refusal.BUDGET_EXCEEDED);
-}
-        boolean isExempt = hasLinkToken || usesAnswerToken
+            return refuse(question, writer, Refusal.BUDGET_EXCEEDED);
+        }
+        boolean isExempt = hasLinkToken
+                || usesAnswerToken
                 || (settings.guessLimit() > 0 && settings.publicThreshold() > 0 && limiter.isPublic(question.subject));
         admission.hasLinkToken = hasLinkToken || (usesAnswerToken && Tokens.inheritsLinkToken(question.answerToken));
         boolean isCapped = settings.disclosureLimit() != null;

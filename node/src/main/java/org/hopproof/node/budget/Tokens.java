@@ -55,6 +55,7 @@ final class Tokens {
         long flag = inheritsLinkToken ? Long.MIN_VALUE : 0;
         return flag
                 | (day & DAY_MASK) << DAY_SHIFT
-                | hash.compute(key, Purpose.ANSWER_TOKEN, question.prover, question.subject, question.querier, flag | day);
+                | hash.compute(
+                        key, Purpose.ANSWER_TOKEN, question.prover, question.subject, question.querier, flag | day);
     }
 }

@@ -59,8 +59,8 @@ final class Responder implements AutoCloseable {
         }
         byte[] entry = committed.findEntry(question.subject);
         if (entry == null) {
-            admission.replaceWriter(
-                    new ComputingWriter(submitComputation(committed, question.subject), question.copy(), admission.getRelease(), writer));
+            admission.replaceWriter(new ComputingWriter(
+                    submitComputation(committed, question.subject), question.copy(), admission.getRelease(), writer));
             admission.writeAnswer(ZERO_FIELDS, ZERO_FIELDS, 0, 0);
         } else {
             admission.writeAnswer(
@@ -84,7 +84,8 @@ final class Responder implements AutoCloseable {
                 question.prover,
                 question.proverEpoch,
                 question.subject,
-                question.subjectEpoch, release,
+                question.subjectEpoch,
+                release,
                 scratch.fields);
         return scratch.fields;
     }
@@ -104,8 +105,12 @@ final class Responder implements AutoCloseable {
         private final PeerClaims.Release release;
         private final AnswerWriter target;
 
-        ComputingWriter(CompletableFuture<byte[]> computation, Question question, PeerClaims.Release release, AnswerWriter target) {
- this.release = release;
+        ComputingWriter(
+                CompletableFuture<byte[]> computation,
+                Question question,
+                PeerClaims.Release release,
+                AnswerWriter target) {
+            this.release = release;
             this.computation = computation;
             this.question = question;
             this.target = target;

@@ -288,7 +288,10 @@ final class AnswerFetcher implements AnswerListener {
         asked.hasClaim = true;
         if (other.hasClaim && other.epoch == asked.subjectEpoch && other.subjectEpoch == asked.epoch) {
             int opened = claimOpener.openClaims(
-                    LinkCache.getAsn(query.key, 0), query.getEnd(0).claim, LinkCache.getAsn(query.key, 1), query.getEnd(1).claim);
+                    LinkCache.getAsn(query.key, 0),
+                    query.getEnd(0).claim,
+                    LinkCache.getAsn(query.key, 1),
+                    query.getEnd(1).claim);
             cache.setAnswer(entry, end, asked.epoch, getClaimAnswer(query, end, opened));
             cache.setAnswer(entry, 1 - end, other.epoch, getClaimAnswer(query, 1 - end, opened));
             return;
@@ -306,7 +309,10 @@ final class AnswerFetcher implements AnswerListener {
             return Answer.NOT_PROVIDER;
         }
         if (query.evidence != null) {
-            query.evidence.addPeerKey(LinkCache.getAsn(query.key, end), LinkCache.getAsn(query.key, 1 - end), claimOpener.copyPeerKey(end));
+            query.evidence.addPeerKey(
+                    LinkCache.getAsn(query.key, end),
+                    LinkCache.getAsn(query.key, 1 - end),
+                    claimOpener.copyPeerKey(end));
         }
         return Answer.PEER;
     }

@@ -111,7 +111,8 @@ final class TestFederation implements AutoCloseable {
         hosts.stream()
                 .filter(host -> host != null && host.findNode(asn) != null)
                 .findFirst()
-                .ifPresent(host -> LinkTokens.attachToken(update, asn, marker, host.findNode(asn).getBudget().findLinkToken(neighbor)));
+                .ifPresent(host -> LinkTokens.attachToken(
+                        update, asn, marker, host.findNode(asn).getBudget().findLinkToken(neighbor)));
     }
 
     int setPolicy(Policy policy) throws Exception {

@@ -8,19 +8,19 @@ import static org.hopproof.node.prover.ProverFixture.asns;
 import static org.hopproof.node.prover.ProverFixture.withPeers;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
-import java.nio.ByteBuffer;
-import org.hopproof.core.commitment.PeerClaims;
 import org.hopproof.core.commitment.PeerClaimOpener;
-import org.hopproof.node.budget.BudgetState;
-import org.hopproof.node.transport.Question;
+import org.hopproof.core.commitment.PeerClaims;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.log.directory.NetworkKeys;
+import org.hopproof.node.budget.BudgetState;
 import org.hopproof.node.prover.ProverFixture.Reply;
 import org.hopproof.node.prover.ProverFixture.TestHost;
 import org.hopproof.node.prover.ProverStatus.State;
 import org.hopproof.node.store.NodeStore;
+import org.hopproof.node.transport.Question;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -31,16 +31,23 @@ class PeerClaimTest extends ProverTestBase {
     private static byte[] copyClaim(Reply reply) {
         byte[] claim = new byte[PeerClaimOpener.CLAIM_LENGTH];
         PeerClaimOpener.copyClaim(
-                ByteBuffer.allocate(reply.peerFields().length + reply.opening().length).put(reply.peerFields()).put(reply.opening()).array(), 0, claim);
+                ByteBuffer.allocate(reply.peerFields().length + reply.opening().length)
+                        .put(reply.peerFields())
+                        .put(reply.opening())
+                        .array(),
+                0,
+                claim);
         return claim;
     }
 
     private static int openClaims(Reply first, Reply second) {
-        return new PeerClaimOpener().openClaims(first.question().prover, copyClaim(first), second.question().prover, copyClaim(second));
+        return new PeerClaimOpener()
+                .openClaims(first.question().prover, copyClaim(first), second.question().prover, copyClaim(second));
     }
 
     private static long getLinkToken(TestHost host, int prover, int subject) {
-        return BudgetState.decode(host.getProver(prover).getNetwork().budgetState()).createLinkTokens(prover, asns(subject))[0];
+        return BudgetState.decode(host.getProver(prover).getNetwork().budgetState())
+                .createLinkTokens(prover, asns(subject))[0];
     }
 
     /** Repeats the question of {@code reply} with the given candidate link tokens. */
@@ -66,8 +73,10 @@ class PeerClaimTest extends ProverTestBase {
         Reply secondReply = host.ask(second, first);
         assertThat(fixture.verifyReply(firstReply)).isFalse();
         assertThat(fixture.verifyReply(secondReply)).isFalse();
-        assertThat(openClaims(repeatWithLinkToken(host, firstReply), secondReply)).isEqualTo(BOTH_ARE_PEERS);
-        assertThat(openClaims(firstReply, repeatWithLinkToken(host, secondReply))).isEqualTo(BOTH_ARE_PEERS);
+        assertThat(openClaims(repeatWithLinkToken(host, firstReply), secondReply))
+                .isEqualTo(BOTH_ARE_PEERS);
+        assertThat(openClaims(firstReply, repeatWithLinkToken(host, secondReply)))
+                .isEqualTo(BOTH_ARE_PEERS);
     }
 
     @Test
@@ -85,10 +94,13 @@ class PeerClaimTest extends ProverTestBase {
         Reply second = host.ask(2, 1);
         long token = getLinkToken(host, 1, 2);
         assertThat(openClaims(first, second)).isEqualTo(PeerClaimOpener.WITHHELD);
-        assertThat(Arrays.copyOfRange(first.peerFields(), PeerClaims.RELEASED_VALUE_OFFSET, PeerClaims.FIELDS_LENGTH)).containsOnly(0);
-        assertThat(openClaims(repeatWithTokens(host, first, token + 1, getLinkToken(host, 1, 3)), second)).isEqualTo(PeerClaimOpener.WITHHELD);
+        assertThat(Arrays.copyOfRange(first.peerFields(), PeerClaims.RELEASED_VALUE_OFFSET, PeerClaims.FIELDS_LENGTH))
+                .containsOnly(0);
+        assertThat(openClaims(repeatWithTokens(host, first, token + 1, getLinkToken(host, 1, 3)), second))
+                .isEqualTo(PeerClaimOpener.WITHHELD);
         assertThat(openClaims(repeatWithTokens(host, first, token, 7), second)).isEqualTo(BOTH_ARE_PEERS);
-        assertThat(openClaims(repeatWithTokens(host, first, 5, 6, 7, token), second)).isEqualTo(BOTH_ARE_PEERS);
+        assertThat(openClaims(repeatWithTokens(host, first, 5, 6, 7, token), second))
+                .isEqualTo(BOTH_ARE_PEERS);
     }
 
     @Test
@@ -97,9 +109,11 @@ class PeerClaimTest extends ProverTestBase {
         Reply first = host.ask(1, 2);
         Reply second = host.ask(2, 1);
         long inheritingToken = repeatWithLinkToken(host, first).answerToken();
-        assertThat(openClaims(repeatWithAnswerToken(host, first, inheritingToken), second)).isEqualTo(BOTH_ARE_PEERS);
+        assertThat(openClaims(repeatWithAnswerToken(host, first, inheritingToken), second))
+                .isEqualTo(BOTH_ARE_PEERS);
         for (long token : new long[] {first.answerToken(), first.answerToken() | Long.MIN_VALUE}) {
-            assertThat(openClaims(repeatWithAnswerToken(host, first, token), second)).isEqualTo(PeerClaimOpener.WITHHELD);
+            assertThat(openClaims(repeatWithAnswerToken(host, first, token), second))
+                    .isEqualTo(PeerClaimOpener.WITHHELD);
         }
     }
 
@@ -116,7 +130,8 @@ class PeerClaimTest extends ProverTestBase {
         TestHost host = fixture.startHost(withPeers(1, 2), new Policy(2, NONE, NONE, asns(1)));
         Reply customerClaim = repeatWithLinkToken(host, host.ask(2, 1));
         assertThat(openClaims(customerClaim, host.ask(1, 2))).isZero();
-        assertThat(openClaims(customerClaim, repeatWithLinkToken(host, host.ask(1, 2)))).isEqualTo(PeerClaimOpener.SECOND_IS_PEER);
+        assertThat(openClaims(customerClaim, repeatWithLinkToken(host, host.ask(1, 2))))
+                .isEqualTo(PeerClaimOpener.SECOND_IS_PEER);
     }
 
     /** AS2 is a peer, AS3 a customer and AS4 no neighbor. */

@@ -236,7 +236,11 @@ final class ProverFixture implements AutoCloseable {
                         reply.completeExceptionally(new AssertionError("an answer was written off its event loop"));
                     }
                     reply.complete(new Reply(
-                            question, null, token, fields.clone(), Arrays.copyOfRange(opening, offset, offset + length)));
+                            question,
+                            null,
+                            token,
+                            fields.clone(),
+                            Arrays.copyOfRange(opening, offset, offset + length)));
                 }
 
                 @Override
