@@ -78,6 +78,7 @@ public final class NodeDaemon implements Closeable {
         resources.push(streamServer);
         httpServer = HttpServer.start(resolveHttpSettings(config), host);
         resources.push(httpServer);
+        httpServer.monitorTransport(streamTransport);
         for (BgpSettings bgp : config.bgp) {
             resources.push(BgpSpeaker.start(bgp, getVerifier("bgp", bgp.asn())));
         }

@@ -7,6 +7,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.UncheckedIOException;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeoutException;
 import org.hopproof.core.BadInputException;
 import org.hopproof.net.Json;
 import org.hopproof.node.prover.ProverUnavailableException;
@@ -39,6 +40,9 @@ public record ApiResponse(HttpResponseStatus status, String contentType, byte[] 
             status = HttpResponseStatus.BAD_REQUEST;
         } else if (failure instanceof ProverUnavailableException) {
             status = HttpResponseStatus.SERVICE_UNAVAILABLE;
+        } else if (failure instanceof TimeoutException) {
+            status = HttpResponseStatus.SERVICE_UNAVAILABLE;
+            message = "the node did not complete the request in time; a change may still take effect";
         } else {
             LOG.error("HTTP handler failed", failure);
             status = HttpResponseStatus.INTERNAL_SERVER_ERROR;

@@ -9,7 +9,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.hopproof.gateway.http.LineSplitter.LineGroup;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,31 +22,50 @@ import org.slf4j.LoggerFactory;
  * that reads nothing until it has sent everything, as most HTTP libraries do. So while the output is stalled the
  * input is read on, into a temporary file. A failure closes the connection without the final chunk, which every
  * client reports as a truncated response.
+ *
+ * <p>A group of lines enters the pipeline only once the quota has reserved the largest output that it can produce.
  */
 final class BatchExchange implements Exchange {
     private static final Logger LOG = LoggerFactory.getLogger(BatchExchange.class);
     private static final int MAX_PENDING_GROUP_COUNT = 8;
     private static final int READ_AHEAD_LENGTH = 512 << 10;
     private static final int MAX_MEMORY_LENGTH = 2 << 20;
-    private static final long MAX_SPOOL_LENGTH = 1L << 30;
+    private static final int BUFFER_BYTES = MAX_MEMORY_LENGTH + (1 << 20);
     private static final int TICK_MILLIS = 100;
     private static final int STALL_TIMEOUT_MILLIS = 120_000;
+
+    private record PendingGroup(CompletableFuture<ByteBuf> lines, Quota.Reservation memory) {}
 
     private final HttpConnection connection;
     private final Channel channel;
     private final BatchPipeline pipeline;
     private final Runnable releasePermit;
-    private final InputSpool spool = new InputSpool(MAX_MEMORY_LENGTH);
-    private final LineSplitter splitter = new LineSplitter(spool);
-    private final Queue<CompletableFuture<ByteBuf>> pendingGroups = new ArrayDeque<>();
+    private final InputSpool spool;
+    private final LineSplitter splitter;
+    private final Quota.Reservation bufferMemory;
+    private final Queue<PendingGroup> pendingGroups = new ArrayDeque<>();
     private final Future<?> ticker;
+    private @Nullable LineGroup nextGroup;
     private int ticksSinceInput;
     private int ticksSinceOutput;
     private boolean isInputComplete;
     private boolean isAdvanceScheduled;
     private boolean isFinished;
 
-    BatchExchange(HttpConnection connection, BatchPipeline pipeline, Runnable releasePermit) {
+    /** Runs {@code releasePermit} when the batch ends or is refused. {@code spooledBytes} is the host's total. */
+    BatchExchange(HttpConnection connection, BatchPipeline pipeline, AtomicLong spooledBytes, Runnable releasePermit)
+            throws ApiException {
+        bufferMemory = connection.createReservation();
+        try {
+            // A batch is admitted only if it leaves enough for one group; otherwise none could advance.
+            bufferMemory.resize(BUFFER_BYTES + 2 * BatchPipeline.TARGET_OUTPUT_LENGTH);
+            bufferMemory.resize(BUFFER_BYTES);
+        } catch (ApiException e) {
+            releasePermit.run();
+            throw e;
+        }
+        spool = new InputSpool(MAX_MEMORY_LENGTH, spooledBytes);
+        splitter = new LineSplitter(spool, pipeline.getTargetGroupLength());
         this.connection = connection;
         this.pipeline = pipeline;
         this.releasePermit = releasePermit;
@@ -108,31 +129,40 @@ final class BatchExchange implements Exchange {
             failBatch(e);
             return;
         }
-        if (isInputComplete && pendingGroups.isEmpty()) {
+        if (isInputComplete && pendingGroups.isEmpty() && nextGroup == null) {
             releaseResources();
             channel.config().setAutoRead(true);
             connection.endStream();
         } else {
             boolean isOutputStalled = ticksSinceOutput >= 2 && !channel.isWritable();
-            channel.config().setAutoRead(spool.getLength() < (isOutputStalled ? MAX_SPOOL_LENGTH : READ_AHEAD_LENGTH));
+            channel.config().setAutoRead(spool.getLength() < READ_AHEAD_LENGTH || (isOutputStalled && !spool.isFull()));
         }
     }
 
     private void sendCompletedGroups() {
-        while (!pendingGroups.isEmpty() && pendingGroups.element().isDone() && channel.isWritable()) {
-            connection.sendLines(pendingGroups.remove().join());
+        while (!pendingGroups.isEmpty() && pendingGroups.element().lines().isDone() && channel.isWritable()) {
+            ByteBuf lines = pendingGroups.element().lines().join();
+            Quota.Reservation memory = pendingGroups.remove().memory();
+            connection.sendLines(lines).addListener(ignored -> memory.release());
             ticksSinceOutput = 0;
         }
     }
 
     private void submitGroups() throws IOException {
         while (pendingGroups.size() < MAX_PENDING_GROUP_COUNT) {
-            LineGroup group = splitter.pollGroup(isInputComplete);
-            if (group == null) {
+            if (nextGroup == null) {
+                nextGroup = splitter.pollGroup(isInputComplete);
+            }
+            Quota.Reservation memory = connection.createReservation();
+            if (nextGroup == null || !memory.tryResize(pipeline.getMaxOutputLength(nextGroup))) {
                 return;
             }
-            CompletableFuture<ByteBuf> lines = pipeline.processGroup(group);
-            pendingGroups.add(lines);
+            CompletableFuture<ByteBuf> lines = pipeline.processGroup(nextGroup).thenApply(output -> {
+                memory.tryResize(output.capacity());
+                return output;
+            });
+            nextGroup = null;
+            pendingGroups.add(new PendingGroup(lines, memory));
             lines.whenCompleteAsync((ignored, failure) -> advanceBatch(), channel.eventLoop());
         }
     }
@@ -146,6 +176,7 @@ final class BatchExchange implements Exchange {
     @Override
     public void onAbort() {
         releaseResources();
+        connection.releaseQuota();
     }
 
     private void releaseResources() {
@@ -155,7 +186,10 @@ final class BatchExchange implements Exchange {
         isFinished = true;
         ticker.cancel(false);
         releasePermit.run();
-        pendingGroups.forEach(lines -> lines.thenAccept(ByteBuf::release));
+        bufferMemory.release();
+        pendingGroups.forEach(group -> group.lines()
+                .thenAccept(ByteBuf::release)
+                .whenComplete((ignored, failure) -> group.memory().release()));
         try {
             spool.close();
         } catch (IOException e) {

@@ -24,6 +24,33 @@ import org.jspecify.annotations.Nullable;
  */
 record BatchPipeline(Verifier verifier, UpdateDefaults defaults, Executor workers, ByteBufAllocator allocator) {
     private static final int TYPICAL_RESULT_LENGTH = 640;
+    private static final int MAX_HOP_COUNT = 256;
+
+    /** A hop takes at least two bytes of input, and at most this many of output. */
+    private static final int MAX_HOP_LENGTH = 200;
+
+    private static final int MAX_HOP_LENGTH_WITH_EVIDENCE = 2400;
+    static final int TARGET_OUTPUT_LENGTH = 6 << 20;
+
+    /** Returns the input length at which a group is complete. */
+    int getTargetGroupLength() {
+        return TARGET_OUTPUT_LENGTH / getMaxHopLength() * 2;
+    }
+
+    /** Returns an upper bound on the length of the result lines of {@code group}. */
+    long getMaxOutputLength(LineGroup group) {
+        long hopCount = 0;
+        int start = 0;
+        for (int end : group.ends()) {
+            hopCount += Math.min(MAX_HOP_COUNT, (end - start) / 2);
+            start = end;
+        }
+        return hopCount * getMaxHopLength() + (long) TYPICAL_RESULT_LENGTH * group.ends().length;
+    }
+
+    private int getMaxHopLength() {
+        return defaults.withEvidence() ? MAX_HOP_LENGTH_WITH_EVIDENCE : MAX_HOP_LENGTH;
+    }
 
     /** Returns one result line for each line that is not blank. The caller releases the buffer. */
     CompletableFuture<ByteBuf> processGroup(LineGroup group) {

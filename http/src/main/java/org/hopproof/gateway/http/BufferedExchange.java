@@ -9,9 +9,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 
-/** Collects a request body, runs a handler on a worker thread and sends one response. */
+/** Collects the body of an authenticated request, runs a handler on a worker thread and sends one response. */
 final class BufferedExchange implements Exchange {
+    static final int MAX_BODY_LENGTH = 4 << 20;
+    static final int HANDLER_TIMEOUT_SECONDS = 120;
+
+    /** The buffer doubles as it grows, and the handler gets a copy. */
+    private static final long BYTES_PER_BODY_BYTE = 3;
+
     /** Returns what an {@link Endpoint.Handler} may return. */
     @FunctionalInterface
     interface BodyHandler {
@@ -20,37 +27,59 @@ final class BufferedExchange implements Exchange {
 
     private final HttpConnection connection;
     private final Executor workers;
-    private final int maxBodyLength;
     private final BodyHandler handler;
+    private final Quota.Reservation memory;
     private final ByteArrayOutputStream body = new ByteArrayOutputStream();
+    private boolean isHandlerStarted;
 
-    BufferedExchange(HttpConnection connection, Executor workers, int maxBodyLength, BodyHandler handler) {
+    BufferedExchange(HttpConnection connection, Executor workers, BodyHandler handler) {
         this.connection = connection;
         this.workers = workers;
-        this.maxBodyLength = maxBodyLength;
         this.handler = handler;
+        memory = connection.createReservation();
     }
 
     @Override
     public void onContent(ByteBuf content) {
-        if (body.size() + content.readableBytes() > maxBodyLength) {
-            connection.rejectRequest(new ApiException(
-                    HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE,
-                    "the request body exceeds the limit of " + maxBodyLength + " bytes"));
-        } else {
+        int length = body.size() + content.readableBytes();
+        try {
+            if (length > MAX_BODY_LENGTH) {
+                throw new ApiException(
+                        HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE,
+                        "the request body exceeds the limit of " + MAX_BODY_LENGTH + " bytes");
+            }
+            memory.resize(BYTES_PER_BODY_BYTE * length);
             body.writeBytes(ByteBufUtil.getBytes(content));
+        } catch (ApiException e) {
+            memory.release();
+            connection.rejectRequest(e);
         }
     }
 
     @Override
     public void onRequestEnd() {
+        isHandlerStarted = true;
         connection.cancelTimeout();
         CompletableFuture.supplyAsync(this::callHandler, workers)
                 .thenCompose(stage -> stage)
                 .thenApplyAsync(BufferedExchange::toResponse, workers)
+                .orTimeout(HANDLER_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                 .exceptionally(ApiResponse::ofFailure)
-                .thenAcceptAsync(
-                        connection::sendResponse, connection.getChannel().eventLoop());
+                .thenAcceptAsync(this::sendResponse, connection.getChannel().eventLoop());
+    }
+
+    /** A running handler keeps its share of the quota, so that closing connections cannot queue work without limit. */
+    @Override
+    public void onAbort() {
+        if (!isHandlerStarted) {
+            memory.release();
+            connection.releaseQuota();
+        }
+    }
+
+    private void sendResponse(ApiResponse response) {
+        memory.release();
+        connection.sendResponse(response);
     }
 
     private CompletionStage<?> callHandler() {

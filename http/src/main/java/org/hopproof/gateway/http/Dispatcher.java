@@ -4,7 +4,6 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,8 +11,10 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.hopproof.core.path.Asn;
 import org.hopproof.node.host.Host;
 import org.hopproof.node.host.Node;
@@ -21,12 +22,6 @@ import org.hopproof.node.store.Access;
 
 /** Checks a request head, authenticates it and selects its exchange. Thread-safe once the paths are added. */
 final class Dispatcher {
-    /** Serves a GET without a credential, on a worker thread. It returns what an {@link Endpoint.Handler} may. */
-    @FunctionalInterface
-    interface PublicHandler {
-        Object handleQuery(Query query) throws IOException;
-    }
-
     /** Starts the exchange of an authenticated request, on the connection's event loop. */
     @FunctionalInterface
     interface ExchangeFactory {
@@ -35,14 +30,17 @@ final class Dispatcher {
 
     private record Operation(Access access, ExchangeFactory factory) {}
 
-    private static final int MAX_BODY_LENGTH = 4 << 20;
     private static final Pattern NETWORK_PATH = Pattern.compile("/v1/networks/([^/]+)/(.+)");
+    private static final Set<HttpMethod> READ_METHODS = Set.of(HttpMethod.GET, HttpMethod.HEAD);
     private static final Pattern BEARER = Pattern.compile("(?i)Bearer +(\\S+)");
 
     private final Host host;
     private final OriginGuard guard;
     private final Executor workers;
-    private final Map<String, PublicHandler> publicHandlers = new HashMap<>();
+    private final Quota routerQuota = new Quota(Access.ROUTER);
+    private final Quota operatorQuota = new Quota(Access.OPERATOR);
+    private final Map<String, Supplier<ApiResponse>> publicResponses = new HashMap<>();
+    private final Map<String, Operation> hostOperations = new HashMap<>();
     private final Map<String, Map<HttpMethod, Operation>> operations = new HashMap<>();
 
     Dispatcher(Host host, OriginGuard guard, Executor workers) {
@@ -51,20 +49,23 @@ final class Dispatcher {
         this.workers = workers;
     }
 
-    void addPublicPath(String path, PublicHandler handler) {
-        publicHandlers.put(path, handler);
+    /** Serves a GET without a credential. {@code response} runs on the event loop and must be of bounded size. */
+    void addPublicPath(String path, Supplier<ApiResponse> response) {
+        publicResponses.put(path, response);
+    }
+
+    /** Serves a GET about the whole host, to a credential of any of its networks. */
+    void addHostPath(String path, Access access, Endpoint.Handler handler) {
+        hostOperations.put(path, new Operation(access, createFactory(handler)));
     }
 
     void addEndpoint(Endpoint endpoint) {
-        addOperation(
-                endpoint.method(),
-                endpoint.path(),
-                endpoint.access(),
-                (node, access, query, connection) -> new BufferedExchange(
-                        connection,
-                        workers,
-                        MAX_BODY_LENGTH,
-                        body -> endpoint.handler().handleRequest(new ApiRequest(node, access, query, body))));
+        addOperation(endpoint.method(), endpoint.path(), endpoint.access(), createFactory(endpoint.handler()));
+    }
+
+    private ExchangeFactory createFactory(Endpoint.Handler handler) {
+        return (node, access, query, connection) -> new BufferedExchange(
+                connection, workers, body -> handler.handleRequest(new ApiRequest(node, access, query, body)));
     }
 
     void addOperation(HttpMethod method, String path, Access access, ExchangeFactory factory) {
@@ -73,19 +74,27 @@ final class Dispatcher {
 
     /** Returns each operation that needs a credential, as its method and its path template. */
     List<String> listOperations() {
-        return operations.entrySet().stream()
+        Stream<String> networkOperations = operations.entrySet().stream()
                 .flatMap(path -> path.getValue().keySet().stream()
-                        .map(method -> method + " /v1/networks/{asn}/" + path.getKey()))
+                        .map(method -> method + " /v1/networks/{asn}/" + path.getKey()));
+        return Stream.concat(hostOperations.keySet().stream().map(path -> "GET " + path), networkOperations)
                 .toList();
     }
 
     Exchange openExchange(HttpRequest request, HttpConnection connection) throws ApiException {
         guard.checkHeaders(request.headers());
         Query query = new Query(request.uri());
-        PublicHandler publicHandler = publicHandlers.get(query.getPath());
-        if (publicHandler != null) {
-            checkMethod(request.method(), Set.of(HttpMethod.GET, HttpMethod.HEAD));
-            return new BufferedExchange(connection, workers, 0, body -> publicHandler.handleQuery(query));
+        Supplier<ApiResponse> publicResponse = publicResponses.get(query.getPath());
+        if (publicResponse != null) {
+            checkMethod(request.method(), READ_METHODS);
+            connection.sendResponse(publicResponse.get());
+            return Exchange.DISCARD;
+        }
+        Operation hostOperation = hostOperations.get(query.getPath());
+        if (hostOperation != null) {
+            checkMethod(request.method(), READ_METHODS);
+            String credential = parseCredential(request);
+            return openOperation(hostOperation, findOwner(credential), credential, query, connection);
         }
         Matcher path = NETWORK_PATH.matcher(query.getPath());
         Map<HttpMethod, Operation> byMethod = path.matches() ? operations.get(path.group(2)) : null;
@@ -93,24 +102,38 @@ final class Dispatcher {
             throw new ApiException(HttpResponseStatus.NOT_FOUND, "no such path; /openapi.yaml lists them");
         }
         checkMethod(request.method(), byMethod.keySet());
-        Operation operation = Objects.requireNonNull(byMethod.get(request.method()));
         int asn = Asn.parse(path.group(1));
         Node node = host.findNode(asn);
         if (node == null) {
             throw new ApiException(HttpResponseStatus.NOT_FOUND, "this host runs no node for " + Asn.format(asn));
         }
-        String credential = parseCredential(request);
+        Operation operation = Objects.requireNonNull(byMethod.get(request.method()));
+        return openOperation(operation, node, parseCredential(request), query, connection);
+    }
+
+    private Node findOwner(String credential) throws ApiException {
+        return host.getNodes().stream()
+                .filter(node -> node.authenticate(credential) != null)
+                .findFirst()
+                .orElseThrow(() -> new ApiException(
+                        HttpResponseStatus.UNAUTHORIZED, "the credential is not valid for any network of this host"));
+    }
+
+    private Exchange openOperation(
+            Operation operation, Node node, String credential, Query query, HttpConnection connection)
+            throws ApiException {
         Access access = node.authenticate(credential);
         if (access == null) {
             throw new ApiException(
-                    HttpResponseStatus.UNAUTHORIZED, "the credential is not valid for " + Asn.format(asn));
+                    HttpResponseStatus.UNAUTHORIZED, "the credential is not valid for " + Asn.format(node.getAsn()));
         }
         if (!access.includes(operation.access())) {
             throw new ApiException(
                     HttpResponseStatus.FORBIDDEN,
-                    path.group(2) + " needs the operator credential; this is the router credential");
+                    query.getPath() + " needs the operator credential; this is the router credential");
         }
-        connection.scheduleCredentialCheck(() -> node.authenticate(credential) == access);
+        connection.admitRequest(
+                access == Access.OPERATOR ? operatorQuota : routerQuota, () -> node.authenticate(credential) == access);
         return operation.factory().openExchange(node, access, query, connection);
     }
 

@@ -102,5 +102,6 @@ final class EventExchange implements Exchange {
         isFinished = true;
         history.removeSubscriber(subscriber);
         releasePermit.run();
+        connection.releaseQuota();
     }
 }

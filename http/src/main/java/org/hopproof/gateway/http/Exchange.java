@@ -15,6 +15,6 @@ interface Exchange {
     /** Reports that the socket accepts output again. */
     default void onWritable() {}
 
-    /** Reports that the connection closed before the response was complete. */
+    /** Reports that the connection closed before the response was complete. The exchange releases its quota. */
     default void onAbort() {}
 }

@@ -20,7 +20,7 @@ import org.hopproof.node.prover.ProverStatus;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The body of {@code GET /status}. It needs no credential, so it holds only totals and what the log publishes.
+ * The body of {@code GET /status}. Every network of the host may read it, so it holds only totals and what the log publishes.
  *
  * @param problems why the host is not ready
  * @param tlsOnly whether the HTTP listener refuses plain HTTP
@@ -33,6 +33,7 @@ public record HostStatus(
         Fingerprint hostFingerprint,
         boolean tlsOnly,
         int networkCount,
+        int stalledEventLoopCount,
         Log log,
         Map<String, Integer> networkStates,
         Map<String, Integer> budgetStates,
@@ -48,7 +49,7 @@ public record HostStatus(
             int memberCount,
             int hostCount) {}
 
-    static HostStatus read(Host host, boolean tlsOnly) {
+    static HostStatus read(Host host, int stalledLoopCount, boolean tlsOnly) {
         LogView view = host.getMirror().getView();
         Directory directory = view.directory();
         Log log = new Log(
@@ -58,7 +59,7 @@ public record HostStatus(
                 directory.getSize(),
                 directory.getMemberCount(),
                 directory.getHostCount());
-        List<String> problems = findProblems(host);
+        List<String> problems = findProblems(host, stalledLoopCount);
         BudgetGroup budgets = host.findBudgets();
         return new HostStatus(
                 problems.isEmpty(),
@@ -66,6 +67,7 @@ public record HostStatus(
                 host.getIdentity().getFingerprint(),
                 tlsOnly,
                 host.getNodes().size(),
+                stalledLoopCount,
                 log,
                 labelCounts(ProverStatus.State.values(), host.getProvers().countByState()),
                 labelCounts(BudgetReport.Status.values(), budgets == null ? Map.of() : budgets.countByStatus()),
@@ -73,9 +75,13 @@ public record HostStatus(
     }
 
     /** Returns why the host cannot both verify routes and answer for all its networks; empty when it is ready. */
-    static List<String> findProblems(Host host) {
+    static List<String> findProblems(Host host, int stalledLoopCount) {
         LogView view = host.getMirror().getView();
         List<String> problems = new ArrayList<>();
+        if (stalledLoopCount > 0) {
+            problems.add(stalledLoopCount + " event loops have run no task for " + EventLoopMonitor.STALL_SECONDS
+                    + " s; restart the node");
+        }
         if (view.isSynced() && !view.isUsable(host.getClock())) {
             problems.add("the last sync with the log was " + view.getAgeMillis(host.getClock()) / 1000
                     + " s ago; verdicts are unknown (stale_log)");

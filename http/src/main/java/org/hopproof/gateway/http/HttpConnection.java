@@ -3,6 +3,7 @@ package org.hopproof.gateway.http;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -20,7 +21,9 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.TooLongHttpLineException;
 import java.io.IOException;
+import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -37,22 +40,32 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     /** The limit on an idle connection, and on receiving a request that is not a stream. */
     private static final int REQUEST_TIMEOUT_SECONDS = 30;
 
+    private static final int MAX_PIPELINED_REQUEST_COUNT = 16;
     private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
     private static final String CONTENT_SECURITY_POLICY = "default-src 'none'; script-src 'self'; style-src 'self'; "
             + "img-src 'self'; connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
     private final Channel channel;
     private final Dispatcher dispatcher;
+    private final ConnectionTable connections;
     private Exchange exchange = Exchange.DISCARD;
     private @Nullable Future<?> timeout;
     private @Nullable Future<?> credentialCheck;
+
+    /** The quota that the current request holds; null before it is authenticated. */
+    private @Nullable Quota quota;
+
+    private ChannelFuture lastWrite;
+    private int pipelinedRequestCount;
     private boolean isReceiving;
     private boolean isResponding;
     private boolean isKeptAlive = true;
     private boolean isChunked;
     private boolean isContinueExpected;
 
-    HttpConnection(Channel channel, Dispatcher dispatcher) {
+    HttpConnection(Channel channel, Dispatcher dispatcher, ConnectionTable connections) {
+        this.connections = connections;
+        lastWrite = channel.newSucceededFuture();
         this.channel = channel;
         this.dispatcher = dispatcher;
         restartTimeout();
@@ -83,9 +96,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     private void startRequest(HttpRequest request) {
-        if (isResponding || !isKeptAlive || !channel.isWritable()) {
+        if (isResponding || !isKeptAlive || !lastWrite.isDone()) {
             isKeptAlive = false;
-            if (!isResponding) {
+            if (++pipelinedRequestCount > MAX_PIPELINED_REQUEST_COUNT) {
+                channel.close();
+            } else if (!isResponding) {
                 finishExchange();
             }
             return;
@@ -97,9 +112,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         isContinueExpected = HttpUtil.is100ContinueExpected(request);
         restartTimeout();
         try {
-            if (request.decoderResult().isFailure()) {
-                throw new BadInputException("malformed HTTP request, or a request line or header over 8 KiB");
-            }
+            checkDecoded(request);
             exchange = dispatcher.openExchange(request, this);
             sendContinue();
         } catch (ApiException | RuntimeException e) {
@@ -107,8 +120,25 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         }
     }
 
-    /** Until the current response ends, calls {@code isValid} each second and closes the connection on false. */
-    void scheduleCredentialCheck(BooleanSupplier isValid) {
+    private static void checkDecoded(HttpRequest request) throws ApiException {
+        if (request.decoderResult().cause() instanceof TooLongHttpLineException) {
+            throw new ApiException(
+                    HttpResponseStatus.REQUEST_URI_TOO_LONG,
+                    "the request line exceeds the limit of 8 KiB; send a long AS path in the body of POST verify");
+        }
+        if (request.decoderResult().isFailure()) {
+            throw new BadInputException("malformed HTTP request, or headers over 8 KiB");
+        }
+    }
+
+    /**
+     * Charges the current request to {@code requestQuota}. Until the response ends, calls {@code isValid} each second
+     * and closes the connection on false.
+     */
+    void admitRequest(Quota requestQuota, BooleanSupplier isValid) throws ApiException {
+        requestQuota.acquireRequest();
+        quota = requestQuota;
+        connections.markBusy(channel);
         Runnable check = () -> {
             if (!isValid.getAsBoolean()) {
                 channel.close();
@@ -117,10 +147,18 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         credentialCheck = channel.eventLoop().scheduleWithFixedDelay(check, 1, 1, TimeUnit.SECONDS);
     }
 
-    private void cancelCredentialCheck() {
-        if (credentialCheck != null) {
-            credentialCheck.cancel(false);
-            credentialCheck = null;
+    /** Returns an empty reservation from the quota of the admitted request. */
+    Quota.Reservation createReservation() {
+        return Objects.requireNonNull(quota).createReservation();
+    }
+
+    /** Ends what {@link #admitRequest} started. An exchange calls this when it is aborted. */
+    void releaseQuota() {
+        if (quota != null) {
+            quota.releaseRequest();
+            quota = null;
+            Objects.requireNonNull(credentialCheck).cancel(false);
+            connections.markIdle(channel);
         }
     }
 
@@ -137,7 +175,23 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         sendResponse(ApiResponse.ofFailure(failure));
     }
 
+    /** Sends {@code response}, or a refusal if the quota cannot hold it until the client has read it. */
     void sendResponse(ApiResponse response) {
+        if (quota == null) {
+            writeResponse(response);
+            return;
+        }
+        Quota.Reservation memory = quota.createReservation();
+        try {
+            memory.resize(response.body().length);
+            writeResponse(response);
+            lastWrite.addListener(ignored -> memory.release());
+        } catch (ApiException e) {
+            writeResponse(ApiResponse.ofFailure(e));
+        }
+    }
+
+    private void writeResponse(ApiResponse response) {
         HttpResponse message = new DefaultFullHttpResponse(
                 HttpVersion.HTTP_1_1, response.status(), Unpooled.wrappedBuffer(response.body()));
         HttpUtil.setContentLength(message, response.body().length);
@@ -158,12 +212,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     /** Sends and releases {@code lines}. */
-    void sendLines(ByteBuf lines) {
-        channel.writeAndFlush(new DefaultHttpContent(lines));
+    ChannelFuture sendLines(ByteBuf lines) {
+        return channel.writeAndFlush(new DefaultHttpContent(lines));
     }
 
     void endStream() {
-        channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT);
+        lastWrite = channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT);
         finishResponse();
     }
 
@@ -177,11 +231,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                 .set("cross-origin-opener-policy", "same-origin")
                 .set("cross-origin-resource-policy", "same-origin");
         HttpUtil.setKeepAlive(message, isKeptAlive);
-        channel.writeAndFlush(message);
+        lastWrite = channel.writeAndFlush(message);
     }
 
     private void finishResponse() {
-        cancelCredentialCheck();
+        releaseQuota();
         isResponding = false;
         exchange = Exchange.DISCARD;
         if (!isReceiving) {
@@ -220,7 +274,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         cancelTimeout();
-        cancelCredentialCheck();
         exchange.onAbort();
         exchange = Exchange.DISCARD;
     }

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Semaphore;
 import org.hopproof.net.Address;
 import org.hopproof.net.Transport;
 import org.hopproof.node.host.Host;
@@ -23,12 +22,12 @@ import org.hopproof.node.host.Host;
  * event loops that issue verdicts. Thread-safe.
  */
 public final class HttpServer implements AutoCloseable {
-    private static final int MAX_CONNECTION_COUNT = 1024;
     private static final int MAX_HEAD_LINE_LENGTH = 8 << 10;
     private static final int MAX_CONTENT_PART_LENGTH = 64 << 10;
     private static final WriteBufferWaterMark WRITE_BUFFER = new WriteBufferWaterMark(512 << 10, 1 << 20);
 
-    private final Semaphore connectionPermits = new Semaphore(MAX_CONNECTION_COUNT);
+    private final ConnectionTable connections = new ConnectionTable();
+    private final EventLoopMonitor eventLoops = new EventLoopMonitor();
     private final ListenerSecurity security;
     private final Transport transport;
     private final ExecutorService handlerWorkers = createWorkers("http-handler", 4);
@@ -43,7 +42,7 @@ public final class HttpServer implements AutoCloseable {
         verdicts = new VerdictEndpoints(host, batchWorkers);
         dispatcher = new Dispatcher(host, new OriginGuard(settings), handlerWorkers);
         verdicts.addTo(dispatcher);
-        new StatusEndpoints(host, verdicts, security.isTlsOnly()).addTo(dispatcher);
+        new StatusEndpoints(host, verdicts, eventLoops, security.isTlsOnly()).addTo(dispatcher);
         BudgetEndpoints.createEndpoints().forEach(dispatcher::addEndpoint);
         new PolicyEndpoints(host.getProvers()).createEndpoints().forEach(dispatcher::addEndpoint);
         addResource("/", "index.html", "text/html");
@@ -53,6 +52,8 @@ public final class HttpServer implements AutoCloseable {
         addResource("/icon.svg", "icon.svg", "image/svg+xml");
         addResource("/openapi.yaml", "openapi.yaml", "application/yaml");
         transport = new Transport("http", 2, Transport.Interceptor.NONE);
+        monitorTransport(transport);
+        monitorTransport(host.getTransport());
         try {
             Channel listener = transport.listen(settings.listen(), this::acceptConnection);
             address = new Address(settings.listen().host(), ((InetSocketAddress) listener.localAddress()).getPort());
@@ -75,16 +76,12 @@ public final class HttpServer implements AutoCloseable {
         try (InputStream input = Objects.requireNonNull(HttpServer.class.getResourceAsStream(fileName), fileName)) {
             ApiResponse response =
                     new ApiResponse(HttpResponseStatus.OK, mediaType + "; charset=utf-8", input.readAllBytes());
-            dispatcher.addPublicPath(path, query -> response);
+            dispatcher.addPublicPath(path, () -> response);
         }
     }
 
     private void acceptConnection(Channel channel) {
-        if (!connectionPermits.tryAcquire()) {
-            channel.close();
-            return;
-        }
-        channel.closeFuture().addListener(ignored -> connectionPermits.release());
+        connections.addConnection(channel);
         channel.config().setWriteBufferWaterMark(WRITE_BUFFER);
         HttpDecoderConfig limits = new HttpDecoderConfig()
                 .setMaxInitialLineLength(MAX_HEAD_LINE_LENGTH)
@@ -92,7 +89,14 @@ public final class HttpServer implements AutoCloseable {
                 .setMaxChunkSize(MAX_CONTENT_PART_LENGTH);
         channel.pipeline()
                 .addLast(
-                        security.createHandler(), new HttpServerCodec(limits), new HttpConnection(channel, dispatcher));
+                        security.createHandler(),
+                        new HttpServerCodec(limits),
+                        new HttpConnection(channel, dispatcher, connections));
+    }
+
+    /** Makes {@code /health} fail while an event loop of {@code monitored} has terminated or is stalled. */
+    public void monitorTransport(Transport monitored) {
+        eventLoops.addTransport(monitored);
     }
 
     /** Returns the listening address, with the assigned port if the settings gave 0. */
@@ -106,6 +110,7 @@ public final class HttpServer implements AutoCloseable {
 
     @Override
     public void close() {
+        eventLoops.close();
         transport.close();
         verdicts.close();
         handlerWorkers.shutdown();

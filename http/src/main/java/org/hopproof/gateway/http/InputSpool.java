@@ -10,21 +10,31 @@ import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** A FIFO of request bytes: in memory up to a limit, and past it in an unlinked temporary file. Not thread-safe. */
 final class InputSpool implements Closeable {
     private static final int BLOCK_LENGTH = 64 << 10;
+    private static final long MAX_TOTAL_FILE_LENGTH = 1L << 30;
 
     private final int maxMemoryLength;
+    private final AtomicLong totalFileLength;
     private final Queue<byte[]> blocks = new ArrayDeque<>();
     private int memoryLength;
     private @Nullable FileChannel file;
     private long readOffset;
     private long writeOffset;
 
-    InputSpool(int maxMemoryLength) {
+    /** @param totalFileLength the length of the files of all spools of the host, which this one keeps up to date */
+    InputSpool(int maxMemoryLength, AtomicLong totalFileLength) {
         this.maxMemoryLength = maxMemoryLength;
+        this.totalFileLength = totalFileLength;
+    }
+
+    /** Returns whether the files of the host's spools are at their limit, so that the caller must stop reading. */
+    boolean isFull() {
+        return totalFileLength.get() >= MAX_TOTAL_FILE_LENGTH;
     }
 
     /** Returns the space in use: the bytes in memory, and the whole file until it has been read to its end. */
@@ -49,7 +59,9 @@ final class InputSpool implements Closeable {
                     StandardOpenOption.DELETE_ON_CLOSE);
         }
         while (content.isReadable()) {
-            writeOffset += content.readBytes(file, writeOffset, content.readableBytes());
+            int writtenLength = content.readBytes(file, writeOffset, content.readableBytes());
+            writeOffset += writtenLength;
+            totalFileLength.addAndGet(writtenLength);
         }
     }
 
@@ -71,6 +83,8 @@ final class InputSpool implements Closeable {
         }
         readOffset += target.capacity();
         if (readOffset == writeOffset) {
+            file.truncate(0);
+            totalFileLength.addAndGet(-writeOffset);
             readOffset = 0;
             writeOffset = 0;
         }
@@ -79,6 +93,7 @@ final class InputSpool implements Closeable {
 
     @Override
     public void close() throws IOException {
+        totalFileLength.addAndGet(-writeOffset);
         if (file != null) {
             file.close();
         }

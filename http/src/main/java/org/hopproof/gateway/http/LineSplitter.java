@@ -12,12 +12,12 @@ final class LineSplitter {
     static final int MAX_LINE_LENGTH = 256 << 10;
 
     private static final int MAX_GROUP_LINE_COUNT = 512;
-    private static final int TARGET_GROUP_LENGTH = 128 << 10;
 
     /** Line {@code i} ends before {@code ends[i]}, its line feed included. Line numbers start at 1. */
     record LineGroup(byte[] bytes, int[] ends, long firstLineNumber) {}
 
     private final InputSpool spool;
+    private final int targetGroupLength;
 
     /** The lines of the next group, followed by the start of an unfinished line. */
     private final ByteBuf pending = Unpooled.buffer();
@@ -27,14 +27,15 @@ final class LineSplitter {
     private int lineCount;
     private long nextLineNumber = 1;
 
-    LineSplitter(InputSpool spool) {
+    LineSplitter(InputSpool spool, int targetGroupLength) {
         this.spool = spool;
+        this.targetGroupLength = targetGroupLength;
     }
 
     /** Returns the next lines, or null if there is none yet. With {@code isInputComplete} the last needs no end. */
     @Nullable
     LineGroup pollGroup(boolean isInputComplete) throws IOException {
-        while (lineCount < MAX_GROUP_LINE_COUNT && getGroupLength() < TARGET_GROUP_LENGTH) {
+        while (lineCount < MAX_GROUP_LINE_COUNT && getGroupLength() < targetGroupLength) {
             if (!block.isReadable()) {
                 byte[] next = spool.pollBlock();
                 if (next == null) {

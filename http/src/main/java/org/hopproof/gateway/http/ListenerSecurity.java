@@ -18,6 +18,8 @@ import org.hopproof.net.PinnedTls;
 /** Decides whether a connection must use TLS, and which key it is shown. Immutable. */
 final class ListenerSecurity {
     private static final byte TLS_HANDSHAKE_RECORD = 22;
+    private static final int MAX_CLIENT_HELLO_LENGTH = 16 << 10;
+    private static final long HANDSHAKE_TIMEOUT_MILLIS = 10_000;
 
     private final boolean isLoopback;
     private final SslContext hostKeyContext;
@@ -56,7 +58,9 @@ final class ListenerSecurity {
 
     private ChannelHandler createTlsHandler() {
         return new SniHandler(
-                serverName -> HttpSettings.HOST_KEY_SERVER_NAME.equals(serverName) ? hostKeyContext : defaultContext);
+                serverName -> HttpSettings.HOST_KEY_SERVER_NAME.equals(serverName) ? hostKeyContext : defaultContext,
+                MAX_CLIENT_HELLO_LENGTH,
+                HANDSHAKE_TIMEOUT_MILLIS);
     }
 
     /** Removes itself, and leaves a TLS handler in its position if the first bytes are a TLS record. */

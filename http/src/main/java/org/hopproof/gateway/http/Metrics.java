@@ -37,6 +37,7 @@ final class Metrics {
         double syncAgeSeconds = log.syncAgeMs() == null ? Double.POSITIVE_INFINITY : log.syncAgeMs() / 1000.0;
         Runtime runtime = Runtime.getRuntime();
         addGauge("ready", "1 if /health reports ready.", omitLabel(status.ready() ? 1 : 0));
+        addGauge("stalled_event_loops", "Event loops that run no task.", omitLabel(status.stalledEventLoopCount()));
         addGauge("log_sync_age_seconds", "Time since the last log sync was sent.", omitLabel(syncAgeSeconds));
         addGauge("log_height", "Height of the mirrored log.", omitLabel(log.height()));
         addGauge("log_members", "Member networks in the directory.", omitLabel(log.memberCount()));

@@ -3,7 +3,6 @@ package org.hopproof.gateway.http;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import org.hopproof.core.Labels;
 import org.hopproof.core.path.Asn;
@@ -13,22 +12,26 @@ import org.hopproof.node.prover.ProverStatus;
 import org.hopproof.node.store.Access;
 
 /** Health, status and metrics. Thread-safe. */
-record StatusEndpoints(Host host, VerdictEndpoints verdicts, boolean isTlsOnly) {
-    private record Health(boolean ready, List<String> problems) {}
+record StatusEndpoints(Host host, VerdictEndpoints verdicts, EventLoopMonitor eventLoops, boolean isTlsOnly) {
+    private record Health(boolean ready) {}
 
     void addTo(Dispatcher dispatcher) {
-        dispatcher.addPublicPath("/health", query -> getHealth());
-        dispatcher.addPublicPath("/status", query -> HostStatus.read(host, isTlsOnly));
-        dispatcher.addPublicPath("/status/questions", query -> countQuestions());
-        dispatcher.addPublicPath("/metrics", query -> Metrics.formatResponse(HostStatus.read(host, isTlsOnly)));
+        dispatcher.addPublicPath("/health", this::getHealth);
+        dispatcher.addHostPath("/status", Access.ROUTER, request -> getHostStatus());
+        dispatcher.addHostPath("/status/questions", Access.OPERATOR, request -> countQuestions());
+        dispatcher.addHostPath("/metrics", Access.ROUTER, request -> Metrics.formatResponse(getHostStatus()));
         dispatcher.addEndpoint(new Endpoint(HttpMethod.GET, "status", Access.ROUTER, this::getNetworkStatus));
     }
 
     private ApiResponse getHealth() {
-        List<String> problems = HostStatus.findProblems(host);
+        boolean isReady =
+                HostStatus.findProblems(host, eventLoops.countStalledLoops()).isEmpty();
         return ApiResponse.ofJson(
-                problems.isEmpty() ? HttpResponseStatus.OK : HttpResponseStatus.SERVICE_UNAVAILABLE,
-                new Health(problems.isEmpty(), problems));
+                isReady ? HttpResponseStatus.OK : HttpResponseStatus.SERVICE_UNAVAILABLE, new Health(isReady));
+    }
+
+    private HostStatus getHostStatus() {
+        return HostStatus.read(host, eventLoops.countStalledLoops(), isTlsOnly);
     }
 
     /** The count of a network does not depend on its answers or on what its budget charged. */

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
@@ -32,6 +33,7 @@ final class VerdictEndpoints implements AutoCloseable {
 
     private record NetworkState(LeakHistory leaks, Semaphore batchPermits, Semaphore eventStreamPermits) {}
 
+    private final AtomicLong spooledBytes = new AtomicLong();
     private final Executor workers;
     private final Map<Node, NetworkState> states;
 
@@ -106,7 +108,7 @@ final class VerdictEndpoints implements AutoCloseable {
                 connection.getChannel().alloc());
         Semaphore permits = getState(node).batchPermits();
         acquirePermit(node, permits, MAX_BATCH_COUNT + " batches");
-        return new BatchExchange(connection, pipeline, permits::release);
+        return new BatchExchange(connection, pipeline, spooledBytes, permits::release);
     }
 
     private Exchange openEvents(Node node, Access access, Query query, HttpConnection connection) throws ApiException {

@@ -15,7 +15,7 @@ paths:
   /health:
     get:
       operationId: getHealth
-      summary: Whether the host verifies routes and answers for all its networks, and if not, why
+      summary: Whether the host verifies routes and answers for all its networks
       security: []
       responses:
         "200": {$ref: "#/components/responses/Health"}
@@ -23,8 +23,7 @@ paths:
   /status:
     get:
       operationId: getHostStatus
-      summary: The state of the log and the totals of the host
-      security: []
+      summary: The state of the log and the totals of the host, for a credential of any of its networks
       responses:
         "200":
           description: The status
@@ -32,8 +31,7 @@ paths:
   /status/questions:
     get:
       operationId: getQuestionCounts
-      summary: Hop questions received since the start, by ASN
-      security: []
+      summary: Hop questions received since the start, by ASN (operator)
       responses:
         "200":
           description: The counts
@@ -42,7 +40,6 @@ paths:
     get:
       operationId: getMetrics
       summary: Prometheus metrics
-      security: []
       responses:
         "200":
           description: The Prometheus text format
@@ -231,7 +228,8 @@ components:
     Error:
       description: >-
         400 bad input, 401 no valid credential, 403 operator credential needed or foreign origin, 404 no such path or
-        network, 405 wrong method, 413 body too large, 421 unknown host name, 429 too many streams, 503 unavailable.
+        network, 405 wrong method, 413 body too large, 414 request line too long, 421 unknown host name, 429 too many
+        requests or streams, 503 unavailable or out of memory quota.
       content:
         application/json:
           schema: {type: object, required: [error], properties: {error: {type: string}}}
@@ -241,10 +239,9 @@ components:
         application/json:
           schema:
             type: object
-            required: [ready, problems]
+            required: [ready]
             properties:
               ready: {type: boolean}
-              problems: {type: array, items: {type: string}}
     Result:
       description: The verdict with its explanation
       content: {application/json: {schema: {$ref: "#/components/schemas/Result"}}}
@@ -444,6 +441,7 @@ components:
         host_fingerprint: {type: string}
         tls_only: {type: boolean}
         network_count: {type: integer}
+        stalled_event_loop_count: {type: integer}
         log:
           type: object
           properties:

@@ -59,8 +59,8 @@ async function refreshCard(id, loadRows) {
   showRows(id, await loadRows().catch((error) => [["State", error.message, "invalid"]]));
 }
 
-async function loadLogRows() {
-  const { log } = JSON.parse(await fetchText("status"));
+async function loadLogRows({ credential }) {
+  const { log } = JSON.parse(await fetchText("status", { Authorization: `Bearer ${credential}` }));
   return [
     ["State", log.usable ? "in sync" : "stale: verdicts are unknown", log.usable ? "valid" : "invalid"],
     ["Last sync", log.sync_age_ms === null ? "never" : `${(log.sync_age_ms / 1000).toFixed(1)} s ago`],
@@ -118,9 +118,10 @@ async function refreshLeaks(current) {
 
 function refreshStatus() {
   const current = session;
-  const requests = [refreshCard("log-status", loadLogRows)];
+  const requests = [];
   if (current) {
     requests.push(
+      refreshCard("log-status", () => loadLogRows(current)),
       refreshCard("network-status", () => loadNetworkRows(current)),
       refreshCard("budget-status", () => loadBudgetRows(current)),
       refreshLeaks(current),

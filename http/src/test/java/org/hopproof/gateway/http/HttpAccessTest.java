@@ -78,7 +78,10 @@ class HttpAccessTest extends HttpTestBase {
                 response = "";
             }
             assertThat(response).doesNotContain("HTTP/");
-            assertThat(fixture.createClient(server, VERIFIER, "unused")
+            assertThat(fixture.createClient(
+                                    server,
+                                    VERIFIER,
+                                    fixture.getNetwork(VERIFIER).routerCredential())
                             .getHostStatus()
                             .tlsOnly())
                     .isTrue();
@@ -97,7 +100,10 @@ class HttpAccessTest extends HttpTestBase {
                 HttpServer.start(new HttpSettings(HttpFixture.FREE_PORT, file, file, List.of()), fixture.host)) {
             Socket socket = browser.getSocketFactory().createSocket(fixture.connect(server), "localhost", 0, true);
             assertThat(exchangeText(socket, HEALTH_REQUEST)).startsWith("HTTP/1.1 200");
-            assertThat(fixture.createClient(server, VERIFIER, "unused")
+            assertThat(fixture.createClient(
+                                    server,
+                                    VERIFIER,
+                                    fixture.getNetwork(VERIFIER).routerCredential())
                             .getHostStatus()
                             .networkCount())
                     .isEqualTo(5);

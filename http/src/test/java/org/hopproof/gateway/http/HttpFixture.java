@@ -137,8 +137,12 @@ final class HttpFixture implements AutoCloseable {
                 body);
     }
 
+    String getText(String path) throws Exception {
+        return send("GET", path, getNetwork(VERIFIER).operatorCredential(), "").body();
+    }
+
     JsonNode getJson(String path) throws Exception {
-        return Json.MAPPER.readTree(send("GET", path, null, "").body());
+        return Json.MAPPER.readTree(getText(path));
     }
 
     Socket connect(HttpServer target) throws IOException {

@@ -13,13 +13,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import org.hopproof.net.Transport;
 import org.junit.jupiter.api.Test;
 
 class HttpStatusTest extends HttpTestBase {
     private String getText(String path) throws Exception {
-        return fixture.send("GET", path, null, "").body();
+        return fixture.getText(path);
     }
 
     @Test
@@ -28,10 +30,45 @@ class HttpStatusTest extends HttpTestBase {
         fixture.log.setAvailable(false);
         fixture.wallOffsetMillis.set(60_000);
         waitUntil(() -> fixture.send("GET", "/health", null, "").statusCode(), status -> status == 503);
-        assertThat(getText("/health")).contains("stale_log");
+        assertThat(getText("/health")).isEqualTo("{\"ready\":false}\n");
+        assertThat(getText("/status")).contains("stale_log");
         assertThat(getText("/metrics")).contains("hopproof_ready 0.0");
         fixture.log.setAvailable(true);
         waitUntil(() -> fixture.getJson("/health").path("ready").asBoolean(), isReady -> isReady);
+    }
+
+    @Test
+    void healthFailsWhileAnEventLoopIsBlocked() throws Exception {
+        CompletableFuture<Void> release = new CompletableFuture<>();
+        fixture.host.getTransport().getNextEventLoop().execute(release::join);
+        try {
+            waitUntil(() -> fixture.send("GET", "/health", null, "").statusCode(), status -> status == 503);
+            assertThat(getText("/status")).contains("event loops have run no task");
+            assertThat(getText("/metrics")).contains("hopproof_stalled_event_loops 1.0");
+        } finally {
+            release.complete(null);
+        }
+        waitUntil(() -> fixture.send("GET", "/health", null, "").statusCode(), status -> status == 200);
+    }
+
+    @Test
+    void healthFailsOnceAnEventLoopHasTerminated() throws Exception {
+        try (Transport transport = new Transport("test", 1, Transport.Interceptor.NONE)) {
+            fixture.server.monitorTransport(transport);
+            assertThat(fixture.send("GET", "/health", null, "").statusCode()).isEqualTo(200);
+        }
+        assertThat(fixture.send("GET", "/health", null, "").statusCode()).isEqualTo(503);
+    }
+
+    @Test
+    void statusAndMetricsNeedACredentialOfTheHost() throws Exception {
+        String routerCredential = fixture.getNetwork(VERIFIER).routerCredential();
+        for (String path : List.of("/status", "/status/questions", "/metrics")) {
+            assertThat(fixture.send("GET", path, null, "").statusCode()).isEqualTo(401);
+            assertThat(fixture.send("GET", path, "wrong", "").statusCode()).isEqualTo(401);
+            assertThat(fixture.send("GET", path, routerCredential, "").statusCode())
+                    .isEqualTo(path.equals("/status/questions") ? 403 : 200);
+        }
     }
 
     @Test

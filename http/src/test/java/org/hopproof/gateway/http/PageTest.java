@@ -97,7 +97,6 @@ class PageTest extends HttpTestBase {
                 "POST", "verify", "{\"prefix\": \"203.0.113.0/24\", \"as_path\": [" + LEAKED_PATH + "]}");
         browser.manage().logs().get(LogType.BROWSER);
         browser.get(fixture.getUrl());
-        awaitText("#log-status", "in sync");
         enterText("network", "AS64510");
         signIn(credential);
 

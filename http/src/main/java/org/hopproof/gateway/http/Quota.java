@@ -1,0 +1,75 @@
+package org.hopproof.gateway.http;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.concurrent.Semaphore;
+import org.hopproof.core.Labels;
+import org.hopproof.node.store.Access;
+
+/**
+ * The requests and the memory that all clients with one kind of credential may hold on a host. Routers and operators
+ * have a quota each, so that neither can exhaust the other's. Thread-safe.
+ */
+final class Quota {
+    /** Both quotas together stay below {@link ConnectionTable#MAX_CONNECTION_COUNT}. */
+    static final int MAX_REQUEST_COUNT = 448;
+
+    /** The part of a reservation that is not charged, so that a small request succeeds when the quota is exhausted. */
+    private static final int UNCHARGED_BYTES = 64 << 10;
+
+    private static final int MAX_BYTES =
+            (int) Math.max(32 << 20, Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 8));
+
+    private final Access access;
+    private final Semaphore requestPermits = new Semaphore(MAX_REQUEST_COUNT);
+    private final Semaphore bytePermits = new Semaphore(MAX_BYTES);
+
+    /** The memory of one buffer. It starts empty. Thread-safe. */
+    final class Reservation {
+        private int chargedBytes;
+
+        /** Returns false, and keeps the present size, if the quota does not have {@code byteCount} bytes. */
+        synchronized boolean tryResize(long byteCount) {
+            int growth = (int) Math.min(Integer.MAX_VALUE, Math.max(0, byteCount - UNCHARGED_BYTES)) - chargedBytes;
+            if (growth > 0 && !bytePermits.tryAcquire(growth)) {
+                return false;
+            }
+            bytePermits.release(Math.max(0, -growth));
+            chargedBytes += growth;
+            return true;
+        }
+
+        void resize(long byteCount) throws ApiException {
+            if (!tryResize(byteCount)) {
+                throw new ApiException(
+                        HttpResponseStatus.SERVICE_UNAVAILABLE,
+                        "requests with the " + Labels.format(access) + " credential hold the limit of "
+                                + (MAX_BYTES >> 20) + " MiB on this host; retry later");
+            }
+        }
+
+        void release() {
+            tryResize(0);
+        }
+    }
+
+    Quota(Access access) {
+        this.access = access;
+    }
+
+    Reservation createReservation() {
+        return new Reservation();
+    }
+
+    void acquireRequest() throws ApiException {
+        if (!requestPermits.tryAcquire()) {
+            throw new ApiException(
+                    HttpResponseStatus.TOO_MANY_REQUESTS,
+                    "this host is serving its limit of " + MAX_REQUEST_COUNT + " requests with the "
+                            + Labels.format(access) + " credential; retry later");
+        }
+    }
+
+    void releaseRequest() {
+        requestPermits.release();
+    }
+}
