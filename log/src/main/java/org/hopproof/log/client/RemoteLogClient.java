@@ -90,7 +90,7 @@ public final class RemoteLogClient implements LogClient {
         return new RemoteLogClient(federation, identity, signers, environment);
     }
 
-    /** Creates a client for a host that is already bound, which needs no network's key. */
+    /** Creates a client that needs no network's key: for a bound host, or for a listed relay, which may only read. */
     public static RemoteLogClient createForBoundHost(
             Federation federation, Identity identity, Environment environment) {
         return new RemoteLogClient(federation, identity, List.of(Map.entry(0, SigningKey.generate())), environment);

@@ -1,5 +1,6 @@
 package org.hopproof.log.directory;
 
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
@@ -96,6 +97,17 @@ public final class Binary {
             elements.add(reader.apply(input));
         }
         return elements;
+    }
+
+    static <T> void writeOptional(ByteBuf output, @Nullable T value, BiConsumer<T, ByteBuf> writer) {
+        output.writeBoolean(value != null);
+        if (value != null) {
+            writer.accept(value, output);
+        }
+    }
+
+    static <T> @Nullable T readOptional(ByteBuf input, Function<ByteBuf, T> reader) {
+        return input.readBoolean() ? reader.apply(input) : null;
     }
 
     static void requireLength(String field, byte[] value, int length) {

@@ -1,5 +1,10 @@
 package org.hopproof.log.directory;
 
+import org.hopproof.log.directory.HostOperation.Binding;
+import org.hopproof.core.path.Asn;
+import org.hopproof.core.BadInputException;
+import org.jspecify.annotations.Nullable;
+import org.hopproof.net.Address;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -33,7 +38,7 @@ public final class Commands {
             List<Operation.KeyChange> part =
                     admissions.subList(from, Math.min(admissions.size(), from + ADMISSIONS_PER_COMMAND)).stream()
                             .map(admission ->
-                                    new Operation.KeyChange(directory.findRevision(admission.asn()), admission))
+                                    new Operation.KeyChange(directory.getNetwork(admission.asn()).revision(), admission))
                             .toList();
             commands.add(Command.sign(directory.getFederation(), federationKey, new Operation.Admit(part)));
         }
@@ -43,7 +48,7 @@ public final class Commands {
     /** Removes a member's keys, host and commitment. Its ASN stays listed. */
     public static Command revoke(Directory directory, SigningKey federationKey, int asn) {
         return Command.sign(
-                directory.getFederation(), federationKey, new Operation.Revoke(asn, directory.findRevision(asn)));
+                directory.getFederation(), federationKey, new Operation.Revoke(asn, directory.getNetwork(asn).revision()));
     }
 
     /** Publishes a new replica list, which the replicas then adopt and the hosts learn. */
@@ -54,34 +59,118 @@ public final class Commands {
                 new Operation.SetReplicas(directory.getReplicaRevision(), replicas));
     }
 
-    /**
-     * Names the host that speaks for a member, or gives that host a new address. Replicas accept it only from that host
-     * or from the federation operator. It is a duplicate if the binding already holds.
-     */
-    public static Command bindHost(Directory directory, int asn, NetworkKeys keys, HostRecord host) {
+    /** Adds shared relays, or gives listed ones a new address. */
+    public static Command addRelays(Directory directory, SigningKey federationKey, List<HostRecord> relays) {
         return Command.sign(
-                directory.getFederation(),
-                keys.getSigner(),
-                new Operation.BindHost(asn, directory.findRevision(asn), host));
+                directory.getFederation(), federationKey, new RelayOperation.AddShared(directory.relays.revision, relays));
+    }
+
+    /** Removes a relay, shared or not. Its index is never used again. */
+    public static Command removeRelay(Directory directory, SigningKey federationKey, Fingerprint relay) {
+        return Command.sign(
+                directory.getFederation(), federationKey, new RelayOperation.Remove(directory.relays.revision, relay));
+    }
+
+    /** Lists one of the member's hosts as a relay, until it is removed or the host has no network left. */
+    public static Command addUnsharedRelay(Directory directory, int asn, NetworkKeys keys, HostRecord relay) {
+        return sign(directory, keys, new RelayOperation.AddUnshared(asn, directory.getNetwork(asn).revision(), relay));
+    }
+
+    public static Command removeUnsharedRelay(Directory directory, int asn, NetworkKeys keys, Fingerprint relay) {
+        return sign(directory, keys, new RelayOperation.RemoveUnshared(asn, directory.getNetwork(asn).revision(), relay));
+    }
+
+    /**
+     * Puts hosts into a member's slots, replacing those that are there. Replicas accept it only from the host that it
+     * names or from the federation operator. It is a duplicate if the bindings already hold.
+     */
+    public static Command bindHosts(Directory directory, int asn, NetworkKeys keys, List<Binding> bindings) {
+        return sign(directory, keys, new HostOperation.BindHosts(asn, directory.getNetwork(asn).revision(), false, bindings));
+    }
+
+    /** Makes {@code host} the member's only host, and so its committer. See {@link #bindHosts}. */
+    public static Command bindHost(Directory directory, int asn, NetworkKeys keys, Fingerprint host, @Nullable Address address) {
+        NetworkRecord network = directory.getNetwork(asn);
+        int slot = network.slots().findSlot(directory.findHostIndex(host));
+        Binding binding = new Binding(slot < 0 ? network.slots().committerSlot() : slot, host, address);
+        return sign(directory, keys, new HostOperation.BindHosts(asn, network.revision(), true, List.of(binding)));
+    }
+
+    public static Command bindHost(Directory directory, int asn, NetworkKeys keys, HostRecord host) {
+        return bindHost(directory, asn, keys, host.fingerprint(), host.address());
+    }
+
+    /** Binds {@code host} in the slot that it has, or else in the first empty slot. A member's first host is its committer. See {@link #bindHosts}. */
+    public static Command addHost(Directory directory, int asn, NetworkKeys keys, Fingerprint host, @Nullable Address address) {
+        HostSlots slots = directory.getNetwork(asn).slots();
+        int slot = slots.findSlot(directory.findHostIndex(host));
+        for (int candidate = 0; slot < 0 && candidate < Directory.SLOT_COUNT; candidate++) {
+            if (slots.hostIndexes()[candidate] < 0) {
+                slot = candidate;
+            }
+        }
+        if (slot < 0) {
+            throw new BadInputException(Asn.format(asn) + " has the limit of " + Directory.SLOT_COUNT + " hosts; remove a standby first");
+        }
+        return bindHosts(directory, asn, keys, List.of(new Binding(slot, host, address)));
+    }
+
+    /** Empties the slot of {@code host}, which must not be the committer. */
+    public static Command removeStandby(Directory directory, int asn, NetworkKeys keys, Fingerprint host) {
+        return sign(directory, keys, new HostOperation.RemoveStandby(asn, directory.getNetwork(asn).revision(), host));
+    }
+
+    /**
+     * Makes the standby {@code host} the committer and raises the fence. It is rejected if the member's epoch, security
+     * sequence number, keys or hosts have changed since {@code directory}.
+     */
+    public static Command takeOver(Directory directory, int asn, NetworkKeys keys, Fingerprint host) {
+        NetworkRecord network = directory.getNetwork(asn);
+        return sign(directory, keys, new HostOperation.TakeOver(
+                asn, network.revision(), network.lastEpoch(), network.securitySequence(), host));
+    }
+
+    /**
+     * Publishes the route of {@code host}. {@code asn} is any member that is bound to that host. Replicas accept it only
+     * from that host or from the federation operator.
+     */
+    public static Command setHostRoute(Directory directory, int asn, NetworkKeys keys, Fingerprint host, HostRoute route) {
+        HostTable.Row row = directory.hosts.findRow(host);
+        return sign(directory, keys, new HostOperation.SetRoute(asn, host, row == null ? 0 : row.routeRevision(), route));
     }
 
     /** Replaces a member's keys. Its host and commitment stay. */
     public static Command rotateKeys(Directory directory, int asn, NetworkKeys oldKeys, NetworkKeys newKeys) {
-        Operation.KeyChange change = new Operation.KeyChange(directory.findRevision(asn), newKeys.createAdmission(asn));
-        return Command.sign(directory.getFederation(), oldKeys.getSigner(), new Operation.RotateKeys(change));
+        Operation.KeyChange change = new Operation.KeyChange(directory.getNetwork(asn).revision(), newKeys.createAdmission(asn));
+        return sign(directory, oldKeys, new Operation.RotateKeys(change));
     }
 
-    /** Commits {@code root} as {@code epoch}, which must be {@link Directory#getLastEpoch} plus 1. */
+    /**
+     * Commits {@code root} as {@code epoch}, which must be {@link Directory#getLastEpoch} plus 1. It cites the fence of
+     * {@code directory}, so the caller must be the committer in that directory.
+     */
     public static Command commit(
             Directory directory, int asn, NetworkKeys keys, int epoch, int leafCount, byte[] root) {
-        return Command.sign(
-                directory.getFederation(), keys.getSigner(), new Operation.Commit(asn, epoch, leafCount, root));
+        int fence = directory.getNetwork(asn).slots().fence();
+        return sign(directory, keys, new Operation.Commit(asn, fence, epoch, leafCount, root));
+    }
+
+    /**
+     * Raises the security sequence number from {@code previous} to {@code next}, citing the fence of {@code directory}.
+     * It is a duplicate if the number is {@code next}, so rival changes must choose different values.
+     */
+    public static Command raiseSecuritySequence(Directory directory, int asn, NetworkKeys keys, long previous, long next) {
+        int fence = directory.getNetwork(asn).slots().fence();
+        return sign(directory, keys, new Operation.RaiseSecuritySequence(asn, fence, previous, next));
     }
 
     /** Raises the ledger sequence number of {@code host}. {@code asn} is any member that is bound to that host. */
     public static Command checkpointLedger(
             Directory directory, int asn, NetworkKeys keys, Fingerprint host, long sequence) {
-        return Command.sign(
-                directory.getFederation(), keys.getSigner(), new Operation.CheckpointLedger(asn, host, sequence));
+        return sign(directory, keys, new HostOperation.CheckpointLedger(asn, host, sequence));
+    }
+
+    private static Command sign(Directory directory, NetworkKeys keys, Operation operation) {
+        return Command.sign(directory.getFederation(), keys.getSigner(), operation);
     }
 }

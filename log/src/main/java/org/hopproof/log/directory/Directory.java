@@ -1,5 +1,8 @@
 package org.hopproof.log.directory;
 
+import org.hopproof.net.Address;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -9,16 +12,20 @@ import java.util.List;
 import org.hopproof.net.Fingerprint;
 
 /**
- * The state of the log at one height: listed ASNs, members' keys, hosts and current commitments.
+ * The state of the log at one height: listed ASNs, members' keys, hosts, relays and current commitments.
  *
  * <p>Immutable and thread-safe. Accessors take constant time and do not allocate; callers must not modify the arrays
- * that they return. Network and host indices are append-only, so they mean the same in every later directory.
+ * that they return. Network, host and relay indices are append-only, so they mean the same in every later directory.
  */
 public final class Directory {
     public static final int MAX_SIZE = 1 << 20;
     public static final int MAX_HOST_COUNT = 1 << 20;
+
+    /** The most hosts of one network. Slots are numbered from 0. */
+    public static final int SLOT_COUNT = 3;
+
     static final int MAX_CHANGES_PER_ADMISSION = 1024;
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
 
     final Federation federation;
     final int replicaRevision;
@@ -26,6 +33,9 @@ public final class Directory {
     final NetworkRecord[] networks;
     final Int2IntOpenHashMap indexByAsn;
     final HostTable hosts;
+    final RelayTable relays;
+    // Compared by identity; see sharesHosts.
+    final Object hostsVersion;
     // Columns of networks, so that the verifier's lookups touch one cache line each.
     final int[] asns;
     final int[] epochs;
@@ -39,12 +49,14 @@ public final class Directory {
         replicaRevision = editor.replicaRevision;
         indexByAsn = editor.indexByAsn;
         hosts = editor.hosts;
+        relays = editor.relays;
+        hostsVersion = editor.hostsVersion;
         memberCount = editor.memberCount;
         networks = editor.buildNetworks();
         asns = editor.buildColumn(base -> base.asns, NetworkRecord::asn);
         epochs = editor.buildColumn(base -> base.epochs, NetworkRecord::getEpoch);
         leafCounts = editor.buildColumn(base -> base.leafCounts, NetworkRecord::leafCount);
-        hostIndices = editor.buildColumn(base -> base.hostIndices, NetworkRecord::hostIndex);
+        hostIndices = editor.buildColumn(base -> base.hostIndices, SLOT_COUNT, (network, slot) -> network.slots().hostIndexes()[slot]);
     }
 
     private Directory(Federation federation) {
@@ -55,6 +67,8 @@ public final class Directory {
         indexByAsn = new Int2IntOpenHashMap(16, 0.5f);
         indexByAsn.defaultReturnValue(-1);
         hosts = new HostTable();
+        relays = new RelayTable();
+        hostsVersion = new Object();
         asns = new int[0];
         epochs = asns;
         leafCounts = asns;
@@ -96,16 +110,26 @@ public final class Directory {
         return networks == older.networks;
     }
 
-    /** Returns the networks that are new since {@code older}, or have another epoch or host. Takes linear time. */
+    /** Returns true if this directory was built from {@code older} with no change to any host, route or relay. A ledger checkpoint is no change. */
+    public boolean sharesHosts(Directory older) {
+        return hostsVersion == older.hostsVersion;
+    }
+
+    /** Returns true if this directory was built from {@code older} with no change to any relay. */
+    public boolean sharesRelays(Directory older) {
+        return relays == older.relays;
+    }
+
+    /** Returns the networks that are new since {@code older}, or have another epoch or other hosts. Takes linear time. */
     public IntSet findChangedAsns(Directory older) {
         IntSet changed = new IntOpenHashSet();
-        addMismatches(older.epochs, epochs, changed);
-        addMismatches(older.hostIndices, hostIndices, changed);
+        addMismatches(older.epochs, epochs, 1, changed);
+        addMismatches(older.hostIndices, hostIndices, SLOT_COUNT, changed);
         return changed;
     }
 
     /** Event loops call this too rarely to compile it, so the scan is left to the JDK's compiled code. */
-    private void addMismatches(int[] olderColumn, int[] column, IntSet changed) {
+    private void addMismatches(int[] olderColumn, int[] column, int width, IntSet changed) {
         for (int index = 0; olderColumn != column && index < column.length; index++) {
             if (index < olderColumn.length) {
                 int offset = Arrays.mismatch(olderColumn, index, olderColumn.length, column, index, column.length);
@@ -114,7 +138,7 @@ public final class Directory {
                 }
                 index += offset;
             }
-            changed.add(asns[index]);
+            changed.add(asns[index / width]);
         }
     }
 
@@ -170,23 +194,88 @@ public final class Directory {
         return networks[index].agreementKey();
     }
 
-    /** Returns the index of the host that speaks for the network, or -1. */
-    public int getHostIndex(int index) {
-        return hostIndices[index];
+    /** Returns the index of the network's host in {@code slot}, or -1 if the slot is empty. */
+    public int getHostIndex(int index, int slot) {
+        return hostIndices[SLOT_COUNT * index + Objects.checkIndex(slot, SLOT_COUNT)];
     }
 
-    /** Returns how many times the network was bound to a different host: 1 after its first binding. */
+    /** Returns whether {@code hostIndex} is the network's committer or one of its standbys. False for -1. */
+    public boolean isHostedBy(int index, int hostIndex) {
+        return findSlot(index, hostIndex) >= 0;
+    }
+
+    /** Returns the slot of {@code hostIndex} among the network's hosts, or -1. */
+    public int findSlot(int index, int hostIndex) {
+        for (int slot = 0; hostIndex >= 0 && slot < SLOT_COUNT; slot++) {
+            if (hostIndices[SLOT_COUNT * index + slot] == hostIndex) {
+                return slot;
+            }
+        }
+        return -1;
+    }
+
+    /** Returns the index of the network's committer, or -1. */
+    public int getHostIndex(int index) {
+        return networks[index].slots().getCommitterIndex();
+    }
+
+    /** Returns the slot whose host commits. It is 0 until a standby takes over. */
+    public int getCommitterSlot(int index) {
+        return networks[index].slots().committerSlot();
+    }
+
+    /** Returns the number that a commit must cite. It rises whenever another host becomes the committer. */
+    public int getCommitterFence(int index) {
+        return networks[index].slots().fence();
+    }
+
+    /** Returns how many times a host was put into one of the network's slots: 1 after its first binding. */
     public int getBindingCount(int index) {
-        return networks[index].bindingCount();
+        return networks[index].slots().bindingCount();
+    }
+
+    /** Returns the network's opaque security sequence number. It only rises, until a revocation resets it to 0. */
+    public long getSecuritySequence(int index) {
+        return networks[index].securitySequence();
     }
 
     public int getHostCount() {
         return hosts.getSize();
     }
 
-    /** Returns a host's record. Its fingerprint never changes; its address may. */
+    /** Returns a host's TLS key, which never changes. */
+    public Fingerprint getHostFingerprint(int hostIndex) {
+        return hosts.getRow(hostIndex).fingerprint();
+    }
+
+    /** Returns the address in a host's latest binding, or null if that had none. */
+    public @Nullable Address findHostAddress(int hostIndex) {
+        return hosts.getRow(hostIndex).address();
+    }
+
+    /** Returns the record of a host that has an address. */
     public HostRecord getHost(int hostIndex) {
-        return hosts.getRow(hostIndex).host();
+        return new HostRecord(Objects.requireNonNull(findHostAddress(hostIndex)), getHostFingerprint(hostIndex));
+    }
+
+    /** Returns a host's route, or null if it has published none. A mirror returns the same object until it changes. */
+    public @Nullable HostRoute findHostRoute(int hostIndex) {
+        return hosts.getRow(hostIndex).route();
+    }
+
+    /** Returns the number of relay indices, those of removed relays included. */
+    public int getRelayCount() {
+        return relays.getSize();
+    }
+
+    /** Returns a relay, or null if it was removed or {@code relayIndex} is out of range. */
+    public @Nullable RelayRecord findRelay(int relayIndex) {
+        return relays.findRelay(relayIndex);
+    }
+
+    /** Returns the index of the listed relay with this TLS key, or -1. */
+    public int findRelayIndex(Fingerprint fingerprint) {
+        return relays.findIndex(fingerprint);
     }
 
     /** Returns the index of the host with this TLS key, or -1. */
@@ -194,7 +283,7 @@ public final class Directory {
         return hosts.findIndex(fingerprint);
     }
 
-    /** Returns the number of members that are bound to the host now. */
+    /** Returns the number of members that are bound to the host now, in any slot. */
     public int getHostedCount(int hostIndex) {
         return hosts.getRow(hostIndex).hostedCount();
     }
@@ -204,9 +293,10 @@ public final class Directory {
         return hosts.getRow(hostIndex).ledgerSequence();
     }
 
-    int findRevision(int asn) {
+    /** Returns the row of {@code asn}; an unlisted ASN reads as a listed non-member. */
+    NetworkRecord getNetwork(int asn) {
         int index = findIndex(asn);
-        return index < 0 ? 0 : networks[index].revision();
+        return index < 0 ? NetworkRecord.createListed(asn) : networks[index];
     }
 
     /** Writes a snapshot. */
@@ -215,20 +305,38 @@ public final class Directory {
         Binary.writeList(output, federation.replicas(), HostRecord::writeTo);
         head.writeTo(output);
         hosts.writeTo(output);
+        relays.writeTo(output);
         Binary.writeList(output, List.of(networks), NetworkRecord::writeTo);
     }
 
+    /** Reads a snapshot of version 1 or 2. */
     public static Directory readFrom(ByteBuf input) {
-        Binary.requireVersion("directory snapshot", input.readByte(), FORMAT_VERSION);
+        return readSnapshot(input, new HostTable());
+    }
+
+    /** Reads a later snapshot of this log. The result shares the unchanged {@link HostRoute} objects with this one. */
+    public Directory readSuccessor(ByteBuf input) {
+        return readSnapshot(input, hosts);
+    }
+
+    private static Directory readSnapshot(ByteBuf input, HostTable olderHosts) {
+        int version = input.readByte();
+        if (version != 1) {
+            Binary.requireVersion("directory snapshot", version, FORMAT_VERSION);
+        }
         byte[] federationKey = Binary.readFixed(input, SigningKey.KEY_LENGTH);
         int replicaRevision = input.readInt();
         Federation federation = Federation.of(federationKey, Binary.readList(input, HostRecord::readFrom));
         ChainHead head = ChainHead.readFrom(input);
         DirectoryEditor editor = new DirectoryEditor(createEmpty(federation));
         editor.replicaRevision = replicaRevision;
-        editor.editHosts().readFrom(input);
+        editor.editHosts().readFrom(input, version);
+        editor.editHosts().reuseRoutes(olderHosts);
+        if (version != 1) {
+            editor.editRelays().readFrom(input);
+        }
         for (int remaining = Binary.readCount(input); remaining > 0; remaining--) {
-            editor.putNetwork(NetworkRecord.readFrom(input));
+            editor.putNetwork(NetworkRecord.readFrom(input, version));
         }
         return new Directory(editor, head);
     }

@@ -1,5 +1,7 @@
 package org.hopproof.log.directory;
 
+import java.util.function.ToIntBiFunction;
+import org.hopproof.net.Fingerprint;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -29,6 +31,8 @@ public final class DirectoryEditor {
     int replicaRevision;
     Int2IntOpenHashMap indexByAsn;
     HostTable hosts;
+    RelayTable relays;
+    Object hostsVersion;
     int memberCount;
 
     public DirectoryEditor(Directory base) {
@@ -38,6 +42,8 @@ public final class DirectoryEditor {
         replicaRevision = base.replicaRevision;
         indexByAsn = base.indexByAsn;
         hosts = base.hosts;
+        relays = base.relays;
+        hostsVersion = base.hostsVersion;
         memberCount = base.memberCount;
     }
 
@@ -147,15 +153,54 @@ public final class DirectoryEditor {
         }
         changes.put(findIndex(network.asn()), network);
         memberCount += (network.isMember() ? 1 : 0) - (previous.isMember() ? 1 : 0);
-        if (network.hostIndex() != previous.hostIndex()) {
-            editHosts().addHostedCount(previous.hostIndex(), -1);
-            editHosts().addHostedCount(network.hostIndex(), 1);
+        for (int slot = 0; slot < Directory.SLOT_COUNT; slot++) {
+            int hostIndex = network.slots().hostIndexes()[slot];
+            int previousIndex = previous.slots().hostIndexes()[slot];
+            if (hostIndex != previousIndex) {
+                addHostedCount(hostIndex, 1);
+                addHostedCount(previousIndex, -1);
+            }
         }
     }
 
+    /** An unshared relay is removed with its host's last network, since no member could change it afterwards. */
+    private void addHostedCount(int hostIndex, int delta) {
+        if (hostIndex == -1) {
+            return;
+        }
+        editHosts().updateRow(hostIndex, row -> row.withHostedCount(row.hostedCount() + delta));
+        HostTable.Row row = hosts.getRow(hostIndex);
+        RelayRecord relay = row.hostedCount() == 0 ? relays.findRelay(row.fingerprint()) : null;
+        if (relay != null && !relay.isShared()) {
+            editRelays().removeRelay(relay.fingerprint());
+        }
+    }
+
+    /** Returns the slot of {@code host} among the hosts of {@code asn}, or -1. */
+    int findSlot(int asn, Fingerprint host) {
+        return getNetwork(asn).slots().findSlot(hosts.findIndex(host));
+    }
+
+    RelayTable editRelays() {
+        if (relays == base.relays) {
+            relays = relays.copy();
+            hostsVersion = new Object();
+        }
+        return relays;
+    }
+
     HostTable editHosts() {
+        hostsVersion = new Object();
+        return copyHostsOnce();
+    }
+
+    void setLedgerSequence(int hostIndex, long sequence) {
+        copyHostsOnce().updateRow(hostIndex, row -> row.withLedgerSequence(sequence));
+    }
+
+    private HostTable copyHostsOnce() {
         if (hosts == base.hosts) {
-            hosts = hosts.copy();
+            hosts = new HostTable(hosts);
         }
         return hosts;
     }
@@ -170,13 +215,21 @@ public final class DirectoryEditor {
     }
 
     int[] buildColumn(Function<Directory, int[]> getColumn, ToIntFunction<NetworkRecord> getValue) {
+        return buildColumn(getColumn, 1, (network, offset) -> getValue.applyAsInt(network));
+    }
+
+    /** Builds a column with {@code width} adjacent values for each network. */
+    int[] buildColumn(Function<Directory, int[]> getColumn, int width, ToIntBiFunction<NetworkRecord, Integer> getValue) {
         int[] shared = getColumn.apply(base);
-        int[] column = shared.length == getSize() ? shared : Arrays.copyOf(shared, getSize());
+        int[] column = shared.length == width * getSize() ? shared : Arrays.copyOf(shared, width * getSize());
         for (Int2ObjectMap.Entry<NetworkRecord> change : changes.int2ObjectEntrySet()) {
-            int value = getValue.applyAsInt(change.getValue());
-            if (column[change.getIntKey()] != value) {
-                column = column == shared ? shared.clone() : column;
-                column[change.getIntKey()] = value;
+            for (int offset = 0; offset < width; offset++) {
+                int position = width * change.getIntKey() + offset;
+                int value = getValue.applyAsInt(change.getValue(), offset);
+                if (column[position] != value) {
+                    column = column == shared ? shared.clone() : column;
+                    column[position] = value;
+                }
             }
         }
         return column;

@@ -5,7 +5,7 @@ import org.hopproof.core.BadInputException;
 import org.hopproof.net.Address;
 import org.hopproof.net.Fingerprint;
 
-/** Where a host or a log replica listens, and the TLS key that it must prove. */
+/** Where a process listens, and the TLS key that it must prove. */
 public record HostRecord(Address address, Fingerprint fingerprint) {
     private static final int MAX_NAME_LENGTH = 253;
 
@@ -13,23 +13,36 @@ public record HostRecord(Address address, Fingerprint fingerprint) {
         if (address == null || fingerprint == null) {
             throw new BadInputException("address and fingerprint are both required");
         }
+        requireValidLength(address);
+    }
+
+    private static void requireValidLength(Address address) {
         if (address.host().length() > MAX_NAME_LENGTH) {
             throw new BadInputException("the host name is longer than " + MAX_NAME_LENGTH + " characters");
         }
     }
 
     public void writeTo(ByteBuf output) {
-        Binary.writeString(output, address.toString());
+        writeAddress(address, output);
         output.writeBytes(fingerprint.toBytes());
     }
 
-    /** Accepts only the canonical form, so that whatever one replica decodes, all can encode and decode again. */
     public static HostRecord readFrom(ByteBuf input) {
+        return new HostRecord(readAddress(input), Binary.readFingerprint(input));
+    }
+
+    static void writeAddress(Address address, ByteBuf output) {
+        Binary.writeString(output, address.toString());
+    }
+
+    /** Accepts only the canonical form, so that whatever one replica decodes, all can encode and decode again. */
+    static Address readAddress(ByteBuf input) {
         String text = Binary.readString(input);
         Address address = Address.parse(text);
         if (!address.toString().equals(text)) {
             throw new BadInputException("address '" + text + "' is not in canonical form");
         }
-        return new HostRecord(address, Binary.readFingerprint(input));
+        requireValidLength(address);
+        return address;
     }
 }

@@ -4,22 +4,70 @@ import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
+import org.hopproof.net.Address;
 import org.hopproof.net.Fingerprint;
+import org.jspecify.annotations.Nullable;
 
 /** The hosts of a directory. Only the editor that created a table modifies it, and only before publishing it. */
 final class HostTable {
-    record Row(HostRecord host, int hostedCount, long ledgerSequence) {}
+    /** {@code routeRevision} counts the changes of {@code route}; each names the revision that it follows. */
+    record Row(
+            Fingerprint fingerprint,
+            @Nullable Address address,
+            int hostedCount,
+            long ledgerSequence,
+            int routeRevision,
+            @Nullable HostRoute route) {
+        Row withAddress(@Nullable Address newAddress) {
+            return new Row(fingerprint, newAddress, hostedCount, ledgerSequence, routeRevision, route);
+        }
 
-    private final List<Row> rows = new ArrayList<>();
-    private Object2IntOpenHashMap<Fingerprint> indexByFingerprint = new Object2IntOpenHashMap<>();
+        Row withHostedCount(int count) {
+            return new Row(fingerprint, address, count, ledgerSequence, routeRevision, route);
+        }
+
+        Row withLedgerSequence(long sequence) {
+            return new Row(fingerprint, address, hostedCount, sequence, routeRevision, route);
+        }
+
+        Row withRoute(int revision, @Nullable HostRoute newRoute) {
+            return new Row(fingerprint, address, hostedCount, ledgerSequence, revision, newRoute);
+        }
+
+        void writeTo(ByteBuf output) {
+            Binary.writeOptional(output.writeBytes(fingerprint.toBytes()), address, HostRecord::writeAddress);
+            Binary.writeOptional(output.writeLong(ledgerSequence).writeInt(routeRevision), route, HostRoute::writeTo);
+        }
+
+        static Row readFrom(ByteBuf input, int version) {
+            if (version == 1) {
+                HostRecord host = HostRecord.readFrom(input);
+                return new Row(host.fingerprint(), host.address(), 0, input.readLong(), 0, null);
+            }
+            return new Row(
+                    Binary.readFingerprint(input),
+                    Binary.readOptional(input, HostRecord::readAddress),
+                    0,
+                    input.readLong(),
+                    input.readInt(),
+                    Binary.readOptional(input, HostRoute::readFrom));
+        }
+    }
+
+    private final List<Row> rows;
+    private Object2IntOpenHashMap<Fingerprint> indexByFingerprint;
     private boolean isIndexShared;
 
-    HostTable copy() {
-        HostTable copy = new HostTable();
-        copy.rows.addAll(rows);
-        copy.indexByFingerprint = indexByFingerprint;
-        copy.isIndexShared = true;
-        return copy;
+    HostTable() {
+        rows = new ArrayList<>();
+        indexByFingerprint = new Object2IntOpenHashMap<>();
+    }
+
+    HostTable(HostTable original) {
+        rows = new ArrayList<>(original.rows);
+        indexByFingerprint = original.indexByFingerprint;
+        isIndexShared = true;
     }
 
     int getSize() {
@@ -30,50 +78,57 @@ final class HostTable {
         return rows.get(hostIndex);
     }
 
+    @Nullable
+    Row findRow(Fingerprint fingerprint) {
+        int index = findIndex(fingerprint);
+        return index < 0 ? null : rows.get(index);
+    }
+
     int findIndex(Fingerprint fingerprint) {
         return indexByFingerprint.getOrDefault(fingerprint, -1);
     }
 
     /** Adds the host or updates its address, and returns its index. */
-    int putHost(HostRecord host) {
-        int index = findIndex(host.fingerprint());
-        if (index >= 0) {
-            Row row = rows.get(index);
-            rows.set(index, new Row(host, row.hostedCount(), row.ledgerSequence()));
-            return index;
+    int putHost(Fingerprint fingerprint, @Nullable Address address) {
+        int index = findIndex(fingerprint);
+        if (index < 0) {
+            return addRow(new Row(fingerprint, address, 0, 0, 0, null));
         }
+        updateRow(index, row -> row.withAddress(address));
+        return index;
+    }
+
+    private int addRow(Row row) {
         if (isIndexShared) {
             indexByFingerprint = indexByFingerprint.clone();
             isIndexShared = false;
         }
-        indexByFingerprint.put(host.fingerprint(), rows.size());
-        rows.add(new Row(host, 0, 0));
+        indexByFingerprint.put(row.fingerprint(), rows.size());
+        rows.add(row);
         return rows.size() - 1;
     }
 
-    void addHostedCount(int hostIndex, int delta) {
-        if (hostIndex != -1) {
-            Row row = rows.get(hostIndex);
-            rows.set(hostIndex, new Row(row.host(), row.hostedCount() + delta, row.ledgerSequence()));
-        }
+    void updateRow(int hostIndex, UnaryOperator<Row> update) {
+        rows.set(hostIndex, update.apply(rows.get(hostIndex)));
     }
 
-    void setLedgerSequence(int hostIndex, long sequence) {
-        Row row = rows.get(hostIndex);
-        rows.set(hostIndex, new Row(row.host(), row.hostedCount(), sequence));
+    /** Replaces each route by the equal object in {@code older}, if there is one. */
+    void reuseRoutes(HostTable older) {
+        for (int index = 0; index < Math.min(rows.size(), older.rows.size()); index++) {
+            HostRoute route = older.rows.get(index).route();
+            if (route != null && route.equals(rows.get(index).route())) {
+                updateRow(index, row -> row.withRoute(row.routeRevision(), route));
+            }
+        }
     }
 
     void writeTo(ByteBuf output) {
-        output.writeInt(rows.size());
-        for (Row row : rows) {
-            row.host().writeTo(output);
-            output.writeLong(row.ledgerSequence());
-        }
+        Binary.writeList(output, rows, Row::writeTo);
     }
 
-    void readFrom(ByteBuf input) {
+    void readFrom(ByteBuf input, int version) {
         for (int remaining = Binary.readCount(input); remaining > 0; remaining--) {
-            setLedgerSequence(putHost(HostRecord.readFrom(input)), input.readLong());
+            addRow(Row.readFrom(input, version));
         }
     }
 }

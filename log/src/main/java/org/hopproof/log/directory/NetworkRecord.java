@@ -6,10 +6,11 @@ import io.netty.buffer.ByteBuf;
  * The directory's row for one ASN. The keys are empty unless it is a member, and the root is empty unless it has a
  * current commitment.
  *
- * @param revision the number of admissions, revocations, bindings and key rotations; each of them names the revision
- *     that it follows, so none can be replayed
+ * @param revision the number of admissions, revocations, key rotations and changes of its hosts or unshared relays; each
+ *     of them names the revision that it follows, so none can be replayed
  * @param admissionRevision the revision that the latest admission created
  * @param lastEpoch the highest epoch ever committed; it survives a revocation
+ * @param securitySequence an opaque number that only rises during one admission
  */
 record NetworkRecord(
         int asn,
@@ -17,16 +18,16 @@ record NetworkRecord(
         int admissionRevision,
         byte[] signingKey,
         byte[] agreementKey,
-        int hostIndex,
-        int bindingCount,
+        HostSlots slots,
         int lastEpoch,
         int leafCount,
-        byte[] root) {
+        byte[] root,
+        long securitySequence) {
     static final int ROOT_LENGTH = 32;
     private static final byte[] EMPTY = {};
 
     static NetworkRecord createListed(int asn) {
-        return new NetworkRecord(asn, 0, 0, EMPTY, EMPTY, -1, 0, 0, 0, EMPTY);
+        return new NetworkRecord(asn, 0, 0, EMPTY, EMPTY, HostSlots.EMPTY, 0, 0, EMPTY, 0);
     }
 
     boolean isMember() {
@@ -44,45 +45,35 @@ record NetworkRecord(
                 isMember() ? admissionRevision : revision + 1,
                 keys.signingKey(),
                 keys.agreementKey(),
-                hostIndex,
-                bindingCount,
+                slots,
                 lastEpoch,
                 leafCount,
-                root);
+                root,
+                securitySequence);
     }
 
-    NetworkRecord withHost(int newHostIndex) {
-        int newBindingCount = newHostIndex == hostIndex ? bindingCount : bindingCount + 1;
+    NetworkRecord withSlots(HostSlots newSlots) {
         return new NetworkRecord(
-                asn,
-                revision + 1,
-                admissionRevision,
-                signingKey,
-                agreementKey,
-                newHostIndex,
-                newBindingCount,
-                lastEpoch,
-                leafCount,
-                root);
+                asn, revision + 1, admissionRevision, signingKey, agreementKey, newSlots, lastEpoch, leafCount, root, securitySequence);
+    }
+
+    NetworkRecord withNextRevision() {
+        return withSlots(slots);
     }
 
     NetworkRecord withCommitment(int epoch, int newLeafCount, byte[] newRoot) {
         return new NetworkRecord(
-                asn,
-                revision,
-                admissionRevision,
-                signingKey,
-                agreementKey,
-                hostIndex,
-                bindingCount,
-                epoch,
-                newLeafCount,
-                newRoot);
+                asn, revision, admissionRevision, signingKey, agreementKey, slots, epoch, newLeafCount, newRoot, securitySequence);
+    }
+
+    NetworkRecord withSecuritySequence(long sequence) {
+        return new NetworkRecord(
+                asn, revision, admissionRevision, signingKey, agreementKey, slots, lastEpoch, leafCount, root, sequence);
     }
 
     NetworkRecord withoutMembership() {
         return new NetworkRecord(
-                asn, revision + 1, admissionRevision, EMPTY, EMPTY, -1, bindingCount, lastEpoch, 0, EMPTY);
+                asn, revision + 1, admissionRevision, EMPTY, EMPTY, slots.withoutHosts(), lastEpoch, 0, EMPTY, 0);
     }
 
     void writeTo(ByteBuf output) {
@@ -91,12 +82,11 @@ record NetworkRecord(
             return;
         }
         output.writeBoolean(isMember()).writeBoolean(root.length > 0);
-        output.writeInt(admissionRevision).writeBytes(signingKey).writeBytes(agreementKey);
-        output.writeInt(hostIndex).writeInt(bindingCount).writeInt(lastEpoch).writeInt(leafCount);
-        output.writeBytes(root);
+        slots.writeTo(output.writeInt(admissionRevision).writeBytes(signingKey).writeBytes(agreementKey));
+        output.writeInt(lastEpoch).writeInt(leafCount).writeBytes(root).writeLong(securitySequence);
     }
 
-    static NetworkRecord readFrom(ByteBuf input) {
+    static NetworkRecord readFrom(ByteBuf input, int version) {
         int asn = input.readInt();
         int revision = input.readInt();
         if (revision == 0) {
@@ -110,10 +100,10 @@ record NetworkRecord(
                 input.readInt(),
                 Binary.readFixed(input, keyLength),
                 Binary.readFixed(input, keyLength),
+                HostSlots.readFrom(input, version),
                 input.readInt(),
                 input.readInt(),
-                input.readInt(),
-                input.readInt(),
-                Binary.readFixed(input, rootLength));
+                Binary.readFixed(input, rootLength),
+                version == 1 ? 0 : input.readLong());
     }
 }

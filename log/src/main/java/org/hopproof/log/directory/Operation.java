@@ -1,5 +1,16 @@
 package org.hopproof.log.directory;
 
+import org.hopproof.log.directory.RelayOperation.RemoveUnshared;
+import org.hopproof.log.directory.RelayOperation.AddUnshared;
+import org.hopproof.log.directory.RelayOperation.Remove;
+import org.hopproof.log.directory.RelayOperation.AddShared;
+import org.hopproof.log.directory.HostOperation.CheckpointLedger;
+import org.hopproof.log.directory.HostOperation.SetRoute;
+import org.hopproof.log.directory.HostOperation.TakeOver;
+import org.hopproof.log.directory.HostOperation.RemoveStandby;
+import org.hopproof.log.directory.HostOperation.BindUnfencedHost;
+import org.hopproof.log.directory.HostOperation.BindHosts;
+import org.hopproof.log.directory.HostOperation.Binding;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 import java.util.List;
@@ -9,10 +20,21 @@ import org.hopproof.net.Fingerprint;
 import org.jspecify.annotations.Nullable;
 
 /** A change of the directory, with its rules and its encoding. Only {@link DirectoryEditor} applies one. */
-public sealed interface Operation {
+public sealed interface Operation
+        permits HostOperation, RelayOperation, Operation.ListAsns, Operation.Admit, Operation.Revoke,
+                Operation.SetReplicas, Operation.RotateKeys, Operation.Commit, Operation.RaiseSecuritySequence {
     /** Returns the member whose key must sign this operation, or 0 for the federation key. */
     default int getSignerAsn() {
         return 0;
+    }
+
+    /**
+     * Returns whether a replica accepts this operation over a connection with the TLS key {@code sender}. An operation
+     * that claims a host must come from that host, or any member could redirect another's questions. The federation
+     * operator may send every operation.
+     */
+    default boolean isPermittedFrom(Fingerprint sender) {
+        return true;
     }
 
     /** Returns whether the state already shows this operation's effect. */
@@ -36,49 +58,26 @@ public sealed interface Operation {
             case Admit.TYPE -> new Admit(Binary.readList(input, KeyChange::readFrom));
             case Revoke.TYPE -> new Revoke(input.readInt(), input.readInt());
             case SetReplicas.TYPE -> new SetReplicas(input.readInt(), Binary.readList(input, HostRecord::readFrom));
-            case BindHost.TYPE -> new BindHost(input.readInt(), input.readInt(), HostRecord.readFrom(input));
             case RotateKeys.TYPE -> new RotateKeys(KeyChange.readFrom(input));
-            case Commit.TYPE ->
-                new Commit(
-                        input.readInt(),
-                        input.readInt(),
-                        input.readInt(),
-                        Binary.readFixed(input, NetworkRecord.ROOT_LENGTH));
+            case Commit.UNFENCED_TYPE -> Commit.readFrom(input, 0);
+            case Commit.TYPE -> Commit.readFrom(input, input.readInt());
+            case RaiseSecuritySequence.TYPE ->
+                new RaiseSecuritySequence(input.readInt(), input.readInt(), input.readLong(), input.readLong());
+            case BindUnfencedHost.TYPE -> new BindUnfencedHost(input.readInt(), input.readInt(), HostRecord.readFrom(input));
+            case BindHosts.TYPE -> new BindHosts(input.readInt(), input.readInt(), input.readBoolean(), Binary.readList(input, Binding::readFrom));
+            case RemoveStandby.TYPE -> new RemoveStandby(input.readInt(), input.readInt(), Binary.readFingerprint(input));
+            case TakeOver.TYPE ->
+                new TakeOver(input.readInt(), input.readInt(), input.readInt(), input.readLong(), Binary.readFingerprint(input));
+            case SetRoute.TYPE ->
+                new SetRoute(input.readInt(), Binary.readFingerprint(input), input.readInt(), HostRoute.readFrom(input));
             case CheckpointLedger.TYPE ->
                 new CheckpointLedger(input.readInt(), Binary.readFingerprint(input), input.readLong());
+            case AddShared.TYPE -> new AddShared(input.readInt(), Binary.readList(input, HostRecord::readFrom));
+            case Remove.TYPE -> new Remove(input.readInt(), Binary.readFingerprint(input));
+            case AddUnshared.TYPE -> new AddUnshared(input.readInt(), input.readInt(), HostRecord.readFrom(input));
+            case RemoveUnshared.TYPE -> new RemoveUnshared(input.readInt(), input.readInt(), Binary.readFingerprint(input));
             default -> throw new BadInputException("unknown operation type " + type);
         };
-    }
-
-    private static @Nullable String findRevisionConflict(DirectoryEditor state, int asn, int revision) {
-        int current = state.getNetwork(asn).revision();
-        return current == revision
-                ? null
-                : Asn.format(asn) + " is at revision " + current + ", but the command follows revision " + revision;
-    }
-
-    /** Also limits a member's own changes, since each binding can add a row to the host table. */
-    private static @Nullable String findChangeConflict(DirectoryEditor state, int asn, int revision) {
-        NetworkRecord network = state.getNetwork(asn);
-        if (network.revision() - network.admissionRevision() >= Directory.MAX_CHANGES_PER_ADMISSION) {
-            return Asn.format(asn) + " has changed its host or keys " + Directory.MAX_CHANGES_PER_ADMISSION
-                    + " times; the federation operator must revoke and admit it again";
-        }
-        return findRevisionConflict(state, asn, revision);
-    }
-
-    private static @Nullable String findSizeConflict(DirectoryEditor state, int[] asns) {
-        long size = state.getSize()
-                + Arrays.stream(asns).filter(asn -> state.findIndex(asn) < 0).count();
-        return size <= Directory.MAX_SIZE
-                ? null
-                : size + " listed ASNs would exceed the limit of " + Directory.MAX_SIZE;
-    }
-
-    private static void requireNonZero(int asn) {
-        if (asn == 0) {
-            throw new BadInputException("AS0 cannot be in the directory");
-        }
     }
 
     /** New keys for a network that is at {@code revision}. */
@@ -104,7 +103,7 @@ public sealed interface Operation {
         static final int TYPE = 1;
 
         public ListAsns {
-            Arrays.stream(asns).forEach(Operation::requireNonZero);
+            Arrays.stream(asns).forEach(Conflicts::requireNonZero);
         }
 
         @Override
@@ -114,7 +113,7 @@ public sealed interface Operation {
 
         @Override
         public @Nullable String findConflict(DirectoryEditor state) {
-            return findSizeConflict(state, asns);
+            return Conflicts.findSizeConflict(state, asns);
         }
 
         @Override
@@ -153,12 +152,12 @@ public sealed interface Operation {
                 int asn = member.keys().asn();
                 String conflict = state.getNetwork(asn).isMember()
                         ? Asn.format(asn) + " is a member with other keys; revoke it first"
-                        : findRevisionConflict(state, asn, member.revision());
+                        : Conflicts.findRevisionConflict(state, asn, member.revision());
                 if (conflict != null && !member.isInEffect(state)) {
                     return conflict;
                 }
             }
-            return findSizeConflict(state, asns);
+            return Conflicts.findSizeConflict(state, asns);
         }
 
         @Override
@@ -193,7 +192,7 @@ public sealed interface Operation {
             }
             return revision >= network.admissionRevision() && revision <= network.revision()
                     ? null
-                    : findRevisionConflict(state, asn, revision);
+                    : Conflicts.findRevisionConflict(state, asn, revision);
         }
 
         @Override
@@ -242,43 +241,6 @@ public sealed interface Operation {
         }
     }
 
-    record BindHost(int asn, int revision, HostRecord host) implements Operation {
-        static final int TYPE = 5;
-
-        public BindHost {
-            requireNonZero(asn);
-        }
-
-        @Override
-        public int getSignerAsn() {
-            return asn;
-        }
-
-        @Override
-        public boolean isInEffect(DirectoryEditor state) {
-            int hostIndex = state.getNetwork(asn).hostIndex();
-            return hostIndex >= 0 && state.hosts.getRow(hostIndex).host().equals(host);
-        }
-
-        @Override
-        public @Nullable String findConflict(DirectoryEditor state) {
-            if (state.hosts.getSize() >= Directory.MAX_HOST_COUNT && state.hosts.findIndex(host.fingerprint()) < 0) {
-                return "the directory holds the limit of " + Directory.MAX_HOST_COUNT + " hosts";
-            }
-            return findChangeConflict(state, asn, revision);
-        }
-
-        @Override
-        public void applyTo(DirectoryEditor state) {
-            state.putNetwork(state.getNetwork(asn).withHost(state.editHosts().putHost(host)));
-        }
-
-        @Override
-        public void writeTo(ByteBuf output) {
-            host.writeTo(output.writeByte(TYPE).writeInt(asn).writeInt(revision));
-        }
-    }
-
     record RotateKeys(KeyChange change) implements Operation {
         static final int TYPE = 6;
 
@@ -294,7 +256,7 @@ public sealed interface Operation {
 
         @Override
         public @Nullable String findConflict(DirectoryEditor state) {
-            return findChangeConflict(state, getSignerAsn(), change.revision());
+            return Conflicts.findChangeConflict(state, getSignerAsn(), change.revision());
         }
 
         @Override
@@ -308,11 +270,13 @@ public sealed interface Operation {
         }
     }
 
-    record Commit(int asn, int epoch, int leafCount, byte[] root) implements Operation {
-        static final int TYPE = 7;
+    /** A commit that cites {@code fence} 0 has the shorter encoding of version 1. */
+    record Commit(int asn, int fence, int epoch, int leafCount, byte[] root) implements Operation {
+        static final int UNFENCED_TYPE = 7;
+        static final int TYPE = 17;
 
         public Commit {
-            requireNonZero(asn);
+            Conflicts.requireNonZero(asn);
             Binary.requireLength("root", root, NetworkRecord.ROOT_LENGTH);
         }
 
@@ -331,6 +295,10 @@ public sealed interface Operation {
 
         @Override
         public @Nullable String findConflict(DirectoryEditor state) {
+            String conflict = Conflicts.findFenceConflict(state, asn, fence);
+            if (conflict != null) {
+                return conflict;
+            }
             long expected = state.getNetwork(asn).lastEpoch() + 1L;
             if (epoch != expected) {
                 return "the next epoch of " + Asn.format(asn) + " is " + expected + ", not " + epoch;
@@ -347,19 +315,26 @@ public sealed interface Operation {
 
         @Override
         public void writeTo(ByteBuf output) {
-            output.writeByte(TYPE)
-                    .writeInt(asn)
-                    .writeInt(epoch)
-                    .writeInt(leafCount)
-                    .writeBytes(root);
+            if (fence == 0) {
+                output.writeByte(UNFENCED_TYPE);
+            } else {
+                output.writeByte(TYPE).writeInt(fence);
+            }
+            output.writeInt(asn).writeInt(epoch).writeInt(leafCount).writeBytes(root);
+        }
+
+        static Commit readFrom(ByteBuf input, int fence) {
+            return new Commit(
+                    input.readInt(), fence, input.readInt(), input.readInt(), Binary.readFixed(input, NetworkRecord.ROOT_LENGTH));
         }
     }
 
-    record CheckpointLedger(int asn, Fingerprint host, long sequence) implements Operation {
-        static final int TYPE = 8;
+    /** Needs a committer, whose binding raised the fence, so a command from an earlier admission cannot be replayed. */
+    record RaiseSecuritySequence(int asn, int fence, long previous, long next) implements Operation {
+        static final int TYPE = 18;
 
-        public CheckpointLedger {
-            requireNonZero(asn);
+        public RaiseSecuritySequence {
+            Conflicts.requireNonZero(asn);
         }
 
         @Override
@@ -369,27 +344,29 @@ public sealed interface Operation {
 
         @Override
         public boolean isInEffect(DirectoryEditor state) {
-            int hostIndex = state.hosts.findIndex(host);
-            return hostIndex >= 0 && state.hosts.getRow(hostIndex).ledgerSequence() >= sequence;
+            return next > previous && state.getNetwork(asn).securitySequence() == next;
         }
 
         @Override
         public @Nullable String findConflict(DirectoryEditor state) {
-            int hostIndex = state.getNetwork(asn).hostIndex();
-            if (hostIndex < 0 || hostIndex != state.hosts.findIndex(host)) {
-                return Asn.format(asn) + " is not bound to host " + host;
+            NetworkRecord network = state.getNetwork(asn);
+            if (network.securitySequence() != previous || next <= previous) {
+                return "the security sequence number of " + Asn.format(asn) + " is " + network.securitySequence()
+                        + ", so it cannot rise from " + previous + " to " + next;
             }
-            return isInEffect(state) ? "ledger sequence number " + sequence + " does not increase" : null;
+            return network.slots().getCommitterIndex() < 0
+                    ? Asn.format(asn) + " has no committer"
+                    : Conflicts.findFenceConflict(state, asn, fence);
         }
 
         @Override
         public void applyTo(DirectoryEditor state) {
-            state.editHosts().setLedgerSequence(state.hosts.findIndex(host), sequence);
+            state.putNetwork(state.getNetwork(asn).withSecuritySequence(next));
         }
 
         @Override
         public void writeTo(ByteBuf output) {
-            output.writeByte(TYPE).writeInt(asn).writeBytes(host.toBytes()).writeLong(sequence);
+            output.writeByte(TYPE).writeInt(asn).writeInt(fence).writeLong(previous).writeLong(next);
         }
     }
 }

@@ -15,7 +15,6 @@ import org.hopproof.log.directory.Binary;
 import org.hopproof.log.directory.ChainHead;
 import org.hopproof.log.directory.Command;
 import org.hopproof.log.directory.Directory;
-import org.hopproof.log.directory.Operation;
 import org.hopproof.log.directory.Outcome;
 import org.hopproof.log.directory.Screening;
 import org.hopproof.log.wire.RpcException;
@@ -68,13 +67,17 @@ final class ClientService {
         limits.removeConnection(client.account());
     }
 
-    /** A bound host whose grant is out of date gets an account in the range of reserved and private ASNs. */
+    /** A relay, or a bound host whose grant is out of date, gets an account in the range of reserved and private ASNs. */
     private int findAccount(Fingerprint key, SessionGrant grant) {
         Directory directory = feed.getDirectory();
         if (grant.isFromOperator(directory.getFederation())) {
             return ClientLimits.OPERATOR_ACCOUNT;
         }
-        return grant.isFromMember(directory) ? grant.asn() : -1 - Math.max(0, directory.findHostIndex(key));
+        if (grant.isFromMember(directory)) {
+            return grant.asn();
+        }
+        int hostIndex = directory.findHostIndex(key);
+        return -1 - (hostIndex >= 0 ? hostIndex : Directory.MAX_HOST_COUNT + 1 + directory.findRelayIndex(key));
     }
 
     /** Refuses only on a current directory, since this replica may not yet have applied the client's admission. */
@@ -86,7 +89,7 @@ final class ClientService {
         return barrier.waitUntilCurrent().thenRun(() -> {
             if (!isAuthorized(key, grant)) {
                 String cause = grant.asn() == 0
-                        ? "the key is neither the federation's nor a bound host's"
+                        ? "the key is neither the federation's nor a bound host's nor a listed relay's"
                         : Asn.format(grant.asn()) + " is not admitted with this key; ask the federation operator";
                 throw new CompletionException(new RpcException(RpcException.Code.DENIED, cause));
             }
@@ -94,6 +97,10 @@ final class ClientService {
     }
 
     private boolean isAuthorized(Fingerprint key, SessionGrant grant) {
+        return canAppend(key, grant) || feed.getDirectory().findRelayIndex(key) >= 0;
+    }
+
+    private boolean canAppend(Fingerprint key, SessionGrant grant) {
         Directory directory = feed.getDirectory();
         return grant.isFromOperator(directory.getFederation())
                 || grant.isFromMember(directory)
@@ -144,6 +151,9 @@ final class ClientService {
     }
 
     private Screening screenCommands(Client client, byte[] payload) {
+        if (!canAppend(client.key(), client.grant())) {
+            throw new CompletionException(new RpcException(RpcException.Code.DENIED, "this key may only read the log"));
+        }
         List<Command> commands = DirectoryStateMachine.decodeEntry(payload);
         if (commands.size() > RemoteLogClient.MAX_BATCH_COUNT) {
             throw new BadInputException(commands.size() + " commands in one request exceed the limit of "
@@ -154,13 +164,10 @@ final class ClientService {
                 feed.getDirectory().getFederation(), commands, command -> findRefusal(client, command));
     }
 
-    /** Without this check any member could change the address of another's host. */
     private static @Nullable String findRefusal(Client client, Command command) {
-        boolean isForeignBinding = command.operation() instanceof Operation.BindHost binding
-                && !binding.host().fingerprint().equals(client.key());
-        return isForeignBinding && client.account() != ClientLimits.OPERATOR_ACCOUNT
-                ? "a binding must be sent by the host that it names"
-                : null;
+        return client.account() == ClientLimits.OPERATOR_ACCOUNT || command.operation().isPermittedFrom(client.key())
+                ? null
+                : "a binding or a route must be sent by the host that it names";
     }
 
     private CompletableFuture<List<Outcome>> proposeCommands(Client client, Screening screening) {

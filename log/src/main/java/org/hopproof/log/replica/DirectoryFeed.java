@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class DirectoryFeed {
     private static final long MAX_RECENT_BYTE_COUNT = 16L << 20;
     private static final int MAX_RECENT_COUNT = 16_384;
-    private static final int SNAPSHOT_BYTES_PER_ASN = 128;
+    private static final int SNAPSHOT_BYTES_PER_ASN = 160;
     private static final byte[] NO_SNAPSHOT = {};
 
     /** {@code startOffset} is the total length of all earlier deltas. */

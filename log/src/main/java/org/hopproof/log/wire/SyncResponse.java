@@ -49,7 +49,7 @@ public record SyncResponse(ChainHead ancestor, ChainHead head, byte[] snapshot, 
     /** Returns the directory at {@code head}. The caller has checked that {@code known} is at {@code ancestor}. */
     public Directory applyTo(Directory known) {
         DirectoryEditor editor =
-                new DirectoryEditor(snapshot.length == 0 ? known : Binary.decode(snapshot, Directory::readFrom));
+                new DirectoryEditor(snapshot.length == 0 ? known : Binary.decode(snapshot, known::readSuccessor));
         deltas.forEach(delta -> editor.applyBlock(Binary.decode(delta, Block.Delta::readFrom)));
         if (!editor.getHead().equals(head)) {
             throw new BadInputException("the blocks lead to " + editor.getHead() + ", not to the stated head " + head);
