@@ -1,5 +1,10 @@
 package org.hopproof.cli.log;
 
+import org.hopproof.log.directory.HostRoute;
+import java.util.stream.Collectors;
+import org.hopproof.log.directory.RelayRecord;
+import org.hopproof.net.Fingerprint;
+import org.hopproof.net.Address;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -24,18 +29,59 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The federation operator's commands. */
-@Command(name = "federation", description = "Creates a federation, lists ASNs, and admits and revokes members.")
+@Command(name = "federation", description = "Creates a federation, lists ASNs and relays, and admits and revokes members.")
 public final class FederationCommand {
     private record Created(String federation, String key) {}
 
-    private record Summary(int listedCount, int memberCount, int hostCount, String head, List<HostRecord> replicas) {
+    private record Relay(int index, Address address, Fingerprint fingerprint, boolean shared) {
+        static List<Relay> listAll(Directory directory) {
+            List<Relay> relays = new ArrayList<>();
+            for (int index = 0; index < directory.getRelayCount(); index++) {
+                RelayRecord relay = directory.findRelay(index);
+                if (relay != null) {
+                    relays.add(new Relay(index, relay.address(), relay.fingerprint(), relay.isShared()));
+                }
+            }
+            return relays;
+        }
+
+        String describe() {
+            return "\nrelay %-6d %s %s %s".formatted(index, address, fingerprint, shared ? "shared" : "unshared");
+        }
+    }
+
+    private record Host(int slot, boolean committer, @Nullable Address address, Fingerprint fingerprint, int[] relays) {
+        static List<Host> listAll(Directory directory, int networkIndex) {
+            List<Host> hosts = new ArrayList<>();
+            for (int slot = 0; slot < Directory.SLOT_COUNT; slot++) {
+                int hostIndex = directory.getHostIndex(networkIndex, slot);
+                if (hostIndex >= 0) {
+                    HostRoute route = directory.findHostRoute(hostIndex);
+                    hosts.add(new Host(
+                            slot,
+                            slot == directory.getCommitterSlot(networkIndex),
+                            directory.findHostAddress(hostIndex),
+                            directory.getHostFingerprint(hostIndex),
+                            route == null ? new int[0] : route.relayIndexes()));
+                }
+            }
+            return hosts;
+        }
+
+        String describe() {
+            return "%-12s %s, relays %s".formatted(committer ? "committer" : "standby", fingerprint, Arrays.toString(relays));
+        }
+    }
+
+    private record Summary(int listedCount, int memberCount, int hostCount, String head, List<HostRecord> replicas, List<Relay> relays) {
         static Summary of(Directory directory) {
             return new Summary(
                     directory.getSize(),
                     directory.getMemberCount(),
                     directory.getHostCount(),
                     directory.getHead().toString(),
-                    directory.getFederation().replicas());
+                    directory.getFederation().replicas(),
+Relay.listAll(directory));
         }
 
         String describe() {
@@ -48,7 +94,8 @@ public final class FederationCommand {
             int index,
             boolean member,
             String signingKey,
-            @Nullable HostRecord host,
+            @Nullable Host host,
+            List<Host> hosts,
             int epoch,
             int leafCount,
             String root) {}
@@ -162,7 +209,46 @@ public final class FederationCommand {
         }
     }
 
-    @Command(name = "show", description = "Shows the size of the directory, or one network's entry.")
+    @Command(name = "add-relay", description = "Lists shared relays, or gives listed ones a new address.")
+    void addRelays(
+            @Mixin OperatorOptions operator,
+            @Parameters(arity = "1..*", paramLabel = "RELAY", description = "Each relay's relay.json, from 'relay init'.")
+                    List<Path> relayFiles,
+            @Mixin ReportOptions report)
+            throws IOException {
+        List<HostRecord> relays = new ArrayList<>();
+        for (Path file : relayFiles) {
+            relays.add(SetupFiles.loadRelay(file));
+        }
+        try (RemoteLogClient client = operator.connect()) {
+            Directory directory = client.sync().join();
+            client.appendAll(List.of(Commands.addRelays(directory, operator.loadKey(), relays))).join();
+            printRelays(report, client.sync(directory).join(), "Listed " + relays.size() + (relays.size() == 1 ? " relay." : " relays."));
+        }
+    }
+
+    @Command(name = "remove-relay", description = "Removes a relay. Its hosts move to other relays.")
+    void removeRelay(
+            @Mixin OperatorOptions operator,
+            @Parameters(paramLabel = "RELAY", description = "Its address or fingerprint, as 'federation show' prints it.") String name,
+            @Mixin ReportOptions report)
+            throws IOException {
+        try (RemoteLogClient client = operator.connect()) {
+            Directory directory = client.sync().join();
+            List<Relay> matches = Relay.listAll(directory).stream()
+                    .filter(relay -> name.strip().equalsIgnoreCase(relay.address().toString())
+                            || name.strip().equalsIgnoreCase(relay.fingerprint().hex()))
+                    .toList();
+            if (matches.size() != 1) {
+                throw new BadInputException(matches.size() + " relays have the address or fingerprint '" + name
+                        + "'; name one by the fingerprint that 'federation show' prints");
+            }
+            client.appendAll(List.of(Commands.removeRelay(directory, operator.loadKey(), matches.get(0).fingerprint()))).join();
+            printRelays(report, client.sync(directory).join(), "Removed relay " + matches.get(0).address() + ".");
+        }
+    }
+
+    @Command(name = "show", description = "Shows the size of the directory and its relays, or one network's entry.")
     void showDirectory(
             @Mixin OperatorOptions operator,
             @Parameters(arity = "0..1", paramLabel = "ASN", description = "A listed network.") @Nullable String asnText,
@@ -172,7 +258,7 @@ public final class FederationCommand {
         try (RemoteLogClient client = operator.connect()) {
             Directory directory = client.sync().join();
             if (asnText == null) {
-                printChange(report, directory, "The log is at " + directory.getHead() + ".");
+                printRelays(report, directory, "The log is at " + directory.getHead() + ".");
             } else {
                 printNetwork(report, directory, asn);
             }
@@ -184,13 +270,14 @@ public final class FederationCommand {
         if (index < 0) {
             throw new BadInputException(Asn.format(asn) + " is not listed");
         }
-        HostRecord host = directory.getHostIndex(index) < 0 ? null : directory.getHost(directory.getHostIndex(index));
+        List<Host> hosts = Host.listAll(directory, index);
         Network network = new Network(
                 Asn.toLong(asn),
                 index,
                 directory.isMember(index),
                 Base64.getEncoder().encodeToString(directory.getSigningKey(index)),
-                host,
+                hosts.stream().filter(Host::committer).findFirst().orElse(null),
+                hosts,
                 directory.getEpoch(index),
                 directory.getLeafCount(index),
                 HexFormat.of().formatHex(directory.getRoot(index)));
@@ -202,8 +289,7 @@ public final class FederationCommand {
                                 "\n",
                                 Asn.format(asn) + " is a member.",
                                 "signing key  " + network.signingKey(),
-                                "host         "
-                                        + (host == null ? "none yet" : host.address() + " " + host.fingerprint()),
+hosts.isEmpty() ? "host         none yet" : hosts.stream().map(Host::describe).collect(Collectors.joining("\n")),
                                 "commitment   "
                                         + (network.epoch() == 0
                                                 ? "none yet"
@@ -214,5 +300,11 @@ public final class FederationCommand {
     private static void printChange(ReportOptions report, Directory directory, String change) {
         Summary summary = Summary.of(directory);
         report.printReport(summary, change + " " + summary.describe());
+    }
+
+    private static void printRelays(ReportOptions report, Directory directory, String change) {
+        Summary summary = Summary.of(directory);
+        String relays = summary.relays().stream().map(Relay::describe).collect(Collectors.joining());
+        report.printReport(summary, change + " " + summary.describe() + relays);
     }
 }

@@ -9,8 +9,8 @@ import org.hopproof.log.directory.HostRecord;
 import org.hopproof.net.DurableFiles;
 import org.hopproof.net.Json;
 
-/** The files that set up a federation and its replicas. */
-final class SetupFiles {
+/** The files that set up a federation with its replicas and relays. */
+public final class SetupFiles {
     private record ReplicaFile(int version, HostRecord replica) {
         ReplicaFile {
             Binary.requireVersion("replica file", version, 1);
@@ -20,10 +20,19 @@ final class SetupFiles {
         }
     }
 
+    private record RelayFile(int version, HostRecord relay) {
+        RelayFile {
+            Binary.requireVersion("relay file", version, 1);
+            if (relay == null) {
+                throw new BadInputException("relay is missing; expected the relay.json that 'relay init' wrote");
+            }
+        }
+    }
+
     private SetupFiles() {}
 
     /** Creates {@code directory} if necessary, and refuses if it holds a file with one of {@code names}. */
-    static void prepareDirectory(Path directory, String... names) throws IOException {
+    public static void prepareDirectory(Path directory, String... names) throws IOException {
         if (Files.exists(directory) && !Files.isDirectory(directory)) {
             throw new BadInputException("--directory " + directory + " is not a directory");
         }
@@ -42,5 +51,15 @@ final class SetupFiles {
 
     static HostRecord loadReplica(Path file) throws IOException {
         return Json.readFile(Json.MAPPER, file, ReplicaFile.class).replica();
+    }
+
+    /** Writes the public file that {@code federation add-relay} reads. */
+    public static void saveRelay(Path file, HostRecord relay) throws IOException {
+        DurableFiles.writePublic(
+                file, Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(new RelayFile(1, relay)));
+    }
+
+    static HostRecord loadRelay(Path file) throws IOException {
+        return Json.readFile(Json.MAPPER, file, RelayFile.class).relay();
     }
 }

@@ -1,5 +1,7 @@
 package org.hopproof.cli.log;
 
+import org.hopproof.net.Address;
+import org.hopproof.log.directory.HostRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -112,6 +114,15 @@ class LogCommandsTest {
         assertThat(runCommand(new LogCommand(), "status", "--config", getFile(0, "log.toml"))
                         .findValuesAsText("state"))
                 .containsOnlyOnce("leader");
+
+        Path relayFile = root.resolve("relay.json");
+        SetupFiles.saveRelay(relayFile, new HostRecord(new Address("127.0.0.1", 1), Identity.generate().getFingerprint()));
+        runCommand(new FederationCommand(), "add-relay", "--federation", federation, relayFile);
+        assertThat(runCommand(new FederationCommand(), "show", "--federation", federation).get("relays").findValuesAsText("address"))
+                .containsExactly("127.0.0.1:1");
+        assertThatThrownBy(() -> runCommand(new FederationCommand(), "remove-relay", "--federation", federation, "127.0.0.1:2"))
+                .hasMessageContaining("0 relays have");
+        assertThat(runCommand(new FederationCommand(), "remove-relay", "--federation", federation, "127.0.0.1:1").get("relays")).isEmpty();
 
         Object[] replace = {
             "replace", "--federation", federation, "--remove", addresses.get(0), "--add", getFile(3, "replica.json")

@@ -228,7 +228,7 @@ class DirectoryEditorTest {
                         editor.build(), Binary.decode(Binary.encode(log.getDirectory()::writeTo), Directory::readFrom)))
                 .allSatisfy(copy -> assertThat(copy)
                         .usingRecursiveComparison()
-                        .ignoringFields("indexByAsn", "hosts.indexByFingerprint", "hosts.isIndexShared")
+                        .ignoringFields("indexByAsn", "hosts.indexByFingerprint", "hosts.isIndexShared", "hostsVersion")
                         .isEqualTo(log.getDirectory()));
     }
 

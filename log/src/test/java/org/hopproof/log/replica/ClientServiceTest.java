@@ -1,5 +1,6 @@
 package org.hopproof.log.replica;
 
+import org.hopproof.log.directory.HostRoute;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -129,10 +130,29 @@ class ClientServiceTest {
     void memberCannotBindToAnotherHostsKey() {
         HostRecord other = new HostRecord(host.address(), Identity.generate().getFingerprint());
 
+        HostRoute route = new HostRoute(new byte[32], new int[] {0});
+
         assertThat(connectHost(Map.of(ASN, keys))
-                        .append(List.of(Commands.bindHost(directory, ASN, keys, other)))
+                        .append(List.of(
+                                Commands.bindHost(directory, ASN, keys, other),
+                                Commands.addHost(directory, ASN, keys, other.fingerprint(), null),
+                                Commands.setHostRoute(directory, ASN, keys, other.fingerprint(), route)))
                         .join())
-                .containsExactly(Outcome.reject("a binding must be sent by the host that it names"));
+                .hasSize(3)
+                .containsOnly(Outcome.reject("a binding or a route must be sent by the host that it names"));
+    }
+
+    @Test
+    void relayMayReadWhileItIsListedAndMayNotAppend() {
+        RemoteLogClient relay = group.registerClient(
+                RemoteLogClient.createForBoundHost(group.federation, identity, Environment.SYSTEM));
+        assertThatThrownBy(relay.sync()::join).hasMessageContaining("nor a listed relay's");
+        group.getOperator().appendAll(List.of(Commands.addRelays(directory, group.federationKey, List.of(host)))).join();
+
+        Directory listed = relay.sync().join();
+        assertThatThrownBy(relay.append(group.createListing(1))::join).hasMessageContaining("may only read");
+        group.getOperator().appendAll(List.of(Commands.removeRelay(listed, group.federationKey, host.fingerprint()))).join();
+        assertThatThrownBy(relay.sync()::join).hasMessageContaining("nor a listed relay's");
     }
 
     @Test

@@ -1,5 +1,7 @@
 package org.hopproof.log.wire;
 
+import org.hopproof.log.directory.HostRoute;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.microraft.model.impl.DefaultRaftModelFactory;
@@ -40,7 +42,7 @@ class DecoderFuzzTest {
     void appendEveryKindOfCommand() {
         log.admit(List.of(keys.createAdmission(1), keys.createAdmission(2), keys.createAdmission(3)));
         admitted = log.getDirectory();
-        commands = List.of(
+        commands = new ArrayList<>(List.of(
                 Commands.listAsns(admitted, log.getFederationKey(), 4, 5).get(0),
                 Commands.admit(admitted, log.getFederationKey(), List.of(keys.createAdmission(6)))
                         .get(0),
@@ -49,8 +51,25 @@ class DecoderFuzzTest {
                 Commands.checkpointLedger(admitted, 1, keys, HOST.fingerprint(), 1),
                 Commands.rotateKeys(admitted, 2, keys, NetworkKeys.generate()),
                 Commands.revoke(admitted, log.getFederationKey(), 3),
-                Commands.setReplicas(admitted, log.getFederationKey(), List.of(HOST)));
+                Commands.setReplicas(admitted, log.getFederationKey(), List.of(HOST))));
         log.appendAll(commands).join();
+        Fingerprint standby = new Fingerprint("b".repeat(64));
+        List<Function<Directory, Command>> factories = List.of(
+                current -> Commands.addHost(current, 1, keys, standby, null),
+                current -> Commands.addUnsharedRelay(current, 1, keys, HOST),
+                current -> Commands.setHostRoute(current, 1, keys, standby, new HostRoute(new byte[32], new int[] {0})),
+                current -> Commands.removeUnsharedRelay(current, 1, keys, HOST.fingerprint()),
+                current -> Commands.takeOver(current, 1, keys, standby),
+                current -> Commands.commit(current, 1, keys, 2, 3, new byte[32]),
+                current -> Commands.raiseSecuritySequence(current, 1, keys, 0, 5),
+                current -> Commands.removeStandby(current, 1, keys, HOST.fingerprint()),
+                current -> Commands.addRelays(current, log.getFederationKey(), List.of(HOST)),
+                current -> Commands.removeRelay(current, log.getFederationKey(), HOST.fingerprint()));
+        for (Function<Directory, Command> factory : factories) {
+            Command command = factory.apply(log.getDirectory());
+            commands.add(command);
+            log.appendAll(List.of(command)).join();
+        }
     }
 
     private static void fuzzDecoder(byte[] valid, Function<ByteBuf, ?> reader) {
@@ -91,9 +110,9 @@ class DecoderFuzzTest {
 
     @Test
     void syncResponses() {
-        byte[] delta = Binary.encode(log.getBlocks().get(1).toDelta()::writeTo);
+        List<byte[]> deltas = log.getBlocks().stream().skip(1).map(block -> Binary.encode(block.toDelta()::writeTo)).toList();
         SyncResponse response = new SyncResponse(
-                admitted.getHead(), log.getDirectory().getHead(), Binary.encode(admitted::writeTo), List.of(delta));
+                admitted.getHead(), log.getDirectory().getHead(), Binary.encode(admitted::writeTo), deltas);
         fuzzDecoder(
                 ByteBufUtil.getBytes(response.toBuffer()),
                 input -> SyncResponse.readFrom(input).applyTo(admitted));
