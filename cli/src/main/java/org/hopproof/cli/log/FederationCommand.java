@@ -1,10 +1,5 @@
 package org.hopproof.cli.log;
 
-import org.hopproof.log.directory.HostRoute;
-import java.util.stream.Collectors;
-import org.hopproof.log.directory.RelayRecord;
-import org.hopproof.net.Fingerprint;
-import org.hopproof.net.Address;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -12,6 +7,7 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.hopproof.cli.member.ReportOptions;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
@@ -21,7 +17,11 @@ import org.hopproof.log.directory.Commands;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.Federation;
 import org.hopproof.log.directory.HostRecord;
+import org.hopproof.log.directory.HostRoute;
+import org.hopproof.log.directory.RelayRecord;
 import org.hopproof.log.directory.SigningKey;
+import org.hopproof.net.Address;
+import org.hopproof.net.Fingerprint;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -29,7 +29,9 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The federation operator's commands. */
-@Command(name = "federation", description = "Creates a federation, lists ASNs and relays, and admits and revokes members.")
+@Command(
+        name = "federation",
+        description = "Creates a federation, lists ASNs and relays, and admits and revokes members.")
 public final class FederationCommand {
     private record Created(String federation, String key) {}
 
@@ -50,7 +52,8 @@ public final class FederationCommand {
         }
     }
 
-    private record Host(int slot, boolean committer, @Nullable Address address, Fingerprint fingerprint, int[] relays) {
+    private record Host(
+            int slot, boolean committer, @Nullable Address address, Fingerprint fingerprint, int[] relays) {
         static List<Host> listAll(Directory directory, int networkIndex) {
             List<Host> hosts = new ArrayList<>();
             for (int slot = 0; slot < Directory.SLOT_COUNT; slot++) {
@@ -69,11 +72,18 @@ public final class FederationCommand {
         }
 
         String describe() {
-            return "%-12s %s, relays %s".formatted(committer ? "committer" : "standby", fingerprint, Arrays.toString(relays));
+            return "%-12s %s, relays %s"
+                    .formatted(committer ? "committer" : "standby", fingerprint, Arrays.toString(relays));
         }
     }
 
-    private record Summary(int listedCount, int memberCount, int hostCount, String head, List<HostRecord> replicas, List<Relay> relays) {
+    private record Summary(
+            int listedCount,
+            int memberCount,
+            int hostCount,
+            String head,
+            List<HostRecord> replicas,
+            List<Relay> relays) {
         static Summary of(Directory directory) {
             return new Summary(
                     directory.getSize(),
@@ -81,7 +91,7 @@ public final class FederationCommand {
                     directory.getHostCount(),
                     directory.getHead().toString(),
                     directory.getFederation().replicas(),
-Relay.listAll(directory));
+                    Relay.listAll(directory));
         }
 
         String describe() {
@@ -212,7 +222,10 @@ Relay.listAll(directory));
     @Command(name = "add-relay", description = "Lists shared relays, or gives listed ones a new address.")
     void addRelays(
             @Mixin OperatorOptions operator,
-            @Parameters(arity = "1..*", paramLabel = "RELAY", description = "Each relay's relay.json, from 'relay init'.")
+            @Parameters(
+                            arity = "1..*",
+                            paramLabel = "RELAY",
+                            description = "Each relay's relay.json, from 'relay init'.")
                     List<Path> relayFiles,
             @Mixin ReportOptions report)
             throws IOException {
@@ -222,29 +235,42 @@ Relay.listAll(directory));
         }
         try (RemoteLogClient client = operator.connect()) {
             Directory directory = client.sync().join();
-            client.appendAll(List.of(Commands.addRelays(directory, operator.loadKey(), relays))).join();
-            printRelays(report, client.sync(directory).join(), "Listed " + relays.size() + (relays.size() == 1 ? " relay." : " relays."));
+            client.appendAll(List.of(Commands.addRelays(directory, operator.loadKey(), relays)))
+                    .join();
+            printRelays(
+                    report,
+                    client.sync(directory).join(),
+                    "Listed " + relays.size() + (relays.size() == 1 ? " relay." : " relays."));
         }
     }
 
     @Command(name = "remove-relay", description = "Removes a relay. Its hosts move to other relays.")
     void removeRelay(
             @Mixin OperatorOptions operator,
-            @Parameters(paramLabel = "RELAY", description = "Its address or fingerprint, as 'federation show' prints it.") String name,
+            @Parameters(
+                            paramLabel = "RELAY",
+                            description = "Its address or fingerprint, as 'federation show' prints it.")
+                    String name,
             @Mixin ReportOptions report)
             throws IOException {
         try (RemoteLogClient client = operator.connect()) {
             Directory directory = client.sync().join();
             List<Relay> matches = Relay.listAll(directory).stream()
-                    .filter(relay -> name.strip().equalsIgnoreCase(relay.address().toString())
+                    .filter(relay -> name.strip()
+                                    .equalsIgnoreCase(relay.address().toString())
                             || name.strip().equalsIgnoreCase(relay.fingerprint().hex()))
                     .toList();
             if (matches.size() != 1) {
                 throw new BadInputException(matches.size() + " relays have the address or fingerprint '" + name
                         + "'; name one by the fingerprint that 'federation show' prints");
             }
-            client.appendAll(List.of(Commands.removeRelay(directory, operator.loadKey(), matches.get(0).fingerprint()))).join();
-            printRelays(report, client.sync(directory).join(), "Removed relay " + matches.get(0).address() + ".");
+            client.appendAll(List.of(Commands.removeRelay(
+                            directory, operator.loadKey(), matches.get(0).fingerprint())))
+                    .join();
+            printRelays(
+                    report,
+                    client.sync(directory).join(),
+                    "Removed relay " + matches.get(0).address() + ".");
         }
     }
 
@@ -289,7 +315,9 @@ Relay.listAll(directory));
                                 "\n",
                                 Asn.format(asn) + " is a member.",
                                 "signing key  " + network.signingKey(),
-hosts.isEmpty() ? "host         none yet" : hosts.stream().map(Host::describe).collect(Collectors.joining("\n")),
+                                hosts.isEmpty()
+                                        ? "host         none yet"
+                                        : hosts.stream().map(Host::describe).collect(Collectors.joining("\n")),
                                 "commitment   "
                                         + (network.epoch() == 0
                                                 ? "none yet"

@@ -1,7 +1,5 @@
 package org.hopproof.cli.log;
 
-import org.hopproof.net.Address;
-import org.hopproof.log.directory.HostRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -21,9 +19,11 @@ import org.hopproof.core.BadInputException;
 import org.hopproof.lab.cluster.PortBlock;
 import org.hopproof.log.client.RemoteLogClient;
 import org.hopproof.log.directory.Federation;
+import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.log.replica.LogReplica;
 import org.hopproof.log.replica.ReplicaConfig;
+import org.hopproof.net.Address;
 import org.hopproof.net.Environment;
 import org.hopproof.net.Identity;
 import org.hopproof.net.Json;
@@ -116,13 +116,20 @@ class LogCommandsTest {
                 .containsOnlyOnce("leader");
 
         Path relayFile = root.resolve("relay.json");
-        SetupFiles.saveRelay(relayFile, new HostRecord(new Address("127.0.0.1", 1), Identity.generate().getFingerprint()));
+        SetupFiles.saveRelay(
+                relayFile,
+                new HostRecord(new Address("127.0.0.1", 1), Identity.generate().getFingerprint()));
         runCommand(new FederationCommand(), "add-relay", "--federation", federation, relayFile);
-        assertThat(runCommand(new FederationCommand(), "show", "--federation", federation).get("relays").findValuesAsText("address"))
+        assertThat(runCommand(new FederationCommand(), "show", "--federation", federation)
+                        .get("relays")
+                        .findValuesAsText("address"))
                 .containsExactly("127.0.0.1:1");
-        assertThatThrownBy(() -> runCommand(new FederationCommand(), "remove-relay", "--federation", federation, "127.0.0.1:2"))
+        assertThatThrownBy(() ->
+                        runCommand(new FederationCommand(), "remove-relay", "--federation", federation, "127.0.0.1:2"))
                 .hasMessageContaining("0 relays have");
-        assertThat(runCommand(new FederationCommand(), "remove-relay", "--federation", federation, "127.0.0.1:1").get("relays")).isEmpty();
+        assertThat(runCommand(new FederationCommand(), "remove-relay", "--federation", federation, "127.0.0.1:1")
+                        .get("relays"))
+                .isEmpty();
 
         Object[] replace = {
             "replace", "--federation", federation, "--remove", addresses.get(0), "--add", getFile(3, "replica.json")

@@ -1,6 +1,5 @@
 package org.hopproof.log.directory;
 
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
@@ -14,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.hopproof.core.BadInputException;
 import org.hopproof.net.Fingerprint;
+import org.jspecify.annotations.Nullable;
 
 /** The field encodings of the log's formats: big-endian integers, and a 32-bit length before each variable field. */
 public final class Binary {

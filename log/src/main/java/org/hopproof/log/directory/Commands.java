@@ -1,14 +1,14 @@
 package org.hopproof.log.directory;
 
-import org.hopproof.log.directory.HostOperation.Binding;
-import org.hopproof.core.path.Asn;
-import org.hopproof.core.BadInputException;
-import org.jspecify.annotations.Nullable;
-import org.hopproof.net.Address;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.hopproof.core.BadInputException;
+import org.hopproof.core.path.Asn;
+import org.hopproof.log.directory.HostOperation.Binding;
+import org.hopproof.net.Address;
 import org.hopproof.net.Fingerprint;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Creates signed commands. Each takes the newest directory that the caller knows, which supplies the federation and the
@@ -37,8 +37,8 @@ public final class Commands {
         for (int from = 0; from < admissions.size(); from += ADMISSIONS_PER_COMMAND) {
             List<Operation.KeyChange> part =
                     admissions.subList(from, Math.min(admissions.size(), from + ADMISSIONS_PER_COMMAND)).stream()
-                            .map(admission ->
-                                    new Operation.KeyChange(directory.getNetwork(admission.asn()).revision(), admission))
+                            .map(admission -> new Operation.KeyChange(
+                                    directory.getNetwork(admission.asn()).revision(), admission))
                             .toList();
             commands.add(Command.sign(directory.getFederation(), federationKey, new Operation.Admit(part)));
         }
@@ -48,7 +48,9 @@ public final class Commands {
     /** Removes a member's keys, host and commitment. Its ASN stays listed. */
     public static Command revoke(Directory directory, SigningKey federationKey, int asn) {
         return Command.sign(
-                directory.getFederation(), federationKey, new Operation.Revoke(asn, directory.getNetwork(asn).revision()));
+                directory.getFederation(),
+                federationKey,
+                new Operation.Revoke(asn, directory.getNetwork(asn).revision()));
     }
 
     /** Publishes a new replica list, which the replicas then adopt and the hosts learn. */
@@ -62,7 +64,9 @@ public final class Commands {
     /** Adds shared relays, or gives listed ones a new address. */
     public static Command addRelays(Directory directory, SigningKey federationKey, List<HostRecord> relays) {
         return Command.sign(
-                directory.getFederation(), federationKey, new RelayOperation.AddShared(directory.relays.revision, relays));
+                directory.getFederation(),
+                federationKey,
+                new RelayOperation.AddShared(directory.relays.revision, relays));
     }
 
     /** Removes a relay, shared or not. Its index is never used again. */
@@ -73,11 +77,17 @@ public final class Commands {
 
     /** Lists one of the member's hosts as a relay, until it is removed or the host has no network left. */
     public static Command addUnsharedRelay(Directory directory, int asn, NetworkKeys keys, HostRecord relay) {
-        return sign(directory, keys, new RelayOperation.AddUnshared(asn, directory.getNetwork(asn).revision(), relay));
+        return sign(
+                directory,
+                keys,
+                new RelayOperation.AddUnshared(asn, directory.getNetwork(asn).revision(), relay));
     }
 
     public static Command removeUnsharedRelay(Directory directory, int asn, NetworkKeys keys, Fingerprint relay) {
-        return sign(directory, keys, new RelayOperation.RemoveUnshared(asn, directory.getNetwork(asn).revision(), relay));
+        return sign(
+                directory,
+                keys,
+                new RelayOperation.RemoveUnshared(asn, directory.getNetwork(asn).revision(), relay));
     }
 
     /**
@@ -85,11 +95,15 @@ public final class Commands {
      * names or from the federation operator. It is a duplicate if the bindings already hold.
      */
     public static Command bindHosts(Directory directory, int asn, NetworkKeys keys, List<Binding> bindings) {
-        return sign(directory, keys, new HostOperation.BindHosts(asn, directory.getNetwork(asn).revision(), false, bindings));
+        return sign(
+                directory,
+                keys,
+                new HostOperation.BindHosts(asn, directory.getNetwork(asn).revision(), false, bindings));
     }
 
     /** Makes {@code host} the member's only host, and so its committer. See {@link #bindHosts}. */
-    public static Command bindHost(Directory directory, int asn, NetworkKeys keys, Fingerprint host, @Nullable Address address) {
+    public static Command bindHost(
+            Directory directory, int asn, NetworkKeys keys, Fingerprint host, @Nullable Address address) {
         NetworkRecord network = directory.getNetwork(asn);
         int slot = network.slots().findSlot(directory.findHostIndex(host));
         Binding binding = new Binding(slot < 0 ? network.slots().committerSlot() : slot, host, address);
@@ -101,7 +115,8 @@ public final class Commands {
     }
 
     /** Binds {@code host} in the slot that it has, or else in the first empty slot. A member's first host is its committer. See {@link #bindHosts}. */
-    public static Command addHost(Directory directory, int asn, NetworkKeys keys, Fingerprint host, @Nullable Address address) {
+    public static Command addHost(
+            Directory directory, int asn, NetworkKeys keys, Fingerprint host, @Nullable Address address) {
         HostSlots slots = directory.getNetwork(asn).slots();
         int slot = slots.findSlot(directory.findHostIndex(host));
         for (int candidate = 0; slot < 0 && candidate < Directory.SLOT_COUNT; candidate++) {
@@ -110,14 +125,18 @@ public final class Commands {
             }
         }
         if (slot < 0) {
-            throw new BadInputException(Asn.format(asn) + " has the limit of " + Directory.SLOT_COUNT + " hosts; remove a standby first");
+            throw new BadInputException(
+                    Asn.format(asn) + " has the limit of " + Directory.SLOT_COUNT + " hosts; remove a standby first");
         }
         return bindHosts(directory, asn, keys, List.of(new Binding(slot, host, address)));
     }
 
     /** Empties the slot of {@code host}, which must not be the committer. */
     public static Command removeStandby(Directory directory, int asn, NetworkKeys keys, Fingerprint host) {
-        return sign(directory, keys, new HostOperation.RemoveStandby(asn, directory.getNetwork(asn).revision(), host));
+        return sign(
+                directory,
+                keys,
+                new HostOperation.RemoveStandby(asn, directory.getNetwork(asn).revision(), host));
     }
 
     /**
@@ -126,22 +145,28 @@ public final class Commands {
      */
     public static Command takeOver(Directory directory, int asn, NetworkKeys keys, Fingerprint host) {
         NetworkRecord network = directory.getNetwork(asn);
-        return sign(directory, keys, new HostOperation.TakeOver(
-                asn, network.revision(), network.lastEpoch(), network.securitySequence(), host));
+        return sign(
+                directory,
+                keys,
+                new HostOperation.TakeOver(
+                        asn, network.revision(), network.lastEpoch(), network.securitySequence(), host));
     }
 
     /**
      * Publishes the route of {@code host}. {@code asn} is any member that is bound to that host. Replicas accept it only
      * from that host or from the federation operator.
      */
-    public static Command setHostRoute(Directory directory, int asn, NetworkKeys keys, Fingerprint host, HostRoute route) {
+    public static Command setHostRoute(
+            Directory directory, int asn, NetworkKeys keys, Fingerprint host, HostRoute route) {
         HostTable.Row row = directory.hosts.findRow(host);
-        return sign(directory, keys, new HostOperation.SetRoute(asn, host, row == null ? 0 : row.routeRevision(), route));
+        return sign(
+                directory, keys, new HostOperation.SetRoute(asn, host, row == null ? 0 : row.routeRevision(), route));
     }
 
     /** Replaces a member's keys. Its host and commitment stay. */
     public static Command rotateKeys(Directory directory, int asn, NetworkKeys oldKeys, NetworkKeys newKeys) {
-        Operation.KeyChange change = new Operation.KeyChange(directory.getNetwork(asn).revision(), newKeys.createAdmission(asn));
+        Operation.KeyChange change =
+                new Operation.KeyChange(directory.getNetwork(asn).revision(), newKeys.createAdmission(asn));
         return sign(directory, oldKeys, new Operation.RotateKeys(change));
     }
 
@@ -159,7 +184,8 @@ public final class Commands {
      * Raises the security sequence number from {@code previous} to {@code next}, citing the fence of {@code directory}.
      * It is a duplicate if the number is {@code next}, so rival changes must choose different values.
      */
-    public static Command raiseSecuritySequence(Directory directory, int asn, NetworkKeys keys, long previous, long next) {
+    public static Command raiseSecuritySequence(
+            Directory directory, int asn, NetworkKeys keys, long previous, long next) {
         int fence = directory.getNetwork(asn).slots().fence();
         return sign(directory, keys, new Operation.RaiseSecuritySequence(asn, fence, previous, next));
     }

@@ -20,7 +20,9 @@ final class Conflicts {
     /** Also limits a member's own changes, since each can add a row to a table. Takeovers add none and are exempt. */
     static @Nullable String findChangeConflict(DirectoryEditor state, int asn, int revision) {
         NetworkRecord network = state.getNetwork(asn);
-        int changeCount = network.revision() - network.admissionRevision() - network.slots().takeoverCount();
+        int changeCount = network.revision()
+                - network.admissionRevision()
+                - network.slots().takeoverCount();
         if (changeCount >= Directory.MAX_CHANGES_PER_ADMISSION) {
             return Asn.format(asn) + " has changed its hosts, relays or keys " + Directory.MAX_CHANGES_PER_ADMISSION
                     + " times; the federation operator must revoke and admit it again";

@@ -1,15 +1,15 @@
 package org.hopproof.log.directory;
 
-import org.hopproof.net.Address;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import org.hopproof.net.Address;
 import org.hopproof.net.Fingerprint;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state of the log at one height: listed ASNs, members' keys, hosts, relays and current commitments.
@@ -56,7 +56,10 @@ public final class Directory {
         asns = editor.buildColumn(base -> base.asns, NetworkRecord::asn);
         epochs = editor.buildColumn(base -> base.epochs, NetworkRecord::getEpoch);
         leafCounts = editor.buildColumn(base -> base.leafCounts, NetworkRecord::leafCount);
-        hostIndices = editor.buildColumn(base -> base.hostIndices, SLOT_COUNT, (network, slot) -> network.slots().hostIndexes()[slot]);
+        hostIndices = editor.buildColumn(
+                base -> base.hostIndices,
+                SLOT_COUNT,
+                (network, slot) -> network.slots().hostIndexes()[slot]);
     }
 
     private Directory(Federation federation) {

@@ -1,7 +1,5 @@
 package org.hopproof.log.directory;
 
-import java.util.function.ToIntBiFunction;
-import org.hopproof.net.Fingerprint;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -9,9 +7,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.ToIntBiFunction;
 import java.util.function.ToIntFunction;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
+import org.hopproof.net.Fingerprint;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -219,7 +219,8 @@ public final class DirectoryEditor {
     }
 
     /** Builds a column with {@code width} adjacent values for each network. */
-    int[] buildColumn(Function<Directory, int[]> getColumn, int width, ToIntBiFunction<NetworkRecord, Integer> getValue) {
+    int[] buildColumn(
+            Function<Directory, int[]> getColumn, int width, ToIntBiFunction<NetworkRecord, Integer> getValue) {
         int[] shared = getColumn.apply(base);
         int[] column = shared.length == width * getSize() ? shared : Arrays.copyOf(shared, width * getSize());
         for (Int2ObjectMap.Entry<NetworkRecord> change : changes.int2ObjectEntrySet()) {

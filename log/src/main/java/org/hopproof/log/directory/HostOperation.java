@@ -1,7 +1,7 @@
 package org.hopproof.log.directory;
 
-import java.util.Arrays;
 import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.hopproof.core.BadInputException;
@@ -23,7 +23,8 @@ public sealed interface HostOperation extends Operation {
     record Binding(int slot, Fingerprint host, @Nullable Address address) {
         public Binding {
             if (slot < 0 || slot >= Directory.SLOT_COUNT) {
-                throw new BadInputException("slot " + slot + " is outside the range 0 to " + (Directory.SLOT_COUNT - 1));
+                throw new BadInputException(
+                        "slot " + slot + " is outside the range 0 to " + (Directory.SLOT_COUNT - 1));
             }
         }
 
@@ -33,7 +34,9 @@ public sealed interface HostOperation extends Operation {
 
         static Binding readFrom(ByteBuf input) {
             return new Binding(
-                    input.readByte(), Binary.readFingerprint(input), Binary.readOptional(input, HostRecord::readAddress));
+                    input.readByte(),
+                    Binary.readFingerprint(input),
+                    Binary.readOptional(input, HostRecord::readAddress));
         }
     }
 
@@ -43,10 +46,12 @@ public sealed interface HostOperation extends Operation {
 
         public BindHosts {
             Conflicts.requireNonZero(asn);
-            if (bindings.isEmpty() || (isExclusive && bindings.size() > 1)
+            if (bindings.isEmpty()
+                    || (isExclusive && bindings.size() > 1)
                     || bindings.stream().map(Binding::slot).distinct().count() != bindings.size()
                     || bindings.stream().map(Binding::host).distinct().count() != bindings.size()) {
-                throw new BadInputException("bindings is empty, names a slot or a host twice, or has several exclusive hosts");
+                throw new BadInputException(
+                        "bindings is empty, names a slot or a host twice, or has several exclusive hosts");
             }
         }
 
@@ -58,7 +63,11 @@ public sealed interface HostOperation extends Operation {
         @Override
         public boolean isInEffect(DirectoryEditor state) {
             int[] hostIndexes = state.getNetwork(asn).slots().hostIndexes();
-            if (isExclusive && Arrays.stream(hostIndexes).filter(hostIndex -> hostIndex >= 0).count() > 1) {
+            if (isExclusive
+                    && Arrays.stream(hostIndexes)
+                                    .filter(hostIndex -> hostIndex >= 0)
+                                    .count()
+                            > 1) {
                 return false;
             }
             return bindings.stream().allMatch(binding -> {
@@ -82,7 +91,8 @@ public sealed interface HostOperation extends Operation {
                 }
             }
             HostSlots slots = state.getNetwork(asn).slots();
-            if (!isExclusive && slots.getCommitterIndex() < 0
+            if (!isExclusive
+                    && slots.getCommitterIndex() < 0
                     && bindings.stream().noneMatch(binding -> binding.slot() == slots.committerSlot())) {
                 return Asn.format(asn) + " has no committer yet, so it cannot have a standby";
             }
@@ -95,12 +105,16 @@ public sealed interface HostOperation extends Operation {
             for (Binding binding : bindings) {
                 slots = slots.withHost(binding.slot(), state.editHosts().putHost(binding.host(), binding.address()));
             }
-            state.putNetwork(state.getNetwork(asn).withSlots(isExclusive ? slots.withOnlySlot(bindings.get(0).slot()) : slots));
+            state.putNetwork(state.getNetwork(asn)
+                    .withSlots(isExclusive ? slots.withOnlySlot(bindings.get(0).slot()) : slots));
         }
 
         @Override
         public void writeTo(ByteBuf output) {
-            Binary.writeList(output.writeByte(TYPE).writeInt(asn).writeInt(revision).writeBoolean(isExclusive), bindings, Binding::writeTo);
+            Binary.writeList(
+                    output.writeByte(TYPE).writeInt(asn).writeInt(revision).writeBoolean(isExclusive),
+                    bindings,
+                    Binding::writeTo);
         }
     }
 
@@ -262,7 +276,10 @@ public sealed interface HostOperation extends Operation {
 
         @Override
         public void writeTo(ByteBuf output) {
-            route.writeTo(output.writeByte(TYPE).writeInt(asn).writeBytes(host.toBytes()).writeInt(routeRevision));
+            route.writeTo(output.writeByte(TYPE)
+                    .writeInt(asn)
+                    .writeBytes(host.toBytes())
+                    .writeInt(routeRevision));
         }
     }
 

@@ -54,7 +54,16 @@ record NetworkRecord(
 
     NetworkRecord withSlots(HostSlots newSlots) {
         return new NetworkRecord(
-                asn, revision + 1, admissionRevision, signingKey, agreementKey, newSlots, lastEpoch, leafCount, root, securitySequence);
+                asn,
+                revision + 1,
+                admissionRevision,
+                signingKey,
+                agreementKey,
+                newSlots,
+                lastEpoch,
+                leafCount,
+                root,
+                securitySequence);
     }
 
     NetworkRecord withNextRevision() {
@@ -63,12 +72,30 @@ record NetworkRecord(
 
     NetworkRecord withCommitment(int epoch, int newLeafCount, byte[] newRoot) {
         return new NetworkRecord(
-                asn, revision, admissionRevision, signingKey, agreementKey, slots, epoch, newLeafCount, newRoot, securitySequence);
+                asn,
+                revision,
+                admissionRevision,
+                signingKey,
+                agreementKey,
+                slots,
+                epoch,
+                newLeafCount,
+                newRoot,
+                securitySequence);
     }
 
     NetworkRecord withSecuritySequence(long sequence) {
         return new NetworkRecord(
-                asn, revision, admissionRevision, signingKey, agreementKey, slots, lastEpoch, leafCount, root, sequence);
+                asn,
+                revision,
+                admissionRevision,
+                signingKey,
+                agreementKey,
+                slots,
+                lastEpoch,
+                leafCount,
+                root,
+                sequence);
     }
 
     NetworkRecord withoutMembership() {

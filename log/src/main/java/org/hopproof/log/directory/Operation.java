@@ -1,28 +1,35 @@
 package org.hopproof.log.directory;
 
-import org.hopproof.log.directory.RelayOperation.RemoveUnshared;
-import org.hopproof.log.directory.RelayOperation.AddUnshared;
-import org.hopproof.log.directory.RelayOperation.Remove;
-import org.hopproof.log.directory.RelayOperation.AddShared;
-import org.hopproof.log.directory.HostOperation.CheckpointLedger;
-import org.hopproof.log.directory.HostOperation.SetRoute;
-import org.hopproof.log.directory.HostOperation.TakeOver;
-import org.hopproof.log.directory.HostOperation.RemoveStandby;
-import org.hopproof.log.directory.HostOperation.BindUnfencedHost;
-import org.hopproof.log.directory.HostOperation.BindHosts;
-import org.hopproof.log.directory.HostOperation.Binding;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 import java.util.List;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
+import org.hopproof.log.directory.HostOperation.BindHosts;
+import org.hopproof.log.directory.HostOperation.BindUnfencedHost;
+import org.hopproof.log.directory.HostOperation.Binding;
+import org.hopproof.log.directory.HostOperation.CheckpointLedger;
+import org.hopproof.log.directory.HostOperation.RemoveStandby;
+import org.hopproof.log.directory.HostOperation.SetRoute;
+import org.hopproof.log.directory.HostOperation.TakeOver;
+import org.hopproof.log.directory.RelayOperation.AddShared;
+import org.hopproof.log.directory.RelayOperation.AddUnshared;
+import org.hopproof.log.directory.RelayOperation.Remove;
+import org.hopproof.log.directory.RelayOperation.RemoveUnshared;
 import org.hopproof.net.Fingerprint;
 import org.jspecify.annotations.Nullable;
 
 /** A change of the directory, with its rules and its encoding. Only {@link DirectoryEditor} applies one. */
 public sealed interface Operation
-        permits HostOperation, RelayOperation, Operation.ListAsns, Operation.Admit, Operation.Revoke,
-                Operation.SetReplicas, Operation.RotateKeys, Operation.Commit, Operation.RaiseSecuritySequence {
+        permits HostOperation,
+                RelayOperation,
+                Operation.ListAsns,
+                Operation.Admit,
+                Operation.Revoke,
+                Operation.SetReplicas,
+                Operation.RotateKeys,
+                Operation.Commit,
+                Operation.RaiseSecuritySequence {
     /** Returns the member whose key must sign this operation, or 0 for the federation key. */
     default int getSignerAsn() {
         return 0;
@@ -63,19 +70,33 @@ public sealed interface Operation
             case Commit.TYPE -> Commit.readFrom(input, input.readInt());
             case RaiseSecuritySequence.TYPE ->
                 new RaiseSecuritySequence(input.readInt(), input.readInt(), input.readLong(), input.readLong());
-            case BindUnfencedHost.TYPE -> new BindUnfencedHost(input.readInt(), input.readInt(), HostRecord.readFrom(input));
-            case BindHosts.TYPE -> new BindHosts(input.readInt(), input.readInt(), input.readBoolean(), Binary.readList(input, Binding::readFrom));
-            case RemoveStandby.TYPE -> new RemoveStandby(input.readInt(), input.readInt(), Binary.readFingerprint(input));
+            case BindUnfencedHost.TYPE ->
+                new BindUnfencedHost(input.readInt(), input.readInt(), HostRecord.readFrom(input));
+            case BindHosts.TYPE ->
+                new BindHosts(
+                        input.readInt(),
+                        input.readInt(),
+                        input.readBoolean(),
+                        Binary.readList(input, Binding::readFrom));
+            case RemoveStandby.TYPE ->
+                new RemoveStandby(input.readInt(), input.readInt(), Binary.readFingerprint(input));
             case TakeOver.TYPE ->
-                new TakeOver(input.readInt(), input.readInt(), input.readInt(), input.readLong(), Binary.readFingerprint(input));
+                new TakeOver(
+                        input.readInt(),
+                        input.readInt(),
+                        input.readInt(),
+                        input.readLong(),
+                        Binary.readFingerprint(input));
             case SetRoute.TYPE ->
-                new SetRoute(input.readInt(), Binary.readFingerprint(input), input.readInt(), HostRoute.readFrom(input));
+                new SetRoute(
+                        input.readInt(), Binary.readFingerprint(input), input.readInt(), HostRoute.readFrom(input));
             case CheckpointLedger.TYPE ->
                 new CheckpointLedger(input.readInt(), Binary.readFingerprint(input), input.readLong());
             case AddShared.TYPE -> new AddShared(input.readInt(), Binary.readList(input, HostRecord::readFrom));
             case Remove.TYPE -> new Remove(input.readInt(), Binary.readFingerprint(input));
             case AddUnshared.TYPE -> new AddUnshared(input.readInt(), input.readInt(), HostRecord.readFrom(input));
-            case RemoveUnshared.TYPE -> new RemoveUnshared(input.readInt(), input.readInt(), Binary.readFingerprint(input));
+            case RemoveUnshared.TYPE ->
+                new RemoveUnshared(input.readInt(), input.readInt(), Binary.readFingerprint(input));
             default -> throw new BadInputException("unknown operation type " + type);
         };
     }
@@ -325,7 +346,11 @@ public sealed interface Operation
 
         static Commit readFrom(ByteBuf input, int fence) {
             return new Commit(
-                    input.readInt(), fence, input.readInt(), input.readInt(), Binary.readFixed(input, NetworkRecord.ROOT_LENGTH));
+                    input.readInt(),
+                    fence,
+                    input.readInt(),
+                    input.readInt(),
+                    Binary.readFixed(input, NetworkRecord.ROOT_LENGTH));
         }
     }
 
@@ -366,7 +391,11 @@ public sealed interface Operation
 
         @Override
         public void writeTo(ByteBuf output) {
-            output.writeByte(TYPE).writeInt(asn).writeInt(fence).writeLong(previous).writeLong(next);
+            output.writeByte(TYPE)
+                    .writeInt(asn)
+                    .writeInt(fence)
+                    .writeLong(previous)
+                    .writeLong(next);
         }
     }
 }

@@ -165,7 +165,8 @@ final class ClientService {
     }
 
     private static @Nullable String findRefusal(Client client, Command command) {
-        return client.account() == ClientLimits.OPERATOR_ACCOUNT || command.operation().isPermittedFrom(client.key())
+        return client.account() == ClientLimits.OPERATOR_ACCOUNT
+                        || command.operation().isPermittedFrom(client.key())
                 ? null
                 : "a binding or a route must be sent by the host that it names";
     }

@@ -71,7 +71,8 @@ class HostsAndRelaysTest {
     }
 
     private Command addRelays(int... numbers) {
-        List<HostRecord> relays = IntStream.of(numbers).mapToObj(DirectoryEditorTest::createHost).toList();
+        List<HostRecord> relays =
+                IntStream.of(numbers).mapToObj(DirectoryEditorTest::createHost).toList();
         return apply(Commands.addRelays(getDirectory(), log.getFederationKey(), relays));
     }
 
@@ -84,7 +85,9 @@ class HostsAndRelaysTest {
     }
 
     private int[] getSlots() {
-        return IntStream.range(0, Directory.SLOT_COUNT).map(slot -> getDirectory().getHostIndex(0, slot)).toArray();
+        return IntStream.range(0, Directory.SLOT_COUNT)
+                .map(slot -> getDirectory().getHostIndex(0, slot))
+                .toArray();
     }
 
     @Test
@@ -96,7 +99,9 @@ class HostsAndRelaysTest {
         assertRejected(Commands.removeStandby(getDirectory(), ASN, keys, getKey(1)), "is the committer");
         Command removal = apply(Commands.removeStandby(getDirectory(), ASN, keys, getKey(2)));
         assertThat(getSlots()).containsExactly(0, -1, 2);
-        assertThat(List.of(-1, 0, 1, 2)).map(host -> getDirectory().isHostedBy(0, host)).containsExactly(false, true, false, true);
+        assertThat(List.of(-1, 0, 1, 2))
+                .map(host -> getDirectory().isHostedBy(0, host))
+                .containsExactly(false, true, false, true);
         assertRejected(addition, "follows revision");
 
         addHost(2);
@@ -109,10 +114,14 @@ class HostsAndRelaysTest {
 
     @Test
     void oneCommandBindsAllSlotsAndAMoveReplacesThem() {
-        List<Binding> bindings = IntStream.range(0, 3).mapToObj(slot -> new Binding(slot, getKey(slot + 1), null)).toList();
+        List<Binding> bindings = IntStream.range(0, 3)
+                .mapToObj(slot -> new Binding(slot, getKey(slot + 1), null))
+                .toList();
         assertRejected(Commands.bindHosts(getDirectory(), ASN, keys, bindings.subList(1, 2)), "no committer yet");
         apply(Commands.bindHosts(getDirectory(), ASN, keys, bindings));
-        assertRejected(Commands.bindHosts(getDirectory(), ASN, keys, List.of(new Binding(2, getKey(1), null))), "already in slot 0");
+        assertRejected(
+                Commands.bindHosts(getDirectory(), ASN, keys, List.of(new Binding(2, getKey(1), null))),
+                "already in slot 0");
         Command beforeFirstMove = createCommit();
         apply(Commands.bindHost(getDirectory(), ASN, keys, getKey(3), null));
         assertThat(getSlots()).containsExactly(-1, -1, 2);
@@ -165,8 +174,9 @@ class HostsAndRelaysTest {
         addHost(2);
         for (int round = 0; round <= Directory.MAX_CHANGES_PER_ADMISSION; round++) {
             log.appendAll(List.of(
-                    createTakeover(2 - round % 2),
-                    Commands.setHostRoute(getDirectory(), ASN, keys, getKey(1), createRoute(round, 0)))).join();
+                            createTakeover(2 - round % 2),
+                            Commands.setHostRoute(getDirectory(), ASN, keys, getKey(1), createRoute(round, 0))))
+                    .join();
         }
         addHost(3);
     }
@@ -197,17 +207,23 @@ class HostsAndRelaysTest {
         apply(Commands.setHostRoute(getDirectory(), ASN, keys, getKey(2), createRoute(2, 1)));
 
         assertRejected(first, "at revision 2");
-        assertRejected(Commands.setHostRoute(getDirectory(), OTHER_ASN, otherKeys, getKey(2), createRoute(3, 0)), "not bound");
-        assertRejected(Commands.setHostRoute(getDirectory(), ASN, keys, getKey(2), createRoute(3, 2)), "relay 2 is not listed");
+        assertRejected(
+                Commands.setHostRoute(getDirectory(), OTHER_ASN, otherKeys, getKey(2), createRoute(3, 0)), "not bound");
+        assertRejected(
+                Commands.setHostRoute(getDirectory(), ASN, keys, getKey(2), createRoute(3, 2)),
+                "relay 2 is not listed");
         Directory routed = getDirectory();
-        assertThat(List.of(routed.sharesNetworks(before), routed.sharesHosts(before))).containsExactly(true, false);
+        assertThat(List.of(routed.sharesNetworks(before), routed.sharesHosts(before)))
+                .containsExactly(true, false);
         assertThat(routed.findHostRoute(0)).isNull();
         assertThat(routed.findHostRoute(1)).isEqualTo(createRoute(2, 1));
 
         apply(Commands.checkpointLedger(routed, ASN, keys, getKey(2), 1));
         assertThat(getDirectory().sharesHosts(routed)).isTrue();
         Directory fromSnapshot = Binary.decode(Binary.encode(getDirectory()::writeTo), routed::readSuccessor);
-        assertThat(fromSnapshot.findHostRoute(1)).isSameAs(getDirectory().findHostRoute(1)).isSameAs(routed.findHostRoute(1));
+        assertThat(fromSnapshot.findHostRoute(1))
+                .isSameAs(getDirectory().findHostRoute(1))
+                .isSameAs(routed.findHostRoute(1));
     }
 
     @Test
@@ -224,7 +240,9 @@ class HostsAndRelaysTest {
         assertThat(getDirectory().findRelay(0)).isNull();
         assertThat(before.findRelay(0)).isNotNull();
         assertThat(getDirectory().findRelay(1)).isEqualTo(new RelayRecord(moved.address(), getKey(8), true));
-        assertThat(List.of(7, 8, 9)).map(number -> getDirectory().findRelayIndex(getKey(number))).containsExactly(2, 1, -1);
+        assertThat(List.of(7, 8, 9))
+                .map(number -> getDirectory().findRelayIndex(getKey(number)))
+                .containsExactly(2, 1, -1);
         assertRejected(Commands.addRelays(getDirectory(), keys.getSigner(), List.of(createHost(6))), "the federation");
     }
 
@@ -244,6 +262,8 @@ class HostsAndRelaysTest {
 
         apply(Commands.addUnsharedRelay(getDirectory(), ASN, keys, createHost(1)));
         apply(Commands.revoke(getDirectory(), log.getFederationKey(), ASN));
-        assertThat(List.of(1, 2)).map(number -> getDirectory().findRelayIndex(getKey(number))).containsExactly(-1, 0);
+        assertThat(List.of(1, 2))
+                .map(number -> getDirectory().findRelayIndex(getKey(number)))
+                .containsExactly(-1, 0);
     }
 }

@@ -1,6 +1,5 @@
 package org.hopproof.log.replica;
 
-import org.hopproof.log.directory.HostRoute;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,6 +18,7 @@ import org.hopproof.log.directory.Commands;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.Federation;
 import org.hopproof.log.directory.HostRecord;
+import org.hopproof.log.directory.HostRoute;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.log.directory.Outcome;
 import org.hopproof.log.directory.SigningKey;
@@ -147,11 +147,15 @@ class ClientServiceTest {
         RemoteLogClient relay = group.registerClient(
                 RemoteLogClient.createForBoundHost(group.federation, identity, Environment.SYSTEM));
         assertThatThrownBy(relay.sync()::join).hasMessageContaining("nor a listed relay's");
-        group.getOperator().appendAll(List.of(Commands.addRelays(directory, group.federationKey, List.of(host)))).join();
+        group.getOperator()
+                .appendAll(List.of(Commands.addRelays(directory, group.federationKey, List.of(host))))
+                .join();
 
         Directory listed = relay.sync().join();
         assertThatThrownBy(relay.append(group.createListing(1))::join).hasMessageContaining("may only read");
-        group.getOperator().appendAll(List.of(Commands.removeRelay(listed, group.federationKey, host.fingerprint()))).join();
+        group.getOperator()
+                .appendAll(List.of(Commands.removeRelay(listed, group.federationKey, host.fingerprint())))
+                .join();
         assertThatThrownBy(relay.sync()::join).hasMessageContaining("nor a listed relay's");
     }
 

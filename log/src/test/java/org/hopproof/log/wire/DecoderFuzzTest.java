@@ -1,13 +1,12 @@
 package org.hopproof.log.wire;
 
-import org.hopproof.log.directory.HostRoute;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.microraft.model.impl.DefaultRaftModelFactory;
 import io.microraft.model.message.RaftMessage;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -20,6 +19,7 @@ import org.hopproof.log.directory.Commands;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.DirectoryEditor;
 import org.hopproof.log.directory.HostRecord;
+import org.hopproof.log.directory.HostRoute;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.log.storage.Peer;
 import org.hopproof.log.storage.RaftCodec;
@@ -110,7 +110,10 @@ class DecoderFuzzTest {
 
     @Test
     void syncResponses() {
-        List<byte[]> deltas = log.getBlocks().stream().skip(1).map(block -> Binary.encode(block.toDelta()::writeTo)).toList();
+        List<byte[]> deltas = log.getBlocks().stream()
+                .skip(1)
+                .map(block -> Binary.encode(block.toDelta()::writeTo))
+                .toList();
         SyncResponse response = new SyncResponse(
                 admitted.getHead(), log.getDirectory().getHead(), Binary.encode(admitted::writeTo), deltas);
         fuzzDecoder(
