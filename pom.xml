@@ -24,8 +24,9 @@
     <module>router</module>
     <module>http</module>
     <module>daemon</module>
-    <module>lab</module>
     <module>cli</module>
+    <module>lab</module>
+    <module>lab-cli</module>
     <module>benchmarks</module>
   </modules>
 
@@ -115,6 +116,21 @@
         <plugin>
           <artifactId>maven-jar-plugin</artifactId>
           <version>3.5.1</version>
+          <executions>
+            <!-- Shares test fixtures with later modules. Maven resolves these jars even when it skips the tests. -->
+            <execution>
+              <goals>
+                <goal>test-jar</goal>
+              </goals>
+              <configuration>
+                <skip>false</skip>
+              </configuration>
+            </execution>
+          </executions>
+        </plugin>
+        <plugin>
+          <artifactId>maven-dependency-plugin</artifactId>
+          <version>3.11.0</version>
         </plugin>
         <plugin>
           <artifactId>maven-surefire-plugin</artifactId>

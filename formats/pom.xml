@@ -22,23 +22,4 @@
       <version>1.28.0</version>
     </dependency>
   </dependencies>
-
-  <build>
-    <plugins>
-      <!-- Shares the test fixtures with later modules. Maven resolves this jar even when it skips the tests. -->
-      <plugin>
-        <artifactId>maven-jar-plugin</artifactId>
-        <executions>
-          <execution>
-            <goals>
-              <goal>test-jar</goal>
-            </goals>
-            <configuration>
-              <skip>false</skip>
-            </configuration>
-          </execution>
-        </executions>
-      </plugin>
-    </plugins>
-  </build>
 </project>

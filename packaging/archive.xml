@@ -1,5 +1,5 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<!-- The release archive. Paths are relative to the cli module, which builds it. -->
+<!-- The release archive. Paths are relative to the lab-cli module, which builds it. -->
 <assembly xmlns="http://maven.apache.org/ASSEMBLY/2.2.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
     xsi:schemaLocation="http://maven.apache.org/ASSEMBLY/2.2.0 https://maven.apache.org/xsd/assembly-2.2.0.xsd">
   <id>release</id>
@@ -8,16 +8,22 @@
   </formats>
   <files>
     <file>
-      <source>${project.build.directory}/hopproof.jar</source>
-      <fileMode>0644</fileMode>
-    </file>
-    <file>
       <source>${project.basedir}/../packaging/bin/hopproof</source>
       <outputDirectory>bin</outputDirectory>
       <fileMode>0755</fileMode>
     </file>
   </files>
   <fileSets>
+    <fileSet>
+      <directory>${installation.directory}</directory>
+      <outputDirectory>.</outputDirectory>
+      <includes>
+        <include>hopproof.jar</include>
+        <include>lab/*.jar</include>
+        <include>lib/*.jar</include>
+      </includes>
+      <fileMode>0644</fileMode>
+    </fileSet>
     <fileSet>
       <directory>${project.basedir}/../packaging</directory>
       <outputDirectory>.</outputDirectory>
@@ -37,16 +43,10 @@
         <include>LICENSE</include>
         <include>README.md</include>
         <include>docs/**</include>
+        <include>journal/**</include>
         <include>routers/**</include>
       </includes>
       <fileMode>0644</fileMode>
     </fileSet>
   </fileSets>
-  <dependencySets>
-    <dependencySet>
-      <outputDirectory>lib</outputDirectory>
-      <useProjectArtifact>false</useProjectArtifact>
-      <fileMode>0644</fileMode>
-    </dependencySet>
-  </dependencySets>
 </assembly>

@@ -35,19 +35,12 @@ import picocli.CommandLine.ScopeType;
             org.hopproof.cli.member.RestoreCommand.class,
             org.hopproof.cli.member.MoveCommand.class,
             org.hopproof.cli.member.RotateCommand.class,
-            org.hopproof.cli.bench.BenchCommand.class,
-            org.hopproof.cli.generate.GenerateCommand.class,
             CommandLine.HelpCommand.class,
             org.hopproof.cli.verify.VerifyCommand.class,
-            org.hopproof.cli.verify.ReplayCommand.class,
             org.hopproof.cli.node.NodeCommand.class,
             org.hopproof.cli.log.LogCommand.class,
             org.hopproof.cli.log.FederationCommand.class,
             org.hopproof.cli.audit.AuditCommand.class,
-            org.hopproof.cli.bench.CheckHistoryCommand.class,
-            org.hopproof.cli.lab.DemoCommand.class,
-            org.hopproof.cli.lab.LabCommand.class,
-            org.hopproof.cli.lab.DeployCommand.class,
         })
 public final class Main {
     private Main() {}
@@ -57,8 +50,9 @@ public final class Main {
     }
 
     static CommandLine createCommandLine() {
-        return new CommandLine(new Main())
-                .setExpandAtFiles(false)
+        CommandLine root = new CommandLine(new Main());
+        LabExtension.findInstalled().ifPresent(lab -> lab.getCommands().forEach(root::addSubcommand));
+        return root                .setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExecutionExceptionHandler(
                         (exception, commandLine, parsed) -> reportFailure(exception, commandLine));

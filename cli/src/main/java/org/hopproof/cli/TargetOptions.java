@@ -6,7 +6,6 @@ import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
 import org.hopproof.gateway.client.ClientProfile;
 import org.hopproof.gateway.http.ApiClient;
-import org.hopproof.lab.cluster.Lab;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -26,15 +25,15 @@ public final class TargetOptions {
             description = "A node's address and credential, as written by 'init'. Default: $" + PROFILE_VARIABLE + ".")
     private @Nullable Path profileFile;
 
-    private @Nullable Lab lab;
+    private @Nullable LabTarget lab;
 
     /** Returns the lab of {@code --lab}, or null when the target is a profile. */
-    public @Nullable Lab findLab() throws IOException {
+    public @Nullable LabTarget findLab() throws IOException {
         if (labDirectory != null && profileFile != null) {
             throw new BadInputException("--lab and --profile exclude each other");
         }
         if (lab == null && labDirectory != null) {
-            lab = Lab.open(labDirectory);
+            lab = LabExtension.findInstalled().orElseThrow(() -> new BadInputException("--lab needs the archive's lab directory, which is not installed")).openLab(labDirectory);
         }
         return lab;
     }
@@ -62,7 +61,7 @@ public final class TargetOptions {
 
     /** Returns the profile of any member of the lab, or the profile file if it is that of {@code asn}. */
     public ClientProfile loadProfile(int asn) throws IOException {
-        Lab openLab = findLab();
+        LabTarget openLab = findLab();
         ClientProfile profile = openLab == null ? loadProfileFile() : openLab.getProfile(asn);
         if (profile.asn() != asn) {
             throw new BadInputException(

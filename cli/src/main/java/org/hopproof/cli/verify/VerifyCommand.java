@@ -1,5 +1,6 @@
 package org.hopproof.cli.verify;
 
+import org.hopproof.cli.LabTarget;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -31,9 +32,6 @@ import org.hopproof.gateway.format.ResultText;
 import org.hopproof.gateway.input.InputRecord;
 import org.hopproof.gateway.input.PathText;
 import org.hopproof.gateway.input.UpdateReader;
-import org.hopproof.lab.cluster.Lab;
-import org.hopproof.lab.workload.LinkTokenSource;
-import org.hopproof.lab.workload.StoredLinkTokens;
 import org.hopproof.net.DurableFiles;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -86,7 +84,7 @@ public final class VerifyCommand implements Callable<Integer> {
     private final Int2ObjectMap<ClientProfile> profiles = new Int2ObjectOpenHashMap<>();
     private final long[] verdictCounts = new long[Verdict.values().length];
     private Role role = Role.UNSPECIFIED;
-    private LinkTokenSource linkTokens = LinkTokenSource.NONE;
+    private @Nullable LabTarget linkTokenSource;
     private @Nullable Result lastFailure;
 
     @Override
@@ -97,9 +95,9 @@ public final class VerifyCommand implements Callable<Integer> {
         if (roleText != null) {
             role = Labels.parse(Role.class, "--role", roleText);
         }
-        Lab lab = target.findLab();
+        LabTarget lab = target.findLab();
         if (linkTokenOption.isEnabled(lab != null)) {
-            linkTokens = new StoredLinkTokens(requireNonNull(lab));
+            linkTokenSource = lab;
         }
         if (inputFile == null) {
             Route route = parseArguments();
@@ -127,7 +125,9 @@ public final class VerifyCommand implements Callable<Integer> {
     }
 
     private VerifyClient.Request createRequest(ClientProfile profile, Update update) {
-        linkTokens.attachTokens(profile.asn(), update);
+        if (linkTokenSource != null) {
+linkTokenSource.attachLinkTokens(profile.asn(), update);
+}
         return new VerifyClient.Request(profile, update);
     }
 
@@ -200,7 +200,7 @@ public final class VerifyCommand implements Callable<Integer> {
             }
             // A path with no hop to the verifier gets the same verdict from any member.
             update.role = Role.OBSERVER;
-            asn = findAnyMember(requireNonNull(target.findLab()));
+            asn = requireNonNull(target.findLab()).getAnyMember();
         }
         try {
             if (!profiles.containsKey(asn)) {
@@ -211,14 +211,6 @@ public final class VerifyCommand implements Callable<Integer> {
             String detail = describeLine(record, String.valueOf(e.getMessage()));
             return new Route(record.number, Result.refuse(Reason.UNREACHABLE, detail));
         }
-    }
-
-    private static int findAnyMember(Lab lab) {
-        return lab.getHosts().stream()
-                .filter(host -> host.asns().length > 0)
-                .findFirst()
-                .orElseThrow(() -> new BadInputException("the lab has no member"))
-                .asns()[0];
     }
 
     private String formatRoutes(List<Route> routes) {

@@ -1,5 +1,6 @@
-package org.hopproof.cli.verify;
+package org.hopproof.cli.bench;
 
+import org.hopproof.cli.LabTarget;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -53,7 +54,8 @@ public final class ReplayCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        Lab lab = target.findLab();
+        LabTarget labTarget = target.findLab();
+        Lab lab = labTarget == null ? null : Lab.open(labTarget.getDirectory());
         Replay.Summary summary = Replay.runReplay(
                 new ReplayTarget(lab, lab == null ? target.loadProfile() : null),
                 new Replay.Options(

@@ -1,0 +1,19 @@
+package org.hopproof.cli;
+
+import java.nio.file.Path;
+import org.hopproof.core.path.Update;
+import org.hopproof.gateway.client.ClientProfile;
+
+/** A lab directory as a client command uses it. */
+public interface LabTarget {
+    Path getDirectory();
+
+    /** Returns the operator's profile of the member {@code asn}. */
+    ClientProfile getProfile(int asn);
+
+    /** Returns the ASN of any one member. */
+    int getAnyMember();
+
+    /** Adds to {@code update} the link tokens that the routers of its real links would have attached. */
+    void attachLinkTokens(int verifierAsn, Update update);
+}

@@ -1,0 +1,67 @@
+package org.hopproof.cli.plugin;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.hopproof.cli.LabExtension;
+import org.hopproof.cli.LabTarget;
+import org.hopproof.cli.bench.BenchCommand;
+import org.hopproof.cli.bench.CheckHistoryCommand;
+import org.hopproof.cli.bench.ReplayCommand;
+import org.hopproof.cli.generate.GenerateCommand;
+import org.hopproof.cli.lab.DemoCommand;
+import org.hopproof.cli.lab.DeployCommand;
+import org.hopproof.cli.lab.LabCommand;
+import org.hopproof.core.BadInputException;
+import org.hopproof.core.path.Update;
+import org.hopproof.gateway.client.ClientProfile;
+import org.hopproof.lab.cluster.Lab;
+import org.hopproof.lab.workload.LinkTokenSource;
+import org.hopproof.lab.workload.StoredLinkTokens;
+
+/** The lab's provider of {@link LabExtension}. */
+public final class InstalledLab implements LabExtension {
+    private record Target(Lab lab, LinkTokenSource linkTokens) implements LabTarget {
+        @Override
+        public Path getDirectory() {
+            return lab.getDirectory();
+        }
+
+        @Override
+        public ClientProfile getProfile(int asn) {
+            return lab.getProfile(asn);
+        }
+
+        @Override
+        public int getAnyMember() {
+            return lab.getHosts().stream()
+                    .filter(host -> host.asns().length > 0)
+                    .findFirst()
+                    .orElseThrow(() -> new BadInputException("the lab has no member"))
+                    .asns()[0];
+        }
+
+        @Override
+        public void attachLinkTokens(int verifierAsn, Update update) {
+            linkTokens.attachTokens(verifierAsn, update);
+        }
+    }
+
+    @Override
+    public List<Class<?>> getCommands() {
+        return List.of(
+                DemoCommand.class,
+                LabCommand.class,
+                DeployCommand.class,
+                ReplayCommand.class,
+                BenchCommand.class,
+                GenerateCommand.class,
+                CheckHistoryCommand.class);
+    }
+
+    @Override
+    public LabTarget openLab(Path directory) throws IOException {
+        Lab lab = Lab.open(directory);
+        return new Target(lab, new StoredLinkTokens(lab));
+    }
+}
