@@ -52,7 +52,7 @@ public final class Main {
     static CommandLine createCommandLine() {
         CommandLine root = new CommandLine(new Main());
         LabExtension.findInstalled().ifPresent(lab -> lab.getCommands().forEach(root::addSubcommand));
-        return root                .setExpandAtFiles(false)
+        return root.setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExecutionExceptionHandler(
                         (exception, commandLine, parsed) -> reportFailure(exception, commandLine));

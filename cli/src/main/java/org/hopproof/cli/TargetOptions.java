@@ -33,7 +33,10 @@ public final class TargetOptions {
             throw new BadInputException("--lab and --profile exclude each other");
         }
         if (lab == null && labDirectory != null) {
-            lab = LabExtension.findInstalled().orElseThrow(() -> new BadInputException("--lab needs the archive's lab directory, which is not installed")).openLab(labDirectory);
+            lab = LabExtension.findInstalled()
+                    .orElseThrow(() ->
+                            new BadInputException("--lab needs the archive's lab directory, which is not installed"))
+                    .openLab(labDirectory);
         }
         return lab;
     }

@@ -23,7 +23,10 @@ class ReleaseArchiveIT {
     private Path directory;
 
     private String runProgram(int expectedStatus, String... command) throws Exception {
-        Process process = new ProcessBuilder(command).directory(directory.toFile()).redirectErrorStream(true).start();
+        Process process = new ProcessBuilder(command)
+                .directory(directory.toFile())
+                .redirectErrorStream(true)
+                .start();
         String output = new String(process.getInputStream().readAllBytes(), UTF_8);
         assertThat(process.waitFor()).as(output).isEqualTo(expectedStatus);
         return output;
@@ -60,7 +63,9 @@ class ReleaseArchiveIT {
         return Files.exists(target)
                 && (parts.length == 1
                         || findGroups(HEADING, Files.readString(target)).stream()
-                                .map(heading -> heading.toLowerCase(Locale.ROOT).replaceAll("[^\\w -]", "").replace(' ', '-'))
+                                .map(heading -> heading.toLowerCase(Locale.ROOT)
+                                        .replaceAll("[^\\w -]", "")
+                                        .replace(' ', '-'))
                                 .anyMatch(parts[1]::equals));
     }
 
@@ -74,6 +79,7 @@ class ReleaseArchiveIT {
         assertThat(runProgram(0, launcher, "--help")).contains("  node ", "  demo ");
         FileTrees.delete(directory.resolve("lab"));
         assertThat(runProgram(0, launcher, "--help")).contains("  node ").doesNotContain("  demo ");
-        assertThat(runProgram(2, launcher, "verify", "--lab", "lab", "--as", "1", "2")).contains("not installed");
+        assertThat(runProgram(2, launcher, "verify", "--lab", "lab", "--as", "1", "2"))
+                .contains("not installed");
     }
 }

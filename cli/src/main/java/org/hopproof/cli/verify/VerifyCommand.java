@@ -1,6 +1,5 @@
 package org.hopproof.cli.verify;
 
-import org.hopproof.cli.LabTarget;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -16,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import org.hopproof.cli.LabTarget;
 import org.hopproof.cli.LinkTokenOption;
 import org.hopproof.cli.TargetOptions;
 import org.hopproof.core.BadInputException;
@@ -126,8 +126,8 @@ public final class VerifyCommand implements Callable<Integer> {
 
     private VerifyClient.Request createRequest(ClientProfile profile, Update update) {
         if (linkTokenSource != null) {
-linkTokenSource.attachLinkTokens(profile.asn(), update);
-}
+            linkTokenSource.attachLinkTokens(profile.asn(), update);
+        }
         return new VerifyClient.Request(profile, update);
     }
 

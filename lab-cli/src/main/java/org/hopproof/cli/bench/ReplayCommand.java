@@ -1,10 +1,10 @@
 package org.hopproof.cli.bench;
 
-import org.hopproof.cli.LabTarget;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.hopproof.cli.LabTarget;
 import org.hopproof.cli.LinkTokenOption;
 import org.hopproof.cli.TargetOptions;
 import org.hopproof.core.Labels;
