@@ -13,12 +13,22 @@ import org.jspecify.annotations.Nullable;
 public final class Result {
     private static final Answer[] ANSWERS = Answer.values();
     private static final HopType[] HOP_TYPES = HopType.values();
+    private static final byte[] NO_CODES = {};
 
     public Verdict verdict = Verdict.UNKNOWN;
     public Reason reason = Reason.NONE;
 
     /** The plain ASPA outcome on the cited answers; {@link Verdict#REFUSED} for a refused update. */
     public Verdict rampCheck = Verdict.UNKNOWN;
+
+    /** Whether the cited answers prove a leak, whatever the missing ones would say. True for every Invalid. */
+    public boolean leakProven;
+
+    /** Whether an Unknown could be decided if the route carried a valid link token of the undecided hop. */
+    public boolean lacksLinkToken;
+
+    /** Whether a hop cites the public ASPA record of a non-member. */
+    public boolean hasAspaAnswers;
 
     /** Names the offending value of a malformed update. */
     public @Nullable String detail;
@@ -35,6 +45,9 @@ public final class Result {
     /** The sender's epoch at {@code 2 * hop} and the receiver's after it; meaningful where there is an answer. */
     public int[] epochs = new int[16];
 
+    /** With {@link #hasAspaAnswers}, one byte for each hop: the answers of public records, as in {@link #hopCodes}. */
+    private byte[] aspaCodes = NO_CODES;
+
     public static Result refuse(Reason reason, @Nullable String detail) {
         Result result = new Result();
         result.setRefused(reason, detail);
@@ -49,7 +62,7 @@ public final class Result {
         detail = message;
     }
 
-    /** Sets the hop count and makes room for it. The hops' contents are then undefined. */
+    /** Sets the hop count and clears the flags. The hops' contents are then undefined. */
     public void reset(int newHopCount) {
         if (newHopCount > hopCodes.length) {
             asns = new int[newHopCount + 1];
@@ -57,6 +70,9 @@ public final class Result {
             epochs = new int[2 * newHopCount];
         }
         hopCount = newHopCount;
+        leakProven = false;
+        lacksLinkToken = false;
+        hasAspaAnswers = false;
         detail = null;
         evidence = List.of();
     }
@@ -86,6 +102,38 @@ public final class Result {
         return ANSWERS[hopCodes[hop] >> 2 & 3];
     }
 
+    /** Cites public ASPA records for the ends of {@code hop}. {@link Answer#NONE} stands for no record. */
+    public void setAspaAnswers(int hop, Answer senderAnswer, Answer receiverAnswer) {
+        setAspaCode(hop, receiverAnswer.ordinal() << 2 | senderAnswer.ordinal());
+    }
+
+    /** Sets the wire form of {@link #setAspaAnswers}: the receiver's answer in bits 2 and 3, the sender's below. */
+    public void setAspaCode(int hop, int code) {
+        if (!hasAspaAnswers) {
+            if (code == 0) {
+                return;
+            }
+            aspaCodes = aspaCodes.length < hopCount ? new byte[hopCodes.length] : aspaCodes;
+            Arrays.fill(aspaCodes, 0, hopCount, (byte) 0);
+            hasAspaAnswers = true;
+        }
+        aspaCodes[hop] = (byte) code;
+    }
+
+    public int getAspaCode(int hop) {
+        return hasAspaAnswers ? aspaCodes[hop] : 0;
+    }
+
+    /** Returns what the public ASPA record of the sender of {@code hop} says about its receiver. */
+    public Answer getSenderAspaAnswer(int hop) {
+        return ANSWERS[getAspaCode(hop) & 3];
+    }
+
+    /** Returns what the public ASPA record of the receiver of {@code hop} says about its sender. */
+    public Answer getReceiverAspaAnswer(int hop) {
+        return ANSWERS[getAspaCode(hop) >> 2 & 3];
+    }
+
     public int getSenderEpoch(int hop) {
         return epochs[2 * hop];
     }
@@ -99,6 +147,10 @@ public final class Result {
         copy.verdict = verdict;
         copy.reason = reason;
         copy.rampCheck = rampCheck;
+        copy.leakProven = leakProven;
+        copy.lacksLinkToken = lacksLinkToken;
+        copy.hasAspaAnswers = hasAspaAnswers;
+        copy.aspaCodes = hasAspaAnswers ? Arrays.copyOf(aspaCodes, hopCount) : NO_CODES;
         copy.detail = detail;
         copy.evidence = evidence;
         copy.hopCount = hopCount;

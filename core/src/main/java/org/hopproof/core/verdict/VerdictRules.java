@@ -1,13 +1,16 @@
 package org.hopproof.core.verdict;
 
+import java.util.stream.IntStream;
 import org.hopproof.core.path.Role;
+import org.hopproof.core.policy.Relation;
 
 /**
  * Turns the answers in a {@link Result} into a verdict. Stateless.
  *
  * <p>The ASPA ramp check comes first. Two rules are added to it, so that Invalid means a proven leak and Valid a
  * proven valley-free path: every hop must be proven, and the hop between the ramps must be a peering that both ends
- * claim. A missing answer is No Attestation to the ramp check.
+ * claim. A missing answer is No Attestation to the ramp check, so a ramp check that fails proves a leak whatever
+ * the missing answers would say. Public ASPA records fill in for the ramp check only.
  */
 public final class VerdictRules {
     private static final int NONE = Answer.NONE.ordinal();
@@ -31,74 +34,145 @@ public final class VerdictRules {
         return sender == Answer.PEER && receiver == Answer.PEER ? HopType.PEER : HopType.UNLISTED;
     }
 
-    /** Returns whether {@code role} selects the downstream procedure; without a role, the commitment does. */
-    public static boolean isDownstream(Role role, boolean isCommittedDownstream) {
-        return role == Role.UNSPECIFIED ? isCommittedDownstream : role == Role.PROVIDER || role == Role.OBSERVER;
+    /** Returns whether the verifier's commitment or the stated {@code role} could select the downstream procedure. */
+    public static boolean selectsDownstream(Role role, Relation neighborRelation) {
+        return isCommittedDownstream(role, neighborRelation) || isStatedDownstream(role, neighborRelation);
+    }
+
+    /** Returns whether the verifier's commitment or the stated {@code role} could select the upstream procedure. */
+    public static boolean selectsUpstream(Role role, Relation neighborRelation) {
+        return !isCommittedDownstream(role, neighborRelation) || !isStatedDownstream(role, neighborRelation);
     }
 
     /**
-     * Sets the verdict, reason and ramp check of {@code result}.
+     * Sets the verdict, reason, ramp check and {@code leakProven} of {@code result}.
      *
      * @param hopCount the hops of the AS path, without the hop to the verifier
-     * @param isCommittedDownstream whether the verifier's commitment lists the neighbor as a provider, or the path
-     *     was observed elsewhere
+     * @param neighborRelation what the verifier's policy says about the neighbor; ignored for an observer
      * @param missingCause the reason to give when a missing answer leaves the verdict Unknown
      */
     public static void decidePath(
-            Result result, int hopCount, boolean isCommittedDownstream, Role role, Reason missingCause) {
+            Result result, int hopCount, Relation neighborRelation, Role role, Reason missingCause) {
+        boolean isCommittedDownstream = isCommittedDownstream(role, neighborRelation);
         applyProcedure(result, hopCount, isCommittedDownstream, missingCause);
-        boolean isStatedDownstream = isDownstream(role, isCommittedDownstream);
-        if (isStatedDownstream != isCommittedDownstream) {
+        if (isStatedDownstream(role, neighborRelation) != isCommittedDownstream) {
             Verdict committedVerdict = result.verdict;
-            applyProcedure(result, hopCount, isStatedDownstream, missingCause);
+            Verdict committedRampCheck = result.rampCheck;
+            applyProcedure(result, hopCount, !isCommittedDownstream, missingCause);
+            result.leakProven &= committedRampCheck == Verdict.INVALID;
+            boolean hasRole = role != Role.UNSPECIFIED;
             if (result.verdict != committedVerdict) {
-                setVerdict(result, Verdict.UNKNOWN, Reason.ROLE_CONFLICT);
+                setVerdict(result, Verdict.UNKNOWN, hasRole ? Reason.ROLE_CONFLICT : Reason.NEIGHBOR_UNLISTED);
+            }
+            if (!hasRole && result.rampCheck != committedRampCheck) {
+                result.rampCheck = Verdict.UNKNOWN;
             }
         }
+        if (hopCount < result.hopCount
+                && result.getHopType(hopCount) == HopType.UNPROVEN
+                && result.verdict.isDecided()) {
+            setVerdict(result, Verdict.UNKNOWN, Reason.NO_COMMITMENT);
+        }
+    }
+
+    /**
+     * Returns the hops of a result with {@code leakProven} whose sender passed on a route that it must not have: a hop
+     * that is proven not to descend, after one that is proven not to ascend. The hop to the verifier is included.
+     */
+    public static int[] findLeakHops(Result result, Role role) {
+        IntStream.Builder leakHops = IntStream.builder();
+        boolean hasLeftUpRamp = false;
+        for (int hop = 0; hop < result.hopCount && result.leakProven; hop++) {
+            int code = result.hopCodes[hop] | result.getAspaCode(hop);
+            boolean isOwnHop = hop == result.hopCount - 1 && role != Role.OBSERVER;
+            boolean mayDescend =
+                    extendsRamp(code >> RECEIVER_SHIFT & 3, !isOwnHop) || (isOwnHop && role == Role.PROVIDER);
+            boolean isLeak = hasLeftUpRamp && !mayDescend;
+            if (isLeak) {
+                leakHops.add(hop);
+            }
+            hasLeftUpRamp = (hasLeftUpRamp && !isLeak) || !extendsRamp(code >> SENDER_SHIFT & 3, true);
+        }
+        return leakHops.build().toArray();
+    }
+
+    /** Returns the relation that the last hop of {@code result}, the one to the verifier, stands for. */
+    public static Relation getNeighborRelation(Result result) {
+        return switch (result.getHopType(result.hopCount - 1)) {
+            case DOWN -> Relation.PROVIDER;
+            case PEER -> Relation.PEER;
+            case UP -> Relation.CUSTOMER;
+            case UNLISTED, UNPROVEN -> Relation.NONE;
+        };
+    }
+
+    private static boolean isCommittedDownstream(Role role, Relation neighborRelation) {
+        return role == Role.OBSERVER || neighborRelation == Relation.PROVIDER;
+    }
+
+    /** With no role, a neighbor that the policy does not list may be a provider. */
+    private static boolean isStatedDownstream(Role role, Relation neighborRelation) {
+        return role == Role.UNSPECIFIED
+                ? neighborRelation == Relation.PROVIDER || neighborRelation == Relation.NONE
+                : role == Role.PROVIDER || role == Role.OBSERVER;
     }
 
     private static void applyProcedure(Result result, int hopCount, boolean isDownstream, Reason missingCause) {
         byte[] codes = result.hopCodes;
-        int upHopCount = countUpHops(codes, hopCount, false);
-        int downHopCount = isDownstream ? countDownHops(codes, hopCount, false) : 0;
-        int apexAllowance = isDownstream ? 1 : 0;
-        int gap = hopCount - upHopCount - downHopCount;
-        if (gap <= apexAllowance) {
-            // Every hop outside the gap is proven by its customer.
-            result.rampCheck = Verdict.VALID;
-            HopType apex = gap <= 0
-                    ? HopType.PEER
-                    : getHopType(result.getSenderAnswer(upHopCount), result.getReceiverAnswer(upHopCount));
-            if (apex == HopType.PEER) {
+        Verdict provenRampCheck = checkRamps(codes, hopCount, isDownstream);
+        result.rampCheck = provenRampCheck;
+        if (provenRampCheck == Verdict.VALID) {
+            // Every hop but the apex is proven by its customer.
+            int apex = countUpHops(codes, hopCount, false);
+            Answer receiver = apex == hopCount ? Answer.PROVIDER : result.getReceiverAnswer(apex);
+            HopType type =
+                    receiver == Answer.PROVIDER ? HopType.DOWN : getHopType(result.getSenderAnswer(apex), receiver);
+            if (type == HopType.DOWN || type == HopType.PEER) {
                 setVerdict(result, Verdict.VALID, Reason.NONE);
             } else {
                 setVerdict(
-                        result, Verdict.UNKNOWN, apex == HopType.UNPROVEN ? missingCause : Reason.PEERING_UNCONFIRMED);
+                        result, Verdict.UNKNOWN, type == HopType.UNPROVEN ? missingCause : Reason.PEERING_UNCONFIRMED);
             }
-            return;
-        }
-        int smallestGap = hopCount
-                - countUpHops(codes, hopCount, true)
-                - (isDownstream ? countDownHops(codes, hopCount, true) : 0);
-        result.rampCheck = smallestGap > apexAllowance ? Verdict.INVALID : Verdict.UNKNOWN;
-        if (result.rampCheck == Verdict.INVALID && isEveryHopProven(result, hopCount)) {
+        } else if (provenRampCheck == Verdict.INVALID && isEveryHopProven(result, hopCount)) {
             setVerdict(result, Verdict.INVALID, Reason.ROUTE_LEAK);
         } else {
             setVerdict(result, Verdict.UNKNOWN, missingCause);
+            if (result.hasAspaAnswers) {
+                result.rampCheck = checkRamps(mergeAspaAnswers(result, hopCount), hopCount, isDownstream);
+            }
         }
+        result.leakProven = result.rampCheck == Verdict.INVALID;
+    }
+
+    private static byte[] mergeAspaAnswers(Result result, int hopCount) {
+        byte[] codes = new byte[hopCount];
+        for (int hop = 0; hop < hopCount; hop++) {
+            codes[hop] = (byte) (result.hopCodes[hop] | result.getAspaCode(hop));
+        }
+        return codes;
+    }
+
+    private static Verdict checkRamps(byte[] codes, int hopCount, boolean isDownstream) {
+        if (coversPath(codes, hopCount, isDownstream, false)) {
+            return Verdict.VALID;
+        }
+        return coversPath(codes, hopCount, isDownstream, true) ? Verdict.UNKNOWN : Verdict.INVALID;
+    }
+
+    /** The downstream procedure allows one hop between the ramps. */
+    private static boolean coversPath(byte[] codes, int hopCount, boolean isDownstream, boolean acceptsMissing) {
+        int hop = countUpHops(codes, hopCount, acceptsMissing);
+        if (isDownstream) {
+            do {
+                hop++;
+            } while (hop < hopCount && extendsRamp(codes[hop] >> RECEIVER_SHIFT & 3, acceptsMissing));
+        }
+        return hop >= hopCount;
     }
 
     private static int countUpHops(byte[] codes, int hopCount, boolean acceptsMissing) {
         int count = 0;
         while (count < hopCount && extendsRamp(codes[count] >> SENDER_SHIFT & 3, acceptsMissing)) {
-            count++;
-        }
-        return count;
-    }
-
-    private static int countDownHops(byte[] codes, int hopCount, boolean acceptsMissing) {
-        int count = 0;
-        while (count < hopCount && extendsRamp(codes[hopCount - 1 - count] >> RECEIVER_SHIFT & 3, acceptsMissing)) {
             count++;
         }
         return count;

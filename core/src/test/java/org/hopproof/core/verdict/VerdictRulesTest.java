@@ -8,6 +8,7 @@ import static org.hopproof.core.verdict.Answer.PROVIDER;
 
 import java.util.Arrays;
 import org.hopproof.core.path.Role;
+import org.hopproof.core.policy.Relation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -69,6 +70,60 @@ class VerdictRulesTest {
                 .isEqualTo(Verdict.VALID);
     }
 
+    @Test
+    void unlistedNeighborWithoutARoleIsDecidedOnlyWhereBothProceduresAgree() {
+        decide(new Answer[] {NOT_PROVIDER, PROVIDER}, Relation.NONE, Role.UNSPECIFIED);
+        assertThat(result.verdict).isEqualTo(Verdict.UNKNOWN);
+        assertThat(result.reason).isEqualTo(Reason.NEIGHBOR_UNLISTED);
+        assertThat(result.rampCheck).isEqualTo(Verdict.UNKNOWN);
+        assertThat(result.leakProven).isFalse();
+
+        assertThat(decide(new Answer[] {PROVIDER, NONE}, Relation.NONE, Role.UNSPECIFIED).verdict)
+                .isEqualTo(Verdict.VALID);
+        decide(new Answer[] {NOT_PROVIDER, PROVIDER, PROVIDER, NOT_PROVIDER}, Relation.NONE, Role.UNSPECIFIED);
+        assertThat(result.verdict).isEqualTo(Verdict.INVALID);
+        assertThat(result.leakProven).isTrue();
+    }
+
+    @Test
+    void leakIsProvenOnlyUnderEveryProcedureThatCouldBeSelected() {
+        Answer[] downHop = {NOT_PROVIDER, PROVIDER};
+
+        assertThat(decide(downHop, false, Role.CUSTOMER).leakProven).isTrue();
+        assertThat(decide(downHop, true, Role.CUSTOMER).leakProven).isFalse();
+        assertThat(decide(downHop, false, Role.PROVIDER).leakProven).isFalse();
+    }
+
+    @Test
+    void publicRecordsProveALeakAndNeverDecideAVerdict() {
+        decide(new Answer[] {NONE, NONE, NONE, NOT_PROVIDER}, true, Role.OBSERVER);
+        assertThat(result.leakProven).isFalse();
+
+        result.setAspaAnswers(0, NOT_PROVIDER, NONE);
+        VerdictRules.decidePath(result, 2, Relation.NONE, Role.OBSERVER, Reason.NO_COMMITMENT);
+        assertThat(result.verdict).isEqualTo(Verdict.UNKNOWN);
+        assertThat(result.leakProven).isTrue();
+        assertThat(VerdictRules.findLeakHops(result.copy(), Role.OBSERVER)).containsExactly(1);
+
+        result.setAspaAnswers(0, PROVIDER, NONE);
+        VerdictRules.decidePath(result, 2, Relation.NONE, Role.OBSERVER, Reason.NO_COMMITMENT);
+        assertThat(result.verdict).isEqualTo(Verdict.UNKNOWN);
+        assertThat(result.rampCheck).isEqualTo(Verdict.VALID);
+    }
+
+    @Test
+    void namesEachHopThatLeaks() {
+        // Down, up (a leak), up, peer, peer (a leak).
+        decide(
+                new Answer[] {
+                    NOT_PROVIDER, PROVIDER, PROVIDER, NOT_PROVIDER, PROVIDER, NOT_PROVIDER, PEER, PEER, PEER, PEER
+                },
+                true,
+                Role.OBSERVER);
+
+        assertThat(VerdictRules.findLeakHops(result, Role.OBSERVER)).containsExactly(1, 4);
+    }
+
     private int checkEverySubset(Answer[] truth, boolean isDownstream) {
         boolean isStrictlyValleyFree = isValleyFree(truth, 0, isDownstream, true);
         boolean isPossiblyValleyFree = isValleyFree(truth, 0, isDownstream, false);
@@ -80,7 +135,13 @@ class VerdictRulesTest {
                 visible[i] = (missing >> i & 1) == 0 ? truth[i] : NONE;
             }
             Verdict verdict = decide(visible, isDownstream, Role.UNSPECIFIED).verdict;
-            if (verdict != expected && (missing == 0 || verdict != Verdict.UNKNOWN)) {
+            // A missing answer says provider in the completion that is most favorable to the path.
+            Answer[] completion = visible.clone();
+            Arrays.setAll(completion, i -> visible[i] == NONE ? PROVIDER : visible[i]);
+            boolean isLeakExpected = !isValleyFree(completion, 0, isDownstream, false);
+            if ((verdict != expected && (missing == 0 || verdict != Verdict.UNKNOWN))
+                    || result.leakProven != isLeakExpected
+                    || (result.leakProven ? isPossiblyValleyFree : verdict == Verdict.INVALID)) {
                 throw new AssertionError(
                         verdict + " for " + Arrays.toString(visible) + " of " + Arrays.toString(truth));
             }
@@ -121,6 +182,10 @@ class VerdictRulesTest {
     }
 
     private Result decide(Answer[] answers, boolean isDownstream, Role role) {
+        return decide(answers, isDownstream ? Relation.PROVIDER : Relation.CUSTOMER, role);
+    }
+
+    private Result decide(Answer[] answers, Relation neighborRelation, Role role) {
         result.reset(answers.length / 2);
         for (int hop = 0; hop < result.hopCount; hop++) {
             result.setHop(
@@ -131,7 +196,7 @@ class VerdictRulesTest {
                     answers[2 * hop + 1],
                     1);
         }
-        VerdictRules.decidePath(result, result.hopCount, isDownstream, role, Reason.TIMEOUT);
+        VerdictRules.decidePath(result, result.hopCount, neighborRelation, role, Reason.TIMEOUT);
         return result;
     }
 }

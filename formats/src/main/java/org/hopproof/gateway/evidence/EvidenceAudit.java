@@ -16,6 +16,7 @@ import org.hopproof.core.commitment.PeerClaims;
 import org.hopproof.core.path.Asn;
 import org.hopproof.core.path.NormalizedPath;
 import org.hopproof.core.path.Role;
+import org.hopproof.core.policy.Relation;
 import org.hopproof.core.verdict.Answer;
 import org.hopproof.core.verdict.Evidence;
 import org.hopproof.core.verdict.HopType;
@@ -144,8 +145,8 @@ public final class EvidenceAudit {
                     "the type of hop " + hop + " contradicts its citations");
         }
         Result recomputed = result.copy();
-        boolean isDownstream = !hasOwnHop || result.getReceiverAnswer(hopCount) == Answer.PROVIDER;
-        VerdictRules.decidePath(recomputed, hopCount, isDownstream, path.role, result.reason);
+        Relation relation = hasOwnHop ? VerdictRules.getNeighborRelation(result) : Relation.PROVIDER;
+        VerdictRules.decidePath(recomputed, hopCount, relation, path.role, result.reason);
         require(
                 describeVerdict(recomputed).equals(describeVerdict(result)),
                 "it states " + describeVerdict(result) + ", but its citations give " + describeVerdict(recomputed));

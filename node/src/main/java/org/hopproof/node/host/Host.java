@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.hopproof.core.policy.AspaRecords;
 import org.hopproof.log.client.LogClient;
 import org.hopproof.log.client.LogMirror;
 import org.hopproof.log.directory.Directory;
@@ -157,6 +158,11 @@ public final class Host implements Closeable {
     /** Returns the number of hosts, this one included, to which every verifier has a connection. */
     public int getConnectedHostCount() {
         return verifiers.getConnectedHostCount();
+    }
+
+    /** Replaces the public ASPA records that stand in for non-members, and evaluates the affected routes again. */
+    public void setAspaRecords(AspaRecords records) {
+        verifiers.setAspaRecords(records);
     }
 
     public HostStatistics getStatistics() {

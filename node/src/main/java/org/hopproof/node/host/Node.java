@@ -4,6 +4,8 @@ import org.hopproof.node.budget.Budget;
 import org.hopproof.node.prover.Prover;
 import org.hopproof.node.store.Access;
 import org.hopproof.node.verifier.Verifier;
+import org.hopproof.node.verifier.VerifierGroup;
+import org.hopproof.node.verifier.WatchedTable;
 import org.jspecify.annotations.Nullable;
 
 /** One network's prover and verifier. Thread-safe. */
@@ -27,6 +29,10 @@ public final class Node {
 
     public Verifier getVerifier() {
         return verifier;
+    }
+
+    public WatchedTable getWatchedTable() {
+        return VerifierGroup.getWatchedTable(verifier);
     }
 
     public Budget getBudget() {

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class NetworkVerifier implements Verifier {
     final int asn;
 
+    final LeakRegistry leaks = new LeakRegistry(this);
     final LinkCache cache;
     int questionsInFlight;
     private final IntFunction<@Nullable CommittedPolicy> commitmentsByEpoch;
@@ -45,7 +46,12 @@ final class NetworkVerifier implements Verifier {
 
     @Override
     public VerifierSession openSession(VerdictListener listener) {
-        return new Session(this, listener);
+        return new Session(this, "", listener);
+    }
+
+    @Override
+    public VerifierClient createClient(String name) {
+        return (eventLoop, listener) -> new Session(this, name, listener);
     }
 
     @Override

@@ -54,7 +54,6 @@ final class PathEvaluator {
         if (!log.isUsable()) {
             return setUnproven(request, result, Reason.STALE_LOG);
         }
-        boolean isCommittedDownstream = true;
         int ownEpoch = 0;
         Relation relation = Relation.NONE;
         if (path.role != Role.OBSERVER) {
@@ -65,15 +64,14 @@ final class PathEvaluator {
             }
             relation = policy.getRelation(path.getNeighbor());
         }
-        boolean hasOwnHop = path.role != Role.OBSERVER && (path.role != Role.UNSPECIFIED || relation != Relation.NONE);
+        boolean hasOwnHop = path.role != Role.OBSERVER;
         result.reset(hasOwnHop ? hopCount + 1 : hopCount);
         loadHops(request, result, directory);
         if (hasOwnHop) {
-            isCommittedDownstream = relation == Relation.PROVIDER;
             setOwnHop(result, verifier.asn, ownEpoch, relation, path.role);
         }
 
-        boolean isDownstream = isCommittedDownstream && VerdictRules.isDownstream(path.role, true);
+        boolean isDownstream = !VerdictRules.selectsUpstream(path.role, relation);
         int gapStart = 0;
         while (gapStart < hopCount && result.getSenderAnswer(gapStart) == Answer.PROVIDER) {
             gapStart++;
@@ -93,7 +91,7 @@ final class PathEvaluator {
                 return false;
             }
         }
-        VerdictRules.decidePath(result, hopCount, isCommittedDownstream, path.role, missingCause);
+        VerdictRules.decidePath(result, hopCount, relation, path.role, missingCause);
         request.isRetryable &= !result.verdict.isDecided();
         if (request.evidence != null) {
             if (hasOwnHop) {

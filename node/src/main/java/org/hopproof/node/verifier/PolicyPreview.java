@@ -96,12 +96,12 @@ final class PolicyPreview implements PathRequest.Owner {
                 route = table.routes.getNext(route)) {
             int code = table.routes.getResultCode(route);
             if (code != WatchedRoutes.AWAITING
-                    && VERDICTS[code >> 4] != result.verdict
+                    && VERDICTS[code >> 4 & 3] != result.verdict
                     && changedRouteCount++ < maxChangeCount) {
                 Update update = new Update();
                 table.routes.loadPrefix(route, update);
                 request.path.storeUpdate(update);
-                changes.add(new Verifier.RouteChange(update, VERDICTS[code >> 4], result.verdict));
+                changes.add(new Verifier.RouteChange(update, VERDICTS[code >> 4 & 3], result.verdict));
             }
         }
     }

@@ -29,6 +29,7 @@ final class RouteTable implements PathRequest.Owner {
     final WatchedRoutes routes = new WatchedRoutes(paths);
     final NetworkVerifier verifier;
     final RouteRefresher refresher;
+    final java.util.Map<Long, WatchedTable.Leak> leaks = new java.util.TreeMap<>();
     private final Session session;
     private final VerifierShard shard;
     private long reportedBytes;
@@ -59,6 +60,7 @@ final class RouteTable implements PathRequest.Owner {
         }
         int pathId = paths.internPath(request.path);
         boolean isNewPath = paths.getFirstRoute(pathId) == NO_ROUTE;
+        endLeak(routeId);
         int oldSize = routes.getSize();
         routes.putRoute(routeId, pathId, update);
         shard.counters.watchedRouteCount += routes.getSize() - oldSize;
@@ -76,13 +78,22 @@ final class RouteTable implements PathRequest.Owner {
         }
     }
 
+    private void endLeak(long routeId) {
+        if (!leaks.isEmpty() && leaks.remove(routeId) != null) {
+            shard.counters.leakingRouteCount--;
+            verifier.leaks.listeners.forEach(listener -> listener.onLeakEnd(session.id, routeId));
+        }
+    }
+
     void withdrawRoute(long routeId) {
+        endLeak(routeId);
         int oldSize = routes.getSize();
         routes.removeRoute(routeId);
         shard.counters.watchedRouteCount += routes.getSize() - oldSize;
     }
 
     void close() {
+        java.util.List.copyOf(leaks.keySet()).forEach(this::endLeak);
         shard.counters.watchedRouteCount -= routes.getSize();
         shard.routeMemory.addUsage(-reportedBytes);
     }
@@ -93,7 +104,7 @@ final class RouteTable implements PathRequest.Owner {
             return;
         }
         int pathId = (int) request.requestId;
-        int resultCode = result.verdict.ordinal() << 4 | result.reason.ordinal();
+        int resultCode = (result.leakProven ? 64 : 0) | result.verdict.ordinal() << 4 | result.reason.ordinal();
         boolean keepsOldResult = keepsOldResult(request, result, pathId);
         boolean tellsAllRoutes =
                 !keepsOldResult && (resultCode != paths.getResultCode(pathId) || paths.hasFlag(pathId, MIXED));
@@ -142,6 +153,22 @@ final class RouteTable implements PathRequest.Owner {
             session.sendVerdict(routes.getRouteId(route), result);
         } else {
             session.sendChange(routes.getRouteId(route), result);
+        }
+        shard.counters.verdictCounts[result.verdict.ordinal()]++;
+        shard.counters.reasonCounts[result.reason.ordinal()]++;
+        if (result.leakProven) {
+            Update update = new Update();
+            routes.loadPrefix(route, update);
+            request.path.storeUpdate(update);
+            var leak = new WatchedTable.Leak(
+                    session.id, session.clientName, routes.getRouteId(route), update, result.copy());
+            if (leaks.put(leak.routeId(), leak) == null) {
+                shard.counters.provenLeakCount++;
+                shard.counters.leakingRouteCount++;
+            }
+            verifier.leaks.listeners.forEach(listener -> listener.onLeakStart(leak));
+        } else {
+            endLeak(routes.getRouteId(route));
         }
         if (verifier.isLeakObserved(result)) {
             routes.loadPrefix(route, request.route);

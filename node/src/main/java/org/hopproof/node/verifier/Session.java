@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Connects one client's listener to the verifier. Confined to the verifier's event loop. */
 final class Session implements VerifierSession, PathRequest.Owner {
+    private static final java.util.concurrent.atomic.AtomicLong LAST_ID = new java.util.concurrent.atomic.AtomicLong();
+    final long id = LAST_ID.incrementAndGet();
+    final String clientName;
     private final NetworkVerifier verifier;
     private final VerifierShard shard;
     private final VerdictListener listener;
@@ -15,7 +18,8 @@ final class Session implements VerifierSession, PathRequest.Owner {
     private boolean isFlushPending;
     private boolean isClosed;
 
-    Session(NetworkVerifier verifier, VerdictListener listener) {
+    Session(NetworkVerifier verifier, String clientName, VerdictListener listener) {
+        this.clientName = clientName;
         this.verifier = verifier;
         this.listener = listener;
         shard = verifier.getShard();
@@ -59,6 +63,16 @@ final class Session implements VerifierSession, PathRequest.Owner {
     }
 
     @Override
+    public void beginBatch(long arrivalNanos) {
+        timeLimitMillis = (int) Math.max(0, TIME_LIMIT_MILLIS - (System.nanoTime() - arrivalNanos) / 1_000_000);
+    }
+
+    @Override
+    public void endBatch() {
+        timeLimitMillis = TIME_LIMIT_MILLIS;
+    }
+
+    @Override
     public void withdraw(long routeId) {
         if (table != null) {
             table.withdrawRoute(routeId);
@@ -77,6 +91,7 @@ final class Session implements VerifierSession, PathRequest.Owner {
 
     @Override
     public void completeRequest(PathRequest request, Result result) {
+        shard.counters.lookupCounts[result.verdict.ordinal()]++;
         sendVerdict(request.requestId, result);
         if (verifier.isLeakObserved(result)) {
             verifier.reportLeak(request, result);
@@ -89,8 +104,6 @@ final class Session implements VerifierSession, PathRequest.Owner {
 
     void sendVerdict(long requestId, Result result) {
         if (!isClosed) {
-            shard.counters.verdictCounts[result.verdict.ordinal()]++;
-            shard.counters.reasonCounts[result.reason.ordinal()]++;
             listener.onVerdict(requestId, result);
             scheduleFlush();
         }

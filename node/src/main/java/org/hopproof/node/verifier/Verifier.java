@@ -22,10 +22,21 @@ public interface Verifier {
         void onLeak(Update route, Result result);
     }
 
-    /** Returns the event loop on which sessions are used and listeners are called. */
+    /** Returns the home event loop, which a caller with a single session should use. */
     EventLoop getEventLoop();
 
+    /** Returns the event loops on which sessions may be opened, the home loop first. */
+    default List<EventLoop> getEventLoops() {
+        return List.of(getEventLoop());
+    }
+
+    /** Opens the only session of an unnamed client, on the home event loop. */
     VerifierSession openSession(VerdictListener listener);
+
+    /** Returns a source of routes that is reported as {@code name}. It holds no resources besides its sessions. */
+    default VerifierClient createClient(String name) {
+        return (eventLoop, listener) -> openSession(listener);
+    }
 
     void addLeakListener(LeakListener listener);
 

@@ -11,5 +11,8 @@ final class VerifierCounters {
     long sentQuestionCount;
     long verifiedAnswerCount;
     long watchedRouteCount;
+    final long[] lookupCounts = new long[Verdict.values().length];
+    long provenLeakCount;
+    long leakingRouteCount;
     long pushedChangeCount;
 }

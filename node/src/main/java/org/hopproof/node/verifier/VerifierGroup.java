@@ -11,6 +11,7 @@ import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.hopproof.core.Labels;
+import org.hopproof.core.policy.AspaRecords;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Verdict;
 import org.hopproof.log.client.LogView;
@@ -46,6 +47,7 @@ public final class VerifierGroup {
     private final MemoryLimit answerMemory = createLimit(ANSWER_HEAP_SHARE);
     private final MemoryLimit routeMemory = createLimit(ROUTE_HEAP_SHARE);
     private int assignedCount;
+    private volatile AspaRecords aspaRecords = AspaRecords.EMPTY;
 
     public VerifierGroup(
             Transport transport,
@@ -104,7 +106,24 @@ public final class VerifierGroup {
                 sumCounter(counters -> counters.pushedChangeCount),
                 answerMemory.getUsedBytes(),
                 routeMemory.getUsedBytes(),
-                getConnectedHostCount());
+                getConnectedHostCount(),
+                sumByLabel(List.of(Verdict.values()), counters -> counters.lookupCounts),
+                sumCounter(counters -> counters.provenLeakCount),
+                sumCounter(counters -> counters.leakingRouteCount));
+    }
+
+    /** Returns the watched routes of a verifier of this group. */
+    public static WatchedTable getWatchedTable(Verifier verifier) {
+        return ((NetworkVerifier) verifier).leaks;
+    }
+
+    /** Replaces the public records that stand in for non-members. */
+    public void setAspaRecords(AspaRecords records) {
+        aspaRecords = records;
+    }
+
+    public AspaRecords getAspaRecords() {
+        return aspaRecords;
     }
 
     private synchronized VerifierShard takeNextShard() {

@@ -25,7 +25,15 @@ public interface VerifierSession {
      * question: one that needs an answer is refused as overloaded, as is a route with a path that the session does not
      * watch yet. A watched route's verdict follows as a change.
      */
-    void setTimeLimit(int millis);
+    default void setTimeLimit(int millis) {}
+
+    /**
+     * Starts a batch of calls for updates that were read at {@code arrivalNanos} on the monotonic clock. Their deadline
+     * counts from then, and the time and the log are read once for all. {@link #endBatch} must follow in the same task.
+     */
+    default void beginBatch(long arrivalNanos) {}
+
+    default void endBatch() {}
 
     void withdraw(long routeId);
 

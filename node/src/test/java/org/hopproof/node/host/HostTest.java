@@ -106,8 +106,8 @@ class HostTest {
     }
 
     @Test
-    void pathFromAStrangerIsObservedAndHasNoHopToTheVerifier() throws Exception {
-        Result result = router.verifyPath(Role.UNSPECIFIED, WEST, ORIGIN);
+    void observedPathHasNoHopToTheVerifier() throws Exception {
+        Result result = router.verifyPath(Role.OBSERVER, WEST, ORIGIN);
 
         assertThat(result.verdict).isEqualTo(Verdict.VALID);
         assertThat(result.asns).containsExactly(ORIGIN, WEST);

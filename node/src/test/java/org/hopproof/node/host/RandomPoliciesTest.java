@@ -103,8 +103,8 @@ class RandomPoliciesTest {
             Answer receiver = getAnswer(path[path.length - 2 - hop], path[path.length - 1 - hop]);
             result.setHop(hop, VerdictRules.getHopType(sender, receiver), sender, 1, receiver, 1);
         }
-        boolean isDownstream = route.role() == Role.OBSERVER || getAnswer(VERIFIER, path[0]) == Answer.PROVIDER;
-        VerdictRules.decidePath(result, result.hopCount, isDownstream, route.role(), Reason.TIMEOUT);
+        VerdictRules.decidePath(
+                result, result.hopCount, policies[VERIFIER].getRelation(path[0]), route.role(), Reason.TIMEOUT);
         return result;
     }
 

@@ -1,0 +1,47 @@
+package org.hopproof.node.verifier;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.hopproof.core.path.Role;
+import org.hopproof.core.path.Update;
+import org.hopproof.core.verdict.Result;
+
+/** The watched routes of all of one network's sessions. Thread-safe. */
+public interface WatchedTable {
+    /** The cursor of the first page. */
+    long FIRST_CURSOR = 0;
+
+    /** The next cursor of the last page. */
+    long NO_CURSOR = -1;
+
+    /**
+     * A watched route with a proven leak. The receiver may keep {@code route} and {@code result}, and must not modify them.
+     *
+     * @param sessionId unique on the host; with {@code routeId} it identifies the route
+     * @param route the prefix, the role and the path without prepends
+     */
+    record Leak(long sessionId, String clientName, long routeId, Update route, Result result) {}
+
+    record LeakPage(List<Leak> leaks, long nextCursor) {}
+
+    /** The number of watched routes whose path starts with {@code neighbor} and that state {@code role}. */
+    record NeighborCount(int neighbor, Role role, long routeCount) {}
+
+    /** Called on the event loop of the route's session, so from several threads at once. It must not block. */
+    interface Listener {
+        /** Reports a new leak, or replaces the report of the same route. */
+        void onLeakStart(Leak leak);
+
+        /** Reports that the leak was retracted, the route withdrawn or replaced, or its session closed. */
+        void onLeakEnd(long sessionId, long routeId);
+    }
+
+    void addListener(Listener listener);
+
+    void removeListener(Listener listener);
+
+    /** Lists at most {@code limit} leaks. A route that leaks throughout the paging is on exactly one page. */
+    CompletableFuture<LeakPage> listLeaks(long cursor, int limit);
+
+    CompletableFuture<List<NeighborCount>> countRoutesByNeighbor();
+}
