@@ -65,7 +65,8 @@ public final class ResultText {
             return result.detail;
         }
         return switch (result.reason) {
-            case NEIGHBOR_UNLISTED -> "the first AS is not in the policy and no role is stated; add it to the policy or state its role";
+            case NEIGHBOR_UNLISTED ->
+                "the first AS is not in the policy and no role is stated; add it to the policy or state its role";
             case NONE -> "the path is valley-free";
             case ROUTE_LEAK -> describeLeak(result);
             case PEERING_UNCONFIRMED -> "the hop between the ramps is not listed as a peering by both of its ends";

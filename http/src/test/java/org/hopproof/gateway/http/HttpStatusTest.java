@@ -75,8 +75,7 @@ class HttpStatusTest extends HttpTestBase {
     void countsVerdictsAndQuestionsWithoutNamingANeighbor() throws Exception {
         fixture.awaitVerdict(LEAKED_PATH);
         ApiClient client = fixture.createOperator(VERIFIER);
-        waitUntil(
-                () -> client.getHostStatus().statistics().verifier().lookups().get("invalid"), count -> count == 1);
+        waitUntil(() -> client.getHostStatus().statistics().verifier().lookups().get("invalid"), count -> count == 1);
         assertThat(fixture.getJson("/status/questions").path("64505").asLong()).isPositive();
         assertThat(getText("/metrics")).contains("hopproof_verdicts_total{verdict=\"invalid\"} 1.0");
         assertThat(getText("/metrics") + getText("/status") + getText("/health"))
