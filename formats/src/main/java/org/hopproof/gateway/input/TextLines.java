@@ -48,7 +48,8 @@ public final class TextLines {
                 : Files.newInputStream(file);
     }
 
-    static BufferedReader createReader(InputStream raw) throws IOException {
+    /** Returns a reader of the text in {@code raw}, which may be compressed. */
+    public static BufferedReader createReader(InputStream raw) throws IOException {
         InputStream input = UpdateReader.decompress(new BufferedInputStream(raw));
         byte[] signature = UpdateReader.peekSignature(input);
         boolean isUtf16 = signature.length > 0 && (signature[0] & 0xFE) == 0xFE;
