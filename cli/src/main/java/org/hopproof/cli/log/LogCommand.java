@@ -83,10 +83,13 @@ public final class LogCommand implements Callable<Integer> {
                             description = "The address to bind. Default: that of --address.")
                     @Nullable
                     String listenText,
+            @Option(names = "--metrics-listen", paramLabel = "HOST:PORT", description = "The address that serves Prometheus metrics. Default: none.")
+                    @Nullable String metricsText,
             @Mixin ReportOptions report)
             throws IOException {
         Address address = Address.parse(addressText);
         Address listen = listenText == null ? address : Address.parse(listenText);
+        Address metricsListen = metricsText == null ? null : Address.parse(metricsText);
         if (address.port() == 0 || address.host().matches("[0.:]+")) {
             throw new BadInputException("others cannot connect to --address " + address
                     + "; give this machine's name or address and a port");
@@ -94,7 +97,7 @@ public final class LogCommand implements Callable<Integer> {
         SetupFiles.prepareDirectory(directory, CONFIG_NAME, IDENTITY_NAME, RECORD_NAME, DATA_NAME);
         Identity identity = Identity.generate();
         identity.save(directory.resolve(IDENTITY_NAME));
-        new ReplicaConfig(listen, Path.of(OperatorOptions.FEDERATION_NAME), Path.of(IDENTITY_NAME), Path.of(DATA_NAME))
+        new ReplicaConfig(listen, Path.of(OperatorOptions.FEDERATION_NAME), Path.of(IDENTITY_NAME), Path.of(DATA_NAME), metricsListen)
                 .save(directory.resolve(CONFIG_NAME));
         Path recordFile = directory.resolve(RECORD_NAME);
         SetupFiles.saveReplica(recordFile, new HostRecord(address, identity.getFingerprint()));

@@ -64,7 +64,7 @@ class LogCommandsTest {
     }
 
     private void startReplica(int index) throws IOException {
-        replicas.add(LogReplica.start(ReplicaConfig.load(getFile(index, "log.toml")), Environment.SYSTEM));
+        replicas.add(LogReplica.start(ReplicaConfig.load(getFile(index, "log.toml")), Environment.SYSTEM, root.resolve("run")));
     }
 
     @Test

@@ -131,9 +131,13 @@ public final class LogBench implements AutoCloseable {
         federation.save(federationFile);
         for (ReplicaConfig config : configs) {
             LogReplica.bootstrap(config);
-            replicas.add(LogReplica.start(config, Environment.SYSTEM));
+            replicas.add(startReplica(config));
         }
         return federation;
+    }
+
+    private static LogReplica startReplica(ReplicaConfig config) throws IOException {
+        return LogReplica.start(config, Environment.SYSTEM, config.dataDirectory().resolveSibling("run"));
     }
 
     /** Returns the time from the start until the replica serves a read. */
@@ -143,7 +147,7 @@ public final class LogBench implements AutoCloseable {
                 List.of(known.getFederation().replicas().get(index)));
         try (RemoteLogClient client = RemoteLogClient.createForOperator(only, federationKey, Environment.SYSTEM)) {
             long startNanos = System.nanoTime();
-            replicas.set(index, LogReplica.start(configs.get(index), Environment.SYSTEM));
+            replicas.set(index, startReplica(configs.get(index)));
             client.sync(known).join();
             return (System.nanoTime() - startNanos) / 1e6;
         }

@@ -81,7 +81,7 @@ public final class LabProcess {
                 daemon = started;
                 started.whenReady().join();
             } else {
-                LogReplica started = LogReplica.start(ReplicaConfig.load(directory.getConfigFile(kind)), environment);
+                LogReplica started = LogReplica.start(ReplicaConfig.load(directory.getConfigFile(kind)), environment, directory.path().resolve("run"));
                 replica = started;
                 exitOnCompletion(started.whenStopped());
                 new Enrollment(directory).appendPending(environment);

@@ -1,5 +1,8 @@
 package org.hopproof.log.replica;
 
+import java.util.Map;
+import org.hopproof.net.MetricSet;
+import java.util.concurrent.atomic.LongAdder;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.util.List;
@@ -39,6 +42,11 @@ final class ClientService {
     private final Executor verifier;
     private final ClientLimits limits;
     private final Semaphore queuedBytes = new Semaphore(MAX_QUEUED_BYTE_COUNT);
+    private final LongAdder sessionCount = new LongAdder();
+    private final LongAdder servedSyncCount = new LongAdder();
+    private final LongAdder failedSyncCount = new LongAdder();
+    private final LongAdder acceptedCommandCount = new LongAdder();
+    private final LongAdder rejectedCommandCount = new LongAdder();
 
     /** {@code reader} builds sync responses; {@code verifier} is separate, so that appends never delay a sync. */
     ClientService(Consensus consensus, DirectoryFeed feed, Executor reader, Executor verifier, Clock clock) {
@@ -59,12 +67,21 @@ final class ClientService {
         return authorizeKey(key, grant).thenApply(ignored -> {
             Client client = new Client(key, grant, findAccount(key, grant));
             limits.addConnection(client.account());
+            sessionCount.increment();
             return client;
         });
     }
 
     void closeSession(Client client) {
         limits.removeConnection(client.account());
+        sessionCount.decrement();
+    }
+
+    void collectMetrics(MetricSet metrics) {
+        metrics.addGauge("replica_client_sessions", "Authorized connections of hosts, relays and operators.", sessionCount);
+        metrics.addCounter("replica_syncs", "Syncs, by result.", "result", Map.of("served", servedSyncCount, "failed", failedSyncCount));
+        metrics.addCounter("replica_commands", "Commands that this replica received, by result.", "result",
+                Map.of("accepted", acceptedCommandCount, "rejected", rejectedCommandCount));
     }
 
     /** A relay, or a bound host whose grant is out of date, gets an account in the range of reserved and private ASNs. */
@@ -126,7 +143,8 @@ final class ClientService {
         ChainHead known = Binary.decode(payload, ChainHead::readFrom);
         return serveRead(
                 client,
-                () -> authorizeWhenCurrent(client.key(), client.grant()).thenApply(ignored -> encodeChanges(known)));
+                () -> authorizeWhenCurrent(client.key(), client.grant()).thenApply(ignored -> encodeChanges(known)))
+.whenComplete((response, failure) -> (failure == null ? servedSyncCount : failedSyncCount).increment());
     }
 
     private ByteBuf encodeChanges(ChainHead known) {
@@ -179,6 +197,7 @@ final class ClientService {
         return executed.thenApply(screening::mergeOutcomes).thenApply(outcomes -> {
             limits.chargeCommands(
                     client.account(), countHostedNetworks(client.key()), screening.getCommands(), outcomes);
+            outcomes.forEach(outcome -> (outcome.isAccepted() ? acceptedCommandCount : rejectedCommandCount).increment());
             return outcomes;
         });
     }

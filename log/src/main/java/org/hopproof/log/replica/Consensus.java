@@ -57,6 +57,7 @@ final class Consensus implements Transport, AutoCloseable {
     private final VoteFence fence = new VoteFence();
     private final Map<RaftEndpoint, AtomicInteger> unacknowledgedCounts = new ConcurrentHashMap<>();
     private volatile @Nullable RaftNode node;
+    private volatile java.time.@Nullable Clock raftClock;
     private @Nullable RaftEndpoint loggedLeader;
 
     /** {@code stopped} fails on a fatal error, and completes when this replica is removed from the group. */
@@ -76,6 +77,8 @@ final class Consensus implements Transport, AutoCloseable {
 
     /** Stores {@code image} and starts the node from it. */
     CompletableFuture<?> activate(RaftImage image, int entriesPerSnapshot, Clock clock) {
+        java.time.Clock scaledClock = RaftThread.createScaledClock(clock);
+        raftClock = scaledClock;
         return runOnThread(() -> {
                     try {
                         file.replaceImage(image);
@@ -86,7 +89,7 @@ final class Consensus implements Transport, AutoCloseable {
                             .setGroupId(RaftCodec.GROUP_ID)
                             .setRestoredState(image.toRestoredState(self))
                             .setConfig(RaftThread.createConfig(entriesPerSnapshot))
-                            .setClock(RaftThread.createScaledClock(clock))
+                            .setClock(scaledClock)
                             .setExecutor(thread)
                             .setTransport(this)
                             .setStore(file)
@@ -159,6 +162,9 @@ final class Consensus implements Transport, AutoCloseable {
         if (findNode() != null) {
             return isLeader() ? Probe.Condition.LEADER : Probe.Condition.ACTIVE;
         }
+        if (file.isCurrent()) {
+            return Probe.Condition.CURRENT;
+        }
         return file.isIntact() ? Probe.Condition.RESTARTED : Probe.Condition.LOST;
     }
 
@@ -179,11 +185,39 @@ final class Consensus implements Transport, AutoCloseable {
             RaftNode active = findNode();
             boolean isFenced =
                     envelope.message() instanceof VoteRequest && envelope.receiverToken() != fence.getToken();
-            if (active != null && !isFenced) {
+            if (active != null && ForcedRecovery.isForcedTerm(file.getTerm(), envelope.message().getTerm())) {
+                stopAfterForcedRecovery(sender);
+            } else if (active != null && !isFenced) {
                 active.handle(envelope.message());
             }
         });
         return fence.getToken();
+    }
+
+    /** Raft cannot replace entries that this replica knows as committed, so it must adopt the forced log at a start. */
+    private void stopAfterForcedRecovery(HostRecord sender) {
+        IOException cause = new IOException(
+                "replica " + sender.address() + " continues from a forced recovery; start this replica again to adopt its log");
+        try {
+            file.invalidate(cause);
+        } catch (IOException e) {
+            cause.addSuppressed(e);
+        }
+        stopped.completeExceptionally(cause);
+    }
+
+    /** Returns, on the leader, how many voters have been silent for the heartbeat timeout; elsewhere 0. */
+    long countUnreachableFollowers() {
+        RaftNode active = findNode();
+        if (active == null) {
+            return 0;
+        }
+        RaftNodeReport report = active.getReport().join().getResult();
+        long timeoutMillis = active.getConfig().getLeaderHeartbeatTimeoutSecs() * 1000;
+        long nowMillis = Objects.requireNonNull(raftClock).millis();
+        return report.getHeartbeatTimestamps().values().stream()
+                .filter(heartbeatMillis -> nowMillis - heartbeatMillis > timeoutMillis)
+                .count();
     }
 
     /** Drops the message if the peer is far behind in reading; Raft sends it again. */

@@ -1,5 +1,6 @@
 package org.hopproof.log.replica;
 
+import org.hopproof.log.storage.DiskMarker;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -13,7 +14,12 @@ import org.hopproof.net.DurableFiles;
 
 /** A replica's files, locked against a second process. */
 record DataDirectory(FileChannel lock, RaftFile raftFile, HistoryFile history) implements Closeable {
-    static DataDirectory open(Path path, Federation federation, RaftFile.Syncer syncer) throws IOException {
+    /** Opens the files for an operator's command. What it writes never counts as known to be current. */
+    static DataDirectory openOffline(Path path, Federation federation) throws IOException {
+        return open(path, federation, RaftFile.Syncer.FDATASYNC, DiskMarker.createDisabled());
+    }
+
+    static DataDirectory open(Path path, Federation federation, RaftFile.Syncer syncer, DiskMarker marker) throws IOException {
         DurableFiles.createSecretDirectory(path);
         DurableFiles.syncPath(path.resolve(".."));
         FileChannel lock = FileChannel.open(path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
@@ -21,7 +27,7 @@ record DataDirectory(FileChannel lock, RaftFile raftFile, HistoryFile history) i
             if (!tryLock(lock)) {
                 throw new IOException(path + " is in use by a running replica; stop it first");
             }
-            return new DataDirectory(lock, new RaftFile(path, syncer), new HistoryFile(path, federation.publicKey()));
+            return new DataDirectory(lock, new RaftFile(path, syncer, marker), new HistoryFile(path, federation.publicKey()));
         } catch (IOException | RuntimeException e) {
             lock.close();
             throw e;

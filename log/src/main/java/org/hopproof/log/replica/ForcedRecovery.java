@@ -10,7 +10,6 @@ import org.hopproof.log.directory.Commands;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.Federation;
 import org.hopproof.log.directory.SigningKey;
-import org.hopproof.log.storage.RaftFile;
 import org.hopproof.log.storage.RaftImage;
 import org.hopproof.net.Identity;
 
@@ -21,12 +20,17 @@ public final class ForcedRecovery {
 
     private ForcedRecovery() {}
 
+    /** Returns whether only a forced recovery explains the distance from {@code ownTerm} to {@code seenTerm}. */
+    static boolean isForcedTerm(int ownTerm, int seenTerm) {
+        return seenTerm - ownTerm >= MIN_TERM_INCREASE / 2;
+    }
+
     /** Commits every stored entry, makes the replicas of the federation file the voters, and returns the directory. */
     public static Directory forceRecovery(ReplicaConfig config, SigningKey federationKey) throws IOException {
         Federation federation = Federation.load(config.federationFile());
         federation.requireKey(federationKey);
         LogReplica.requireListed(config, federation, Identity.load(config.identityFile()));
-        try (DataDirectory data = DataDirectory.open(config.dataDirectory(), federation, RaftFile.Syncer.FDATASYNC)) {
+        try (DataDirectory data = DataDirectory.openOffline(config.dataDirectory(), federation)) {
             RaftImage image = data.raftFile().getImage();
             if (image.getVoters().isEmpty()) {
                 throw new BadInputException(config.dataDirectory() + " holds no readable log; use another replica");

@@ -1,5 +1,9 @@
 package org.hopproof.log.replica;
 
+import org.hopproof.net.DurableFiles;
+import java.nio.file.Path;
+import org.hopproof.net.MetricsServer;
+import org.hopproof.log.storage.DiskMarker;
 import io.microraft.RaftNode;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
@@ -30,7 +34,7 @@ import org.hopproof.net.Identity;
 import org.hopproof.net.Transport;
 import org.jspecify.annotations.Nullable;
 
-/** One replica of the log. After every start it recovers (see {@link RecoveryRule}) before it serves. Thread-safe. */
+/** One replica of the log. After a start it serves once the {@link RecoveryRule} allows it. Thread-safe. */
 public final class LogReplica implements AutoCloseable {
     private static final long MAINTENANCE_INTERVAL_MILLIS = 200;
 
@@ -57,12 +61,13 @@ public final class LogReplica implements AutoCloseable {
     private final Maintenance maintenance;
     private final Thread backgroundThread;
     private volatile List<HostRecord> reportedVoters = List.of();
+    private volatile @Nullable MetricsServer metricsServer;
 
-    private LogReplica(ReplicaConfig config, Environment environment, Internals internals, Identity identity)
+    private LogReplica(ReplicaConfig config, Environment environment, Internals internals, Identity identity, DiskMarker marker)
             throws IOException {
         Federation federation = Federation.load(config.federationFile());
         self = identity.getFingerprint();
-        data = DataDirectory.open(config.dataDirectory(), federation, internals.syncer());
+        data = DataDirectory.open(config.dataDirectory(), federation, internals.syncer(), marker);
         history = data.history();
         int clientThreadCount = Math.min(4, Runtime.getRuntime().availableProcessors());
         clientTransport = new Transport("log-clients", clientThreadCount, environment.interceptor());
@@ -89,7 +94,7 @@ public final class LogReplica implements AutoCloseable {
     public static void bootstrap(ReplicaConfig config) throws IOException {
         Federation federation = Federation.load(config.federationFile());
         requireListed(config, federation, Identity.load(config.identityFile()));
-        try (DataDirectory data = DataDirectory.open(config.dataDirectory(), federation, RaftFile.Syncer.FDATASYNC)) {
+        try (DataDirectory data = DataDirectory.openOffline(config.dataDirectory(), federation)) {
             if (Files.exists(config.dataDirectory().resolve(RaftFile.FILE_NAME))
                     || data.history().getHeight() > 0) {
                 throw new BadInputException(config.dataDirectory() + " already holds a log");
@@ -108,12 +113,18 @@ public final class LogReplica implements AutoCloseable {
 
     /** Returns once the replica listens. It recovers in the background; see {@link #isReady()}. */
     public static LogReplica start(ReplicaConfig config, Environment environment) throws IOException {
-        return start(config, environment, Internals.DEFAULT);
+        return start(config, environment, Internals.DEFAULT, DiskMarker.Location.findDefault());
     }
 
-    static LogReplica start(ReplicaConfig config, Environment environment, Internals internals) throws IOException {
+    /** Starts a replica of a lab, in which deleting {@code runtimeDirectory} has the effect of a reboot. */
+    public static LogReplica start(ReplicaConfig config, Environment environment, Path runtimeDirectory) throws IOException {
+        DurableFiles.createSecretDirectory(runtimeDirectory);
+        return start(config, environment, Internals.DEFAULT, DiskMarker.Location.findIn(runtimeDirectory));
+    }
+
+    static LogReplica start(ReplicaConfig config, Environment environment, Internals internals, DiskMarker.@Nullable Location markerLocation) throws IOException {
         Identity identity = Identity.load(config.identityFile());
-        LogReplica replica = new LogReplica(config, environment, internals, identity);
+        LogReplica replica = new LogReplica(config, environment, internals, identity, DiskMarker.create(markerLocation, identity.getFingerprint()));
         try {
             RpcServer.listen(
                     replica.clientTransport,
@@ -121,6 +132,9 @@ public final class LogReplica implements AutoCloseable {
                     config.listen(),
                     identity,
                     key -> new ReplicaSession(replica, key));
+            if (config.metricsListen() != null) {
+                replica.metricsServer = MetricsServer.start(config.metricsListen(), metrics -> ReplicaMetrics.collectMetrics(replica, metrics));
+            }
         } catch (IOException | RuntimeException e) {
             replica.close();
             throw e;
@@ -198,6 +212,10 @@ public final class LogReplica implements AutoCloseable {
                 .orElse(null);
     }
 
+    Directory getDirectory() {
+        return feed.getDirectory();
+    }
+
     boolean isStopped() {
         return stopped.isDone();
     }
@@ -262,6 +280,9 @@ public final class LogReplica implements AutoCloseable {
     @Override
     public void close() {
         stopped.complete(null);
+        if (metricsServer != null) {
+            metricsServer.close();
+        }
         clientTransport.close();
         replicaTransport.close();
         consensus.close();

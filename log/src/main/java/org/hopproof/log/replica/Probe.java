@@ -20,7 +20,9 @@ record Probe(Condition condition, int term, int lastLogTerm, long lastLogIndex, 
         /** Holds the state that an operator chose by forced recovery. */
         FORCED,
         ACTIVE,
-        LEADER
+        LEADER,
+        /** Starting, with a disk that is known to be current. */
+        CURRENT
     }
 
     static Probe of(Condition condition, RaftImage image) {

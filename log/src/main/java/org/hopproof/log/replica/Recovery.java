@@ -68,7 +68,6 @@ final class Recovery {
         probes.put(self, consensus.readProbe().get());
         for (int poll = 1; !stopped.isDone(); poll++) {
             probes.values().forEach(probe -> addReplicas(probe.voters()));
-            knownReplicas.values().forEach(this::sendProbe);
             Map<Fingerprint, Probe> answers = Map.copyOf(probes);
             RecoveryRule.Decision decision = rule.decideRecovery(self, answers);
             if (decision instanceof RecoveryRule.Adopt adopt) {
@@ -83,6 +82,7 @@ final class Recovery {
             } else if (decision instanceof RecoveryRule.Wait wait) {
                 waitCause = wait.cause();
             }
+            knownReplicas.values().forEach(this::sendProbe);
             if (poll % POLLS_PER_REPORT == 0) {
                 LOGGER.warn("still recovering: {}", waitCause);
             }

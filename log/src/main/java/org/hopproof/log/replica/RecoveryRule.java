@@ -9,8 +9,9 @@ import org.hopproof.log.directory.HostRecord;
 import org.hopproof.net.Fingerprint;
 
 /**
- * Decides whose log a restarted replica adopts before it takes part in Raft. It cannot tell an old disk from a current
- * one, so it must assume that it has forgotten entries that it acknowledged and votes that it cast.
+ * Decides whose log a restarted replica adopts before it takes part in Raft. If its disk is known to be current, it
+ * keeps its own log at once. Otherwise it must assume that it has forgotten entries that it acknowledged and votes that
+ * it cast:
  *
  * <ol>
  *   <li>If a majority of the voters, not counting itself, is active and includes the leader of their highest term, it
@@ -35,6 +36,10 @@ interface RecoveryRule {
     Decision decideRecovery(Fingerprint self, Map<Fingerprint, Probe> probes);
 
     static Decision decideSafely(Fingerprint self, Map<Fingerprint, Probe> probes) {
+        Probe own = Objects.requireNonNull(probes.get(self));
+        if (own.condition() == Probe.Condition.CURRENT) {
+            return new Adopt(self, own.term());
+        }
         int term = probes.values().stream().mapToInt(Probe::term).max().orElse(0);
         for (Map.Entry<Fingerprint, Probe> candidate : probes.entrySet()) {
             if (isConfirmedLeader(candidate.getValue(), probes)) {
@@ -42,7 +47,7 @@ interface RecoveryRule {
                         candidate.getKey(),
                         Math.max(
                                 candidate.getValue().term(),
-                                Objects.requireNonNull(probes.get(self)).term()));
+                                own.term()));
             }
         }
         Map.Entry<Fingerprint, Probe> newest = Collections.max(

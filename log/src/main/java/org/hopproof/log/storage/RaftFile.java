@@ -1,5 +1,6 @@
 package org.hopproof.log.storage;
 
+import org.hopproof.core.crypto.Sha256;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.RaftGroupMembersView;
 import io.microraft.model.log.SnapshotChunk;
@@ -25,11 +26,12 @@ import org.jspecify.annotations.Nullable;
  * entries). A snapshot replaces the file atomically. Confined to the Raft thread.
  *
  * <p>Loading stops at the first bad record. The readable prefix is an older state of this replica, which recovery
- * handles like any old disk. After one failed write every later write fails, since a repeated fsync proves nothing.
+ * handles like any old disk. Each write advances the {@link DiskMarker} before it returns. After one failed write every later write fails, since a repeated fsync proves nothing.
  */
 public final class RaftFile implements RaftStore, Closeable {
     public static final String FILE_NAME = "raft.wal";
     private static final int FORMAT_VERSION = 1;
+    private static final byte[] NO_DIGEST = new byte[Sha256.LENGTH];
 
     /** Makes appended records durable. */
     @FunctionalInterface
@@ -45,20 +47,24 @@ public final class RaftFile implements RaftStore, Closeable {
 
     private final Path path;
     private final Syncer syncer;
+    private final DiskMarker marker;
     private final List<LogEntry> entries = new ArrayList<>();
     private SnapshotChunk snapshot = RaftImage.EMPTY.snapshot();
     private int term;
     private boolean isForced;
     private boolean isIntact;
+    private boolean isCurrent;
+    private byte[] digest = NO_DIGEST;
     private boolean isDirty;
     private long flushedIndex;
     private @Nullable FileChannel channel;
     private @Nullable IOException failure;
 
     /** Reads the file, if there is one, without changing it. Nothing can be appended before {@link #replaceImage}. */
-    public RaftFile(Path dataDirectory, Syncer syncer) throws IOException {
+    public RaftFile(Path dataDirectory, Syncer syncer, DiskMarker marker) throws IOException {
         this.path = dataDirectory.resolve(FILE_NAME);
         this.syncer = syncer;
+        this.marker = marker;
         if (!Files.exists(path)) {
             return;
         }
@@ -66,10 +72,16 @@ public final class RaftFile implements RaftStore, Closeable {
             long offset = 0;
             for (byte[] record; (record = Records.readRecord(file, offset)) != null; ) {
                 Binary.decode(record, offset == 0 ? this::readImage : this::readFlush);
+                digest = extendDigest(digest, record);
                 offset += Records.HEADER_LENGTH + record.length;
             }
             isIntact = offset > 0 && !Records.isFollowedByData(file, offset);
         }
+        isCurrent = isIntact && marker.matchesDigest(digest, path);
+    }
+
+    private static byte[] extendDigest(byte[] previous, byte[] record) {
+        return Sha256.hash(Binary.encode(output -> output.writeBytes(previous).writeBytes(Sha256.hash(record))));
     }
 
     private RaftFile readImage(ByteBuf input) {
@@ -93,9 +105,24 @@ public final class RaftFile implements RaftStore, Closeable {
         entries.addAll(image.entries());
     }
 
-    /** Returns false if the file is missing or visibly corrupt. An old copy cannot be told from a current one. */
+    /** Returns false if the file is missing or visibly corrupt. */
     public boolean isIntact() {
         return isIntact;
+    }
+
+    /** Returns true if the file is known to hold everything that this replica has acknowledged, and its highest term. */
+    public boolean isCurrent() {
+        return isCurrent;
+    }
+
+    /** Makes the next start treat the file as an old copy. Every later write fails with {@code cause}. */
+    public void invalidate(IOException cause) throws IOException {
+        failure = cause;
+        marker.delete();
+    }
+
+    public int getTerm() {
+        return term;
     }
 
     public @Nullable IOException getFailure() {
@@ -109,14 +136,13 @@ public final class RaftFile implements RaftStore, Closeable {
 
     /** Replaces the whole state durably. A corrupt file is kept beside it as {@code raft.wal.corrupt}. */
     public void replaceImage(RaftImage image) throws IOException {
-        writeOrFail(() -> {
-            close();
+        byte[] record = Binary.encode(output -> image.writeTo(output.writeByte(FORMAT_VERSION)));
+        writeOrFail(extendDigest(NO_DIGEST, record), () -> {
+            closeChannel();
             if (!isIntact && Files.exists(path)) {
                 Files.copy(path, path.resolveSibling(FILE_NAME + ".corrupt"), StandardCopyOption.REPLACE_EXISTING);
             }
-            DurableFiles.writeSecret(
-                    path,
-                    Records.encodeRecord(Binary.encode(output -> image.writeTo(output.writeByte(FORMAT_VERSION)))));
+            DurableFiles.writeSecret(path, Records.encodeRecord(record));
             channel = FileChannel.open(path, StandardOpenOption.WRITE);
             setImage(image);
             isIntact = true;
@@ -128,29 +154,33 @@ public final class RaftFile implements RaftStore, Closeable {
         if (!isDirty && failure == null) {
             return;
         }
-        writeOrFail(() -> {
-            if (channel == null) {
-                throw new IOException("the file is closed");
-            }
             byte[] record = Binary.encode(output -> Binary.writeList(
                     output.writeInt(term).writeLong(flushedIndex + 1),
                     getEntriesFrom(flushedIndex + 1),
                     RaftCodec::writeEntry));
+        writeOrFail(extendDigest(digest, record), () -> {
+            if (channel == null) {
+                throw new IOException("the file is closed");
+            }
             Records.writeBytes(channel, channel.size(), Records.encodeRecord(record));
             syncer.syncFile(channel);
         });
     }
 
-    private void writeOrFail(Write write) throws IOException {
+    private void writeOrFail(byte[] nextDigest, Write write) throws IOException {
         if (failure != null) {
             throw failure;
         }
         try {
+            marker.writeDigests(isCurrent ? digest : nextDigest, nextDigest);
             write.run();
+            marker.writeDigests(nextDigest, nextDigest);
         } catch (IOException e) {
             failure = new IOException("cannot write " + path + ": " + e.getMessage(), e);
             throw failure;
         }
+        digest = nextDigest;
+        isCurrent = true;
         flushedIndex = snapshot.getIndex() + entries.size();
         isDirty = false;
     }
@@ -209,6 +239,12 @@ public final class RaftFile implements RaftStore, Closeable {
 
     @Override
     public void close() throws IOException {
+        try (marker) {
+            closeChannel();
+        }
+    }
+
+    private void closeChannel() throws IOException {
         if (channel != null) {
             channel.close();
         }

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Set {@code -Dhopproof.seed} and {@code -Dhopproof.rounds} for another or a longer schedule. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -31,8 +31,8 @@ class RandomFaultsTest {
     private final AtomicInteger acknowledgedCount = new AtomicInteger();
 
     @ParameterizedTest
-    @ValueSource(ints = {3, 5})
-    void everyReadHoldsAllEarlierAcknowledgedEntries(int replicaCount, @TempDir Path root) throws Exception {
+    @CsvSource({"3, true", "5, true", "3, false", "5, false"})
+    void everyReadHoldsAllEarlierAcknowledgedEntries(int replicaCount, boolean isRebooting, @TempDir Path root) throws Exception {
         Random random = new Random(Long.getLong("hopproof.seed", 1) + replicaCount);
         int[] all = IntStream.range(0, replicaCount).toArray();
         try (TestGroup group = new TestGroup(
@@ -49,7 +49,7 @@ class RandomFaultsTest {
             }
             try {
                 for (int round = Integer.getInteger("hopproof.rounds", 6); round > 0; round--) {
-                    injectFaults(group, all, random);
+                    injectFaults(group, all, isRebooting, random);
                     group.waitUntilReady();
                     int previousCount = acknowledgedCount.get();
                     TestGroup.waitUntil("appends resume", () -> acknowledgedCount.get() > previousCount + 5);
@@ -73,7 +73,7 @@ class RandomFaultsTest {
     }
 
     /** Cuts links, then restarts any number of replicas, of which a minority comes back with an old or empty disk. */
-    private static void injectFaults(TestGroup group, int[] all, Random random) throws Exception {
+    private static void injectFaults(TestGroup group, int[] all, boolean isRebooting, Random random) throws Exception {
         List<Integer> order = new ArrayList<>(IntStream.of(all).boxed().toList());
         Collections.shuffle(order, random);
         group.saveDisk(order.get(all.length - 1));
@@ -83,6 +83,9 @@ class RandomFaultsTest {
         TimeUnit.MILLISECONDS.sleep(random.nextInt(2500));
         List<Integer> restarted = order.subList(0, 1 + random.nextInt(all.length));
         restarted.forEach(group::stop);
+        if (isRebooting) {
+            restarted.forEach(group::reboot);
+        }
         for (int index : restarted.subList(0, Math.min(restarted.size(), all.length / 2))) {
             if (random.nextBoolean()) {
                 group.restoreDisk(index);

@@ -1,5 +1,7 @@
 package org.hopproof.log.replica;
 
+import java.util.stream.IntStream;
+import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -166,16 +168,102 @@ class RecoveryTest {
     }
 
     @Test
-    void twoOfThreeAndThenAllRestartWithoutLoss() throws IOException {
+    void twoOfThreeAndThenAllRebootWithoutLoss() throws IOException {
         try (TestGroup group = new TestGroup(root, 3, FREQUENT_SNAPSHOTS)) {
             group.listAsns(1, 15);
             group.stop(0, 1);
+            group.reboot(0, 1);
             group.start(0, 1);
             group.listAsns(16, 33);
             group.stop(0, 1, 2);
+            group.reboot(0, 1, 2);
             group.start(2, 1, 0);
 
             assertThat(group.readFrom(0).getSize()).isEqualTo(33);
+        }
+    }
+
+    @Test
+    void oneOfThreeRestartsWhileAnotherIsDownButWaitsAfterAReboot() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.listAsns(1, 5);
+            group.stop(2);
+            for (int index = 0; index < 2; index++) {
+                group.stop(index);
+                group.start(index);
+                group.listAsns(6 + index, 6 + index);
+            }
+            assertThat(group.readFrom(1).getSize()).isEqualTo(7);
+
+            group.stop(1);
+            group.reboot(1);
+            group.start(1);
+            group.assertKeepsRecovering(1, "waiting for [" + group.records.get(2).address() + "]");
+            group.stop(1);
+            group.start(1);
+            group.assertKeepsRecovering(1, "waiting for [" + group.records.get(2).address() + "]");
+        }
+    }
+
+    @Test
+    void allFiveRestartAndOneStaysDown() throws IOException {
+        try (TestGroup group = new TestGroup(root, 5, FREQUENT_SNAPSHOTS)) {
+            group.listAsns(1, 15);
+            group.stop(0, 1, 2, 3, 4);
+            group.start(0, 1, 2, 3);
+            group.listAsns(16, 20);
+
+            assertThat(group.readFrom(3).getSize()).isEqualTo(20);
+        }
+    }
+
+    @Test
+    void rollingRestartUnderLoadFailsNoSyncAndNoAppend() throws IOException {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            AtomicBoolean isDone = new AtomicBoolean();
+            AtomicInteger acknowledgedCount = new AtomicInteger();
+            RemoteLogClient writer = group.getOperator();
+            List<RemoteLogClient> readers = IntStream.range(0, 4).mapToObj(reader -> group.connectOperator(0, 1, 2)).toList();
+            CompletableFuture<Void> load = CompletableFuture.runAsync(
+                    () -> {
+                        while (!isDone.get()) {
+                            int expectedCount = acknowledgedCount.get();
+                            List<CompletableFuture<Directory>> syncs = readers.stream().map(RemoteLogClient::sync).toList();
+                            writer.appendAll(group.createListing(expectedCount + 1)).join();
+                            syncs.forEach(sync -> assertThat(sync.join().getSize()).isGreaterThanOrEqualTo(expectedCount));
+                            acknowledgedCount.incrementAndGet();
+                        }
+                    },
+                    task -> new Thread(task).start());
+            for (int round = 0; round < 6; round++) {
+                int previousCount = acknowledgedCount.get();
+                TestGroup.waitUntil("appends continue", () -> load.isDone() || acknowledgedCount.get() > previousCount + 20);
+                int index = round < 3 ? round : group.waitForLeader(0, 1, 2);
+                group.stop(index);
+                group.start(index);
+                group.waitUntilReady();
+            }
+            isDone.set(true);
+            load.join();
+        }
+    }
+
+    @Test
+    void currentDiskWithALongerLogAdoptsAForcedRecoveryAtItsNextStart() throws IOException {
+        try (TestGroup group = new TestGroup(root, 3, FREQUENT_SNAPSHOTS)) {
+            group.listAsns(1, 5);
+            group.readFrom(2);
+            group.stop(2);
+            group.listAsns(6, 40);
+            group.stop(0, 1);
+            group.eraseDisk(0);
+            ForcedRecovery.forceRecovery(group.getConfig(2), group.federationKey);
+            group.start(1, 0, 2);
+            assertThatThrownBy(group.getReplica(1).whenStopped()::join).hasMessageContaining("forced recovery");
+
+            group.stop(1);
+            group.start(1);
+            assertThat(group.readFrom(1).getSize()).isEqualTo(5);
         }
     }
 
@@ -206,6 +294,7 @@ class RecoveryTest {
             group.stop(0, 1);
             group.eraseDisk(0);
             group.eraseDisk(1);
+            group.reboot(2);
             group.start(0, 1, 2);
             group.assertKeepsRecovering(2, "2 of 3 replicas have empty or corrupt disks");
             assertThatThrownBy(() -> ForcedRecovery.forceRecovery(group.getConfig(2), group.federationKey))

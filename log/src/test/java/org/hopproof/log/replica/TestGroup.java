@@ -1,5 +1,6 @@
 package org.hopproof.log.replica;
 
+import org.hopproof.log.storage.DiskMarker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.Channel;
@@ -56,6 +57,8 @@ final class TestGroup implements AutoCloseable {
                     .array())
             .getHostAddress();
 
+    private final Map<Integer, Integer> bootCounts = new HashMap<>();
+    private final Map<Integer, Address> metricsAddresses = new HashMap<>();
     private int nextPort = 9_000;
     private RemoteLogClient operator;
 
@@ -103,7 +106,7 @@ final class TestGroup implements AutoCloseable {
                 records.get(index).address(),
                 root.resolve("federation.toml"),
                 root.resolve(index + ".pem"),
-                root.resolve("data-" + index));
+                root.resolve("data-" + index), metricsAddresses.get(index));
     }
 
     LogReplica getReplica(int index) {
@@ -125,7 +128,19 @@ final class TestGroup implements AutoCloseable {
                 channel.close();
             }
         });
-        running.put(index, LogReplica.start(getConfig(index), environment, replaced));
+        DiskMarker.Location marker = new DiskMarker.Location(root, "boot " + bootCounts.getOrDefault(index, 0));
+        running.put(index, LogReplica.start(getConfig(index), environment, replaced, marker));
+    }
+
+    /** Gives the machines of stopped replicas a new boot id. Their disks stay. */
+    void reboot(int... indices) {
+        IntStream.of(indices).forEach(index -> bootCounts.merge(index, 1, Integer::sum));
+    }
+
+    /** Takes effect at the replica's next start. */
+    Address enableMetrics(int index) throws IOException {
+        metricsAddresses.put(index, findFreeAddress());
+        return metricsAddresses.get(index);
     }
 
     void stop(int... indices) {

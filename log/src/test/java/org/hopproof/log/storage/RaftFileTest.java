@@ -1,5 +1,6 @@
 package org.hopproof.log.storage;
 
+import org.hopproof.net.Fingerprint;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -21,6 +22,9 @@ class RaftFileTest {
     @TempDir
     Path directory;
 
+    @TempDir
+    Path runtimeDirectory;
+
     private RaftFile file;
 
     @BeforeEach
@@ -29,7 +33,7 @@ class RaftFileTest {
             if (isSyncFailing.get()) {
                 throw new IOException("Input/output error");
             }
-        });
+        }, createMarker("boot 1"));
         file.replaceImage(RaftImage.EMPTY);
         for (int index = 1; index <= 3; index++) {
             appendEntry(index, 1);
@@ -47,7 +51,65 @@ class RaftFileTest {
     }
 
     private RaftFile reopenFile() throws IOException {
-        return new RaftFile(directory, RaftFile.Syncer.FDATASYNC);
+        return new RaftFile(directory, RaftFile.Syncer.FDATASYNC, createMarker("boot 1"));
+    }
+
+    private DiskMarker createMarker(String bootId) {
+        return DiskMarker.create(new DiskMarker.Location(runtimeDirectory, bootId), new Fingerprint("a".repeat(64)));
+    }
+
+    private boolean isCurrentWith(byte[] content) throws IOException {
+        Files.write(directory.resolve(RaftFile.FILE_NAME), content);
+        return reopenFile().isCurrent();
+    }
+
+    private byte[] readContent() throws IOException {
+        return Files.readAllBytes(directory.resolve(RaftFile.FILE_NAME));
+    }
+
+    @Test
+    void onlyTheLastWriteOfThisBootIsCurrent() throws IOException {
+        byte[] beforeEntry = readContent();
+        appendEntry(4, 1);
+        byte[] beforeTerm = readContent();
+        file.persistAndFlushTerm(RaftCodec.FACTORY.createRaftTermPersistentStateBuilder().setTerm(7).build());
+        byte[] last = readContent();
+
+        assertThat(List.of(isCurrentWith(beforeEntry), isCurrentWith(beforeTerm), isCurrentWith(last))).containsExactly(false, false, true);
+        assertThat(new RaftFile(directory, RaftFile.Syncer.FDATASYNC, createMarker("boot 2")).isCurrent()).isFalse();
+        Files.write(runtimeDirectory.resolve("hopproof-log-" + "a".repeat(64)), new byte[0]);
+        assertThat(reopenFile().isCurrent()).isFalse();
+    }
+
+    @Test
+    void bothOutcomesOfAnInterruptedWriteAreCurrentUntilTheNextWrite() throws IOException {
+        byte[] before = readContent();
+        isSyncFailing.set(true);
+        assertThatThrownBy(() -> appendEntry(4, 1)).isInstanceOf(IOException.class);
+        byte[] after = readContent();
+        byte[] torn = Arrays.copyOf(after, after.length - 5);
+
+        assertThat(List.of(isCurrentWith(after), isCurrentWith(torn), isCurrentWith(before))).containsOnly(true);
+        try (RaftFile restarted = reopenFile()) {
+            restarted.replaceImage(restarted.getImage());
+        }
+        assertThat(List.of(isCurrentWith(after), isCurrentWith(before))).containsOnly(false);
+    }
+
+    @Test
+    void oldCopyStaysOldIfItsRecoveryIsInterrupted() throws IOException {
+        byte[] old = readContent();
+        appendEntry(4, 1);
+        Path path = Files.write(directory.resolve(RaftFile.FILE_NAME), old);
+        try (RaftFile restarted = reopenFile()) {
+            // A directory in the file's path makes the replacement fail after the marker was written.
+            Files.delete(path);
+            Files.createDirectory(path);
+            assertThatThrownBy(() -> restarted.replaceImage(RaftImage.EMPTY)).isInstanceOf(IOException.class);
+            Files.delete(path);
+        }
+
+        assertThat(isCurrentWith(old)).isFalse();
     }
 
     @Test
