@@ -20,9 +20,12 @@ public final class MetricSet {
 
     /** Adds one series for each key of {@code values}, which becomes the value of the label {@code labelName}. */
     public void addGauge(String name, String help, String labelName, Map<String, ? extends Number> values) {
-        GaugeSnapshot.Builder gauge = GaugeSnapshot.builder().name(PREFIX + name).help(help);
-        values.forEach((key, value) -> gauge.dataPoint(
-                GaugeDataPointSnapshot.builder().labels(createLabels(labelName, key)).value(value.doubleValue()).build()));
+        GaugeSnapshot.Builder gauge =
+                GaugeSnapshot.builder().name(PREFIX + name).help(help);
+        values.forEach((key, value) -> gauge.dataPoint(GaugeDataPointSnapshot.builder()
+                .labels(createLabels(labelName, key))
+                .value(value.doubleValue())
+                .build()));
         snapshots.metricSnapshot(gauge.build());
     }
 
@@ -31,9 +34,12 @@ public final class MetricSet {
     }
 
     public void addCounter(String name, String help, String labelName, Map<String, ? extends Number> values) {
-        CounterSnapshot.Builder counter = CounterSnapshot.builder().name(PREFIX + name).help(help);
-        values.forEach((key, value) -> counter.dataPoint(
-                CounterDataPointSnapshot.builder().labels(createLabels(labelName, key)).value(value.doubleValue()).build()));
+        CounterSnapshot.Builder counter =
+                CounterSnapshot.builder().name(PREFIX + name).help(help);
+        values.forEach((key, value) -> counter.dataPoint(CounterDataPointSnapshot.builder()
+                .labels(createLabels(labelName, key))
+                .value(value.doubleValue())
+                .build()));
         snapshots.metricSnapshot(counter.build());
     }
 

@@ -23,8 +23,11 @@ public final class MetricsServer implements AutoCloseable {
             return metrics.buildSnapshots();
         });
         try {
-            return new MetricsServer(
-                    HTTPServer.builder().hostname(address.host()).port(address.port()).registry(registry).buildAndStart());
+            return new MetricsServer(HTTPServer.builder()
+                    .hostname(address.host())
+                    .port(address.port())
+                    .registry(registry)
+                    .buildAndStart());
         } catch (IOException e) {
             throw new IOException("cannot serve metrics on " + address + ": " + e.getMessage(), e);
         }

@@ -83,8 +83,12 @@ public final class LogCommand implements Callable<Integer> {
                             description = "The address to bind. Default: that of --address.")
                     @Nullable
                     String listenText,
-            @Option(names = "--metrics-listen", paramLabel = "HOST:PORT", description = "The address that serves Prometheus metrics. Default: none.")
-                    @Nullable String metricsText,
+            @Option(
+                            names = "--metrics-listen",
+                            paramLabel = "HOST:PORT",
+                            description = "The address that serves Prometheus metrics. Default: none.")
+                    @Nullable
+                    String metricsText,
             @Mixin ReportOptions report)
             throws IOException {
         Address address = Address.parse(addressText);
@@ -97,7 +101,12 @@ public final class LogCommand implements Callable<Integer> {
         SetupFiles.prepareDirectory(directory, CONFIG_NAME, IDENTITY_NAME, RECORD_NAME, DATA_NAME);
         Identity identity = Identity.generate();
         identity.save(directory.resolve(IDENTITY_NAME));
-        new ReplicaConfig(listen, Path.of(OperatorOptions.FEDERATION_NAME), Path.of(IDENTITY_NAME), Path.of(DATA_NAME), metricsListen)
+        new ReplicaConfig(
+                        listen,
+                        Path.of(OperatorOptions.FEDERATION_NAME),
+                        Path.of(IDENTITY_NAME),
+                        Path.of(DATA_NAME),
+                        metricsListen)
                 .save(directory.resolve(CONFIG_NAME));
         Path recordFile = directory.resolve(RECORD_NAME);
         SetupFiles.saveReplica(recordFile, new HostRecord(address, identity.getFingerprint()));

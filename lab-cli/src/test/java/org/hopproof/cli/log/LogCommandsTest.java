@@ -64,7 +64,8 @@ class LogCommandsTest {
     }
 
     private void startReplica(int index) throws IOException {
-        replicas.add(LogReplica.start(ReplicaConfig.load(getFile(index, "log.toml")), Environment.SYSTEM, root.resolve("run")));
+        replicas.add(LogReplica.start(
+                ReplicaConfig.load(getFile(index, "log.toml")), Environment.SYSTEM, root.resolve("run")));
     }
 
     @Test

@@ -137,7 +137,8 @@ public final class LogBench implements AutoCloseable {
     }
 
     private static LogReplica startReplica(ReplicaConfig config) throws IOException {
-        return LogReplica.start(config, Environment.SYSTEM, config.dataDirectory().resolveSibling("run"));
+        return LogReplica.start(
+                config, Environment.SYSTEM, config.dataDirectory().resolveSibling("run"));
     }
 
     /** Returns the time from the start until the replica serves a read. */

@@ -81,7 +81,10 @@ public final class LabProcess {
                 daemon = started;
                 started.whenReady().join();
             } else {
-                LogReplica started = LogReplica.start(ReplicaConfig.load(directory.getConfigFile(kind)), environment, directory.path().resolve("run"));
+                LogReplica started = LogReplica.start(
+                        ReplicaConfig.load(directory.getConfigFile(kind)),
+                        environment,
+                        directory.path().resolve("run"));
                 replica = started;
                 exitOnCompletion(started.whenStopped());
                 new Enrollment(directory).appendPending(environment);

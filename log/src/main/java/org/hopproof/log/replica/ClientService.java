@@ -1,15 +1,14 @@
 package org.hopproof.log.replica;
 
-import java.util.Map;
-import org.hopproof.net.MetricSet;
-import java.util.concurrent.atomic.LongAdder;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
@@ -24,6 +23,7 @@ import org.hopproof.log.wire.RpcException;
 import org.hopproof.log.wire.SessionGrant;
 import org.hopproof.net.Clock;
 import org.hopproof.net.Fingerprint;
+import org.hopproof.net.MetricSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,9 +78,17 @@ final class ClientService {
     }
 
     void collectMetrics(MetricSet metrics) {
-        metrics.addGauge("replica_client_sessions", "Authorized connections of hosts, relays and operators.", sessionCount);
-        metrics.addCounter("replica_syncs", "Syncs, by result.", "result", Map.of("served", servedSyncCount, "failed", failedSyncCount));
-        metrics.addCounter("replica_commands", "Commands that this replica received, by result.", "result",
+        metrics.addGauge(
+                "replica_client_sessions", "Authorized connections of hosts, relays and operators.", sessionCount);
+        metrics.addCounter(
+                "replica_syncs",
+                "Syncs, by result.",
+                "result",
+                Map.of("served", servedSyncCount, "failed", failedSyncCount));
+        metrics.addCounter(
+                "replica_commands",
+                "Commands that this replica received, by result.",
+                "result",
                 Map.of("accepted", acceptedCommandCount, "rejected", rejectedCommandCount));
     }
 
@@ -142,9 +150,10 @@ final class ClientService {
     CompletableFuture<ByteBuf> serveSync(Client client, byte[] payload) {
         ChainHead known = Binary.decode(payload, ChainHead::readFrom);
         return serveRead(
-                client,
-                () -> authorizeWhenCurrent(client.key(), client.grant()).thenApply(ignored -> encodeChanges(known)))
-.whenComplete((response, failure) -> (failure == null ? servedSyncCount : failedSyncCount).increment());
+                        client,
+                        () -> authorizeWhenCurrent(client.key(), client.grant())
+                                .thenApply(ignored -> encodeChanges(known)))
+                .whenComplete((response, failure) -> (failure == null ? servedSyncCount : failedSyncCount).increment());
     }
 
     private ByteBuf encodeChanges(ChainHead known) {
@@ -197,7 +206,8 @@ final class ClientService {
         return executed.thenApply(screening::mergeOutcomes).thenApply(outcomes -> {
             limits.chargeCommands(
                     client.account(), countHostedNetworks(client.key()), screening.getCommands(), outcomes);
-            outcomes.forEach(outcome -> (outcome.isAccepted() ? acceptedCommandCount : rejectedCommandCount).increment());
+            outcomes.forEach(
+                    outcome -> (outcome.isAccepted() ? acceptedCommandCount : rejectedCommandCount).increment());
             return outcomes;
         });
     }

@@ -185,7 +185,9 @@ final class Consensus implements Transport, AutoCloseable {
             RaftNode active = findNode();
             boolean isFenced =
                     envelope.message() instanceof VoteRequest && envelope.receiverToken() != fence.getToken();
-            if (active != null && ForcedRecovery.isForcedTerm(file.getTerm(), envelope.message().getTerm())) {
+            if (active != null
+                    && ForcedRecovery.isForcedTerm(
+                            file.getTerm(), envelope.message().getTerm())) {
                 stopAfterForcedRecovery(sender);
             } else if (active != null && !isFenced) {
                 active.handle(envelope.message());
@@ -196,8 +198,8 @@ final class Consensus implements Transport, AutoCloseable {
 
     /** Raft cannot replace entries that this replica knows as committed, so it must adopt the forced log at a start. */
     private void stopAfterForcedRecovery(HostRecord sender) {
-        IOException cause = new IOException(
-                "replica " + sender.address() + " continues from a forced recovery; start this replica again to adopt its log");
+        IOException cause = new IOException("replica " + sender.address()
+                + " continues from a forced recovery; start this replica again to adopt its log");
         try {
             file.invalidate(cause);
         } catch (IOException e) {

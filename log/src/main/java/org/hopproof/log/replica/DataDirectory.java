@@ -1,6 +1,5 @@
 package org.hopproof.log.replica;
 
-import org.hopproof.log.storage.DiskMarker;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -8,6 +7,7 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import org.hopproof.log.directory.Federation;
+import org.hopproof.log.storage.DiskMarker;
 import org.hopproof.log.storage.HistoryFile;
 import org.hopproof.log.storage.RaftFile;
 import org.hopproof.net.DurableFiles;
@@ -19,7 +19,8 @@ record DataDirectory(FileChannel lock, RaftFile raftFile, HistoryFile history) i
         return open(path, federation, RaftFile.Syncer.FDATASYNC, DiskMarker.createDisabled());
     }
 
-    static DataDirectory open(Path path, Federation federation, RaftFile.Syncer syncer, DiskMarker marker) throws IOException {
+    static DataDirectory open(Path path, Federation federation, RaftFile.Syncer syncer, DiskMarker marker)
+            throws IOException {
         DurableFiles.createSecretDirectory(path);
         DurableFiles.syncPath(path.resolve(".."));
         FileChannel lock = FileChannel.open(path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
@@ -27,7 +28,8 @@ record DataDirectory(FileChannel lock, RaftFile raftFile, HistoryFile history) i
             if (!tryLock(lock)) {
                 throw new IOException(path + " is in use by a running replica; stop it first");
             }
-            return new DataDirectory(lock, new RaftFile(path, syncer, marker), new HistoryFile(path, federation.publicKey()));
+            return new DataDirectory(
+                    lock, new RaftFile(path, syncer, marker), new HistoryFile(path, federation.publicKey()));
         } catch (IOException | RuntimeException e) {
             lock.close();
             throw e;

@@ -1,14 +1,11 @@
 package org.hopproof.log.replica;
 
-import org.hopproof.net.DurableFiles;
-import java.nio.file.Path;
-import org.hopproof.net.MetricsServer;
-import org.hopproof.log.storage.DiskMarker;
 import io.microraft.RaftNode;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +18,7 @@ import org.hopproof.log.directory.Binary;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.Federation;
 import org.hopproof.log.directory.HostRecord;
+import org.hopproof.log.storage.DiskMarker;
 import org.hopproof.log.storage.HistoryFile;
 import org.hopproof.log.storage.Peer;
 import org.hopproof.log.storage.RaftFile;
@@ -28,9 +26,11 @@ import org.hopproof.log.storage.RaftImage;
 import org.hopproof.log.wire.ReplicaStatus;
 import org.hopproof.log.wire.ReplicaStatus.State;
 import org.hopproof.log.wire.RpcServer;
+import org.hopproof.net.DurableFiles;
 import org.hopproof.net.Environment;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.net.Identity;
+import org.hopproof.net.MetricsServer;
 import org.hopproof.net.Transport;
 import org.jspecify.annotations.Nullable;
 
@@ -63,7 +63,8 @@ public final class LogReplica implements AutoCloseable {
     private volatile List<HostRecord> reportedVoters = List.of();
     private volatile @Nullable MetricsServer metricsServer;
 
-    private LogReplica(ReplicaConfig config, Environment environment, Internals internals, Identity identity, DiskMarker marker)
+    private LogReplica(
+            ReplicaConfig config, Environment environment, Internals internals, Identity identity, DiskMarker marker)
             throws IOException {
         Federation federation = Federation.load(config.federationFile());
         self = identity.getFingerprint();
@@ -117,14 +118,21 @@ public final class LogReplica implements AutoCloseable {
     }
 
     /** Starts a replica of a lab, in which deleting {@code runtimeDirectory} has the effect of a reboot. */
-    public static LogReplica start(ReplicaConfig config, Environment environment, Path runtimeDirectory) throws IOException {
+    public static LogReplica start(ReplicaConfig config, Environment environment, Path runtimeDirectory)
+            throws IOException {
         DurableFiles.createSecretDirectory(runtimeDirectory);
         return start(config, environment, Internals.DEFAULT, DiskMarker.Location.findIn(runtimeDirectory));
     }
 
-    static LogReplica start(ReplicaConfig config, Environment environment, Internals internals, DiskMarker.@Nullable Location markerLocation) throws IOException {
+    static LogReplica start(
+            ReplicaConfig config,
+            Environment environment,
+            Internals internals,
+            DiskMarker.@Nullable Location markerLocation)
+            throws IOException {
         Identity identity = Identity.load(config.identityFile());
-        LogReplica replica = new LogReplica(config, environment, internals, identity, DiskMarker.create(markerLocation, identity.getFingerprint()));
+        LogReplica replica = new LogReplica(
+                config, environment, internals, identity, DiskMarker.create(markerLocation, identity.getFingerprint()));
         try {
             RpcServer.listen(
                     replica.clientTransport,
@@ -133,7 +141,8 @@ public final class LogReplica implements AutoCloseable {
                     identity,
                     key -> new ReplicaSession(replica, key));
             if (config.metricsListen() != null) {
-                replica.metricsServer = MetricsServer.start(config.metricsListen(), metrics -> ReplicaMetrics.collectMetrics(replica, metrics));
+                replica.metricsServer = MetricsServer.start(
+                        config.metricsListen(), metrics -> ReplicaMetrics.collectMetrics(replica, metrics));
             }
         } catch (IOException | RuntimeException e) {
             replica.close();

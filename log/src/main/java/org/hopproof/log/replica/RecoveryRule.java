@@ -44,10 +44,7 @@ interface RecoveryRule {
         for (Map.Entry<Fingerprint, Probe> candidate : probes.entrySet()) {
             if (isConfirmedLeader(candidate.getValue(), probes)) {
                 return new Adopt(
-                        candidate.getKey(),
-                        Math.max(
-                                candidate.getValue().term(),
-                                own.term()));
+                        candidate.getKey(), Math.max(candidate.getValue().term(), own.term()));
             }
         }
         Map.Entry<Fingerprint, Probe> newest = Collections.max(

@@ -17,7 +17,12 @@ import org.jspecify.annotations.Nullable;
  * @param identityFile the replica's TLS key; keep it outside {@code dataDirectory}, so that it survives a lost disk
  * @param metricsListen the address that serves Prometheus metrics, or null for none
  */
-public record ReplicaConfig(Address listen, Path federationFile, Path identityFile, Path dataDirectory, @Nullable Address metricsListen) {
+public record ReplicaConfig(
+        Address listen,
+        Path federationFile,
+        Path identityFile,
+        Path dataDirectory,
+        @Nullable Address metricsListen) {
     public ReplicaConfig(Address listen, Path federationFile, Path identityFile, Path dataDirectory) {
         this(listen, federationFile, identityFile, dataDirectory, null);
     }
@@ -28,7 +33,8 @@ public record ReplicaConfig(Address listen, Path federationFile, Path identityFi
             @Nullable Address listen,
             @Nullable String federationFile,
             @Nullable String identityFile,
-            @Nullable String dataDirectory, @Nullable Address metricsListen) {
+            @Nullable String dataDirectory,
+            @Nullable Address metricsListen) {
         ConfigFile {
             Binary.requireVersion("replica configuration", version, 1);
         }
@@ -41,13 +47,14 @@ public record ReplicaConfig(Address listen, Path federationFile, Path identityFi
                 requireField(file, "listen", fields.listen()),
                 absolute.resolveSibling(requireField(file, "federation_file", fields.federationFile())),
                 absolute.resolveSibling(requireField(file, "identity_file", fields.identityFile())),
-                absolute.resolveSibling(requireField(file, "data_directory", fields.dataDirectory())), fields.metricsListen());
+                absolute.resolveSibling(requireField(file, "data_directory", fields.dataDirectory())),
+                fields.metricsListen());
     }
 
     /** Writes the paths as they are, so relative ones keep the directory relocatable. */
     public void save(Path file) throws IOException {
-        ConfigFile fields =
-                new ConfigFile(1, listen, federationFile.toString(), identityFile.toString(), dataDirectory.toString(), metricsListen);
+        ConfigFile fields = new ConfigFile(
+                1, listen, federationFile.toString(), identityFile.toString(), dataDirectory.toString(), metricsListen);
         DurableFiles.writePublic(file, Json.TOML.writeValueAsBytes(fields));
     }
 

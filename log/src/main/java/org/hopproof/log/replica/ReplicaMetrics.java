@@ -20,9 +20,13 @@ final class ReplicaMetrics {
                 "state",
                 Arrays.stream(ReplicaStatus.State.values())
                         .collect(Collectors.toMap(
-                                state -> state.name().toLowerCase(Locale.ROOT), state -> state == status.state() ? 1 : 0)));
+                                state -> state.name().toLowerCase(Locale.ROOT),
+                                state -> state == status.state() ? 1 : 0)));
         metrics.addGauge("replica_term", "Raft term.", status.term());
-        metrics.addGauge("replica_voters", "Voting replicas, as this one knows them.", status.voters().size());
+        metrics.addGauge(
+                "replica_voters",
+                "Voting replicas, as this one knows them.",
+                status.voters().size());
         metrics.addGauge(
                 "replica_unreachable_followers",
                 "On the leader, voters that have not responded to its heartbeats.",

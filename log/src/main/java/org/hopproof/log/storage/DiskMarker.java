@@ -45,7 +45,9 @@ public final class DiskMarker implements Closeable {
 
         /** Returns null on a system that has no boot id. */
         public static @Nullable Location findIn(Path directory) throws IOException {
-            return Files.isReadable(BOOT_ID_FILE) ? new Location(directory, Files.readString(BOOT_ID_FILE, US_ASCII)) : null;
+            return Files.isReadable(BOOT_ID_FILE)
+                    ? new Location(directory, Files.readString(BOOT_ID_FILE, US_ASCII))
+                    : null;
         }
     }
 
@@ -82,7 +84,8 @@ public final class DiskMarker implements Closeable {
             return false;
         }
         return List.of(header.length, header.length + Sha256.LENGTH).stream()
-                .anyMatch(offset -> ByteBuffer.wrap(content, offset, Sha256.LENGTH).equals(ByteBuffer.wrap(digest)));
+                .anyMatch(offset ->
+                        ByteBuffer.wrap(content, offset, Sha256.LENGTH).equals(ByteBuffer.wrap(digest)));
     }
 
     /** Makes {@code first} and {@code second} the only digests that match. */
@@ -90,7 +93,8 @@ public final class DiskMarker implements Closeable {
         if (path == null) {
             return;
         }
-        byte[] content = Binary.encode(output -> output.writeBytes(header).writeBytes(first).writeBytes(second));
+        byte[] content = Binary.encode(
+                output -> output.writeBytes(header).writeBytes(first).writeBytes(second));
         if (channel == null) {
             DurableFiles.writeSecret(path, content);
             channel = FileChannel.open(path, StandardOpenOption.WRITE, LinkOption.NOFOLLOW_LINKS);

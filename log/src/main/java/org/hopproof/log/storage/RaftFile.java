@@ -1,6 +1,5 @@
 package org.hopproof.log.storage;
 
-import org.hopproof.core.crypto.Sha256;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.RaftGroupMembersView;
 import io.microraft.model.log.SnapshotChunk;
@@ -17,6 +16,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import org.hopproof.core.crypto.Sha256;
 import org.hopproof.log.directory.Binary;
 import org.hopproof.net.DurableFiles;
 import org.jspecify.annotations.Nullable;
@@ -154,10 +154,10 @@ public final class RaftFile implements RaftStore, Closeable {
         if (!isDirty && failure == null) {
             return;
         }
-            byte[] record = Binary.encode(output -> Binary.writeList(
-                    output.writeInt(term).writeLong(flushedIndex + 1),
-                    getEntriesFrom(flushedIndex + 1),
-                    RaftCodec::writeEntry));
+        byte[] record = Binary.encode(output -> Binary.writeList(
+                output.writeInt(term).writeLong(flushedIndex + 1),
+                getEntriesFrom(flushedIndex + 1),
+                RaftCodec::writeEntry));
         writeOrFail(extendDigest(digest, record), () -> {
             if (channel == null) {
                 throw new IOException("the file is closed");

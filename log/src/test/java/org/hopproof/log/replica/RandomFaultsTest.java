@@ -32,7 +32,8 @@ class RandomFaultsTest {
 
     @ParameterizedTest
     @CsvSource({"3, true", "5, true", "3, false", "5, false"})
-    void everyReadHoldsAllEarlierAcknowledgedEntries(int replicaCount, boolean isRebooting, @TempDir Path root) throws Exception {
+    void everyReadHoldsAllEarlierAcknowledgedEntries(int replicaCount, boolean isRebooting, @TempDir Path root)
+            throws Exception {
         Random random = new Random(Long.getLong("hopproof.seed", 1) + replicaCount);
         int[] all = IntStream.range(0, replicaCount).toArray();
         try (TestGroup group = new TestGroup(

@@ -1,7 +1,5 @@
 package org.hopproof.log.replica;
 
-import java.util.stream.IntStream;
-import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +9,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.log.audit.LogHistory;
 import org.hopproof.log.client.ForkException;
@@ -198,10 +198,12 @@ class RecoveryTest {
             group.stop(1);
             group.reboot(1);
             group.start(1);
-            group.assertKeepsRecovering(1, "waiting for [" + group.records.get(2).address() + "]");
+            group.assertKeepsRecovering(
+                    1, "waiting for [" + group.records.get(2).address() + "]");
             group.stop(1);
             group.start(1);
-            group.assertKeepsRecovering(1, "waiting for [" + group.records.get(2).address() + "]");
+            group.assertKeepsRecovering(
+                    1, "waiting for [" + group.records.get(2).address() + "]");
         }
     }
 
@@ -223,21 +225,27 @@ class RecoveryTest {
             AtomicBoolean isDone = new AtomicBoolean();
             AtomicInteger acknowledgedCount = new AtomicInteger();
             RemoteLogClient writer = group.getOperator();
-            List<RemoteLogClient> readers = IntStream.range(0, 4).mapToObj(reader -> group.connectOperator(0, 1, 2)).toList();
+            List<RemoteLogClient> readers = IntStream.range(0, 4)
+                    .mapToObj(reader -> group.connectOperator(0, 1, 2))
+                    .toList();
             CompletableFuture<Void> load = CompletableFuture.runAsync(
                     () -> {
                         while (!isDone.get()) {
                             int expectedCount = acknowledgedCount.get();
-                            List<CompletableFuture<Directory>> syncs = readers.stream().map(RemoteLogClient::sync).toList();
-                            writer.appendAll(group.createListing(expectedCount + 1)).join();
-                            syncs.forEach(sync -> assertThat(sync.join().getSize()).isGreaterThanOrEqualTo(expectedCount));
+                            List<CompletableFuture<Directory>> syncs =
+                                    readers.stream().map(RemoteLogClient::sync).toList();
+                            writer.appendAll(group.createListing(expectedCount + 1))
+                                    .join();
+                            syncs.forEach(
+                                    sync -> assertThat(sync.join().getSize()).isGreaterThanOrEqualTo(expectedCount));
                             acknowledgedCount.incrementAndGet();
                         }
                     },
                     task -> new Thread(task).start());
             for (int round = 0; round < 6; round++) {
                 int previousCount = acknowledgedCount.get();
-                TestGroup.waitUntil("appends continue", () -> load.isDone() || acknowledgedCount.get() > previousCount + 20);
+                TestGroup.waitUntil(
+                        "appends continue", () -> load.isDone() || acknowledgedCount.get() > previousCount + 20);
                 int index = round < 3 ? round : group.waitForLeader(0, 1, 2);
                 group.stop(index);
                 group.start(index);

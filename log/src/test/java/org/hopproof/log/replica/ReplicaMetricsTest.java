@@ -20,7 +20,10 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 @Execution(ExecutionMode.CONCURRENT)
 class ReplicaMetricsTest {
     private static String readMetrics(Address address) {
-        try (InputStream input = URI.create("http://" + address + "/metrics").toURL().openConnection(Proxy.NO_PROXY).getInputStream()) {
+        try (InputStream input = URI.create("http://" + address + "/metrics")
+                .toURL()
+                .openConnection(Proxy.NO_PROXY)
+                .getInputStream()) {
             return new String(input.readAllBytes(), UTF_8);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -41,13 +44,17 @@ class ReplicaMetricsTest {
             assertThat(readMetrics(addresses.get(0)))
                     .contains("hopproof_replica_height 2.0", "hopproof_replica_voters 3.0")
                     .containsPattern("hopproof_replica_syncs_total\\{result=\"served\"} [1-9]");
-            TestGroup.waitUntil("the leader reaches all followers", () -> readMetrics(addresses.get(group.waitForLeader(0, 1, 2)))
-                    .matches("(?s).*state=\"leader\"} 1.0.*hopproof_replica_unreachable_followers 0.0.*"));
+            TestGroup.waitUntil(
+                    "the leader reaches all followers",
+                    () -> readMetrics(addresses.get(group.waitForLeader(0, 1, 2)))
+                            .matches("(?s).*state=\"leader\"} 1.0.*hopproof_replica_unreachable_followers 0.0.*"));
 
             int leader = group.waitForLeader(0, 1, 2);
             group.stop((leader + 1) % 3);
-            TestGroup.waitUntil("the leader reports the dead follower",
-                    () -> readMetrics(addresses.get(group.waitForLeader(leader, (leader + 2) % 3))).contains("hopproof_replica_unreachable_followers 1.0"));
+            TestGroup.waitUntil(
+                    "the leader reports the dead follower",
+                    () -> readMetrics(addresses.get(group.waitForLeader(leader, (leader + 2) % 3)))
+                            .contains("hopproof_replica_unreachable_followers 1.0"));
         }
     }
 }

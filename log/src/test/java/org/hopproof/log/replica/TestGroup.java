@@ -1,6 +1,5 @@
 package org.hopproof.log.replica;
 
-import org.hopproof.log.storage.DiskMarker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.Channel;
@@ -30,6 +29,7 @@ import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.Federation;
 import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.directory.SigningKey;
+import org.hopproof.log.storage.DiskMarker;
 import org.hopproof.log.wire.ReplicaStatus;
 import org.hopproof.net.Address;
 import org.hopproof.net.Clock;
@@ -106,7 +106,8 @@ final class TestGroup implements AutoCloseable {
                 records.get(index).address(),
                 root.resolve("federation.toml"),
                 root.resolve(index + ".pem"),
-                root.resolve("data-" + index), metricsAddresses.get(index));
+                root.resolve("data-" + index),
+                metricsAddresses.get(index));
     }
 
     LogReplica getReplica(int index) {

@@ -1,6 +1,5 @@
 package org.hopproof.log.storage;
 
-import org.hopproof.net.Fingerprint;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +10,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.hopproof.net.Fingerprint;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -29,11 +29,14 @@ class RaftFileTest {
 
     @BeforeEach
     void appendThreeEntries() throws IOException {
-        file = new RaftFile(directory, channel -> {
-            if (isSyncFailing.get()) {
-                throw new IOException("Input/output error");
-            }
-        }, createMarker("boot 1"));
+        file = new RaftFile(
+                directory,
+                channel -> {
+                    if (isSyncFailing.get()) {
+                        throw new IOException("Input/output error");
+                    }
+                },
+                createMarker("boot 1"));
         file.replaceImage(RaftImage.EMPTY);
         for (int index = 1; index <= 3; index++) {
             appendEntry(index, 1);
@@ -72,11 +75,16 @@ class RaftFileTest {
         byte[] beforeEntry = readContent();
         appendEntry(4, 1);
         byte[] beforeTerm = readContent();
-        file.persistAndFlushTerm(RaftCodec.FACTORY.createRaftTermPersistentStateBuilder().setTerm(7).build());
+        file.persistAndFlushTerm(RaftCodec.FACTORY
+                .createRaftTermPersistentStateBuilder()
+                .setTerm(7)
+                .build());
         byte[] last = readContent();
 
-        assertThat(List.of(isCurrentWith(beforeEntry), isCurrentWith(beforeTerm), isCurrentWith(last))).containsExactly(false, false, true);
-        assertThat(new RaftFile(directory, RaftFile.Syncer.FDATASYNC, createMarker("boot 2")).isCurrent()).isFalse();
+        assertThat(List.of(isCurrentWith(beforeEntry), isCurrentWith(beforeTerm), isCurrentWith(last)))
+                .containsExactly(false, false, true);
+        assertThat(new RaftFile(directory, RaftFile.Syncer.FDATASYNC, createMarker("boot 2")).isCurrent())
+                .isFalse();
         Files.write(runtimeDirectory.resolve("hopproof-log-" + "a".repeat(64)), new byte[0]);
         assertThat(reopenFile().isCurrent()).isFalse();
     }
@@ -89,7 +97,8 @@ class RaftFileTest {
         byte[] after = readContent();
         byte[] torn = Arrays.copyOf(after, after.length - 5);
 
-        assertThat(List.of(isCurrentWith(after), isCurrentWith(torn), isCurrentWith(before))).containsOnly(true);
+        assertThat(List.of(isCurrentWith(after), isCurrentWith(torn), isCurrentWith(before)))
+                .containsOnly(true);
         try (RaftFile restarted = reopenFile()) {
             restarted.replaceImage(restarted.getImage());
         }
