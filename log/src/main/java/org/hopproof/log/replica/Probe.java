@@ -38,6 +38,11 @@ record Probe(Condition condition, int term, int lastLogTerm, long lastLogIndex, 
         return condition == Condition.ACTIVE || condition == Condition.LEADER;
     }
 
+    /** Returns whether a replica that gave this answer, and is now at {@code later}, may still be the source of a log. */
+    boolean isSatisfiedBy(Probe later) {
+        return later.term == term && LOG_ORDER.compare(later, this) >= 0 && !later.voters.isEmpty();
+    }
+
     void writeTo(ByteBuf output) {
         output.writeByte(condition.ordinal())
                 .writeInt(term)

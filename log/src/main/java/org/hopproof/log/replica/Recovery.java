@@ -111,10 +111,7 @@ final class Recovery {
                     : peers.getConnection(Objects.requireNonNull(knownReplicas.get(source)))
                             .call(Method.READ_IMAGE, new byte[0], RaftImage::readFrom)
                             .get();
-            boolean isCurrent = image.term() == decided.term()
-                    && Probe.LOG_ORDER.compare(Probe.of(decided.condition(), image), decided) >= 0
-                    && !image.getVoters().isEmpty();
-            return isCurrent ? image : null;
+            return decided.isSatisfiedBy(Probe.of(decided.condition(), image)) ? image : null;
         } catch (ExecutionException e) {
             waitCause = "cannot fetch the log: " + RpcException.from(e).getMessage();
             return null;
