@@ -57,7 +57,11 @@ final class GroupState {
         /** Packs the fields that do not name other replicas. */
         long packFields() {
             int flags = role.ordinal() << 3 | (hasVoted ? 4 : 0) | (isEmpty ? 2 : 0) | (hasMarker ? 1 : 0);
-            return (long) flags << 32 | (long) term << 24 | (long) log << 16 | (long) lastWrittenTerm << 8 | lastWrittenLog;
+            return (long) flags << 32
+                    | (long) term << 24
+                    | (long) log << 16
+                    | (long) lastWrittenTerm << 8
+                    | lastWrittenLog;
         }
     }
 
