@@ -1,74 +1,76 @@
 package org.hopproof.lab.workload;
 
-import io.netty.channel.EventLoop;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.io.IOException;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
-import org.hopproof.core.verdict.Result;
-import org.hopproof.gateway.client.ClientProfile;
-import org.hopproof.gateway.client.StreamClient;
-import org.hopproof.gateway.client.StreamListener;
-import org.hopproof.gateway.client.StreamSession;
-import org.hopproof.net.Address;
-import org.hopproof.net.Transport;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-
 /** One event loop of a {@link LoadDriver}, with its own connection to each host. Every method runs on that loop. */
 final class DriverThread {
     private static final Logger LOG = LoggerFactory.getLogger(DriverThread.class);
-    private static final int RECONNECT_INTERVAL_MILLIS = 100;
+    private static final int CHECK_INTERVAL_MILLIS = 100;
 
     final EventLoop eventLoop;
+    final long sendIntervalNanos;
     ChangeInspector changeInspector = ChangeInspector.NONE;
     private final Transport transport;
     private final Duration timeout;
-    private final List<HostConnection> connections = new ArrayList<>();
-    private final Int2ObjectOpenHashMap<StreamSession> sessions = new Int2ObjectOpenHashMap<>();
+    private final Map<Address, HostConnection> connections = new HashMap<>();
+    private final List<SimulatedRouter> routers = new ArrayList<>();
 
-    /** A request's tag is its sender's key in the upper half and the update's index in the lower. */
+    /** A request's tag is its sender's key in the upper half and the update's position in the lower. */
     private final Int2ObjectOpenHashMap<Sender> senders = new Int2ObjectOpenHashMap<>();
 
     private int nextSenderKey;
     private boolean isClosed;
 
-    DriverThread(Transport transport, EventLoop eventLoop, Duration timeout) {
+    DriverThread(Transport transport, EventLoop eventLoop, Duration timeout, Duration sendInterval) {
         this.transport = transport;
         this.eventLoop = eventLoop;
         this.timeout = timeout;
+        sendIntervalNanos = sendInterval.toNanos();
     }
 
-    /** The future completes when each host has opened its sessions or has been found unreachable. */
-    CompletableFuture<Void> connectHosts(List<ClientProfile> profiles) {
-        Map<Address, List<ClientProfile>> byHost =
-                profiles.stream().collect(Collectors.groupingBy(ClientProfile::streamAddress));
-        byHost.values().forEach(hostProfiles -> connections.add(new HostConnection(hostProfiles)));
+    /**
+     * Creates one router for each element of {@code profilesBySlot}. The future completes when each host has opened its
+     * sessions or has been found unreachable.
+     */
+    CompletableFuture<Void> connectHosts(List<List<ClientProfile>> profilesBySlot) {
+        for (List<ClientProfile> profiles : profilesBySlot) {
+            SimulatedRouter router = new SimulatedRouter(profiles.get(0).asn());
+            routers.add(router);
+            profiles.forEach(profile -> router.addHost(profile, getConnection(profile), new Listener(router.asn)));
+        }
         eventLoop.scheduleWithFixedDelay(
-                () -> connections.forEach(HostConnection::reconnectIfClosed),
-                RECONNECT_INTERVAL_MILLIS,
-                RECONNECT_INTERVAL_MILLIS,
-                TimeUnit.MILLISECONDS);
-        return CompletableFuture.allOf(connections.stream()
+                this::checkConnections, CHECK_INTERVAL_MILLIS, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        return CompletableFuture.allOf(connections.values().stream()
                 .map(connection -> connection.openSessions().exceptionally(DriverThread::logFailure))
                 .toArray(CompletableFuture<?>[]::new));
     }
 
+    private HostConnection getConnection(ClientProfile profile) {
+        return connections.computeIfAbsent(
+                profile.streamAddress(),
+                address -> new HostConnection(
+                        () -> new StreamClient(transport, eventLoop, address, profile.hostFingerprint(), timeout)));
+    }
+
+    private void checkConnections() {
+        if (!isClosed) {
+            connections.values().forEach(HostConnection::checkConnection);
+        }
+    }
+
     private static @Nullable Void logFailure(Throwable failure) {
         Throwable cause = failure.getCause() == null ? failure : failure.getCause();
-        LOG.warn("updates will be refused: {}", cause.getMessage());
+        LOG.warn("a host has no session: {}", cause.getMessage());
         return null;
     }
 
-    @Nullable
-    StreamSession findSession(int asn) {
-        return sessions.get(asn);
+    SimulatedRouter getRouter(int slot) {
+        return routers.get(slot);
+    }
+
+    int[] findWarmVerifiers() {
+        return routers.stream()
+                .filter(SimulatedRouter::isWarm)
+                .mapToInt(router -> router.asn)
+                .toArray();
     }
 
     long addSender(Sender sender) {
@@ -82,61 +84,21 @@ final class DriverThread {
 
     void close() {
         isClosed = true;
-        connections.forEach(connection -> connection.client.close());
+        connections.values().forEach(HostConnection::close);
         IOException failure = new IOException("the load driver was closed during the run");
         senders.values().forEach(sender -> sender.completion.completeExceptionally(failure));
     }
 
-    /** While a host is away its old sessions stay in use, and refuse each update at once. */
-    private final class HostConnection {
-        private final List<ClientProfile> profiles;
-        private StreamClient client;
-
-        HostConnection(List<ClientProfile> profiles) {
-            this.profiles = profiles;
-            client = createClient();
-        }
-
-        private StreamClient createClient() {
-            ClientProfile first = profiles.get(0);
-            return new StreamClient(transport, eventLoop, first.streamAddress(), first.hostFingerprint(), timeout);
-        }
-
-        CompletableFuture<Void> openSessions() {
-            CompletableFuture<?>[] opened = new CompletableFuture<?>[profiles.size()];
-            for (int index = 0; index < opened.length; index++) {
-                ClientProfile profile = profiles.get(index);
-                StreamSession session =
-                        client.openSession(profile.asn(), profile.credential(), new SessionListener(profile.asn()));
-                sessions.put(profile.asn(), session);
-                opened[index] = session.whenOpen();
-            }
-            return CompletableFuture.allOf(opened);
-        }
-
-        void reconnectIfClosed() {
-            if (client.isClosed() && !isClosed) {
-                client = createClient();
-                ClientProfile first = profiles.get(0);
-                StreamSession probe = client.openSession(first.asn(), first.credential(), (tag, result) -> {});
-                probe.whenOpen().thenRun(() -> {
-                    probe.close();
-                    openSessions();
-                });
-            }
-        }
-    }
-
-    private final class SessionListener implements StreamListener {
+    private final class Listener implements StreamListener {
         private final int asn;
 
-        SessionListener(int asn) {
+        Listener(int asn) {
             this.asn = asn;
         }
 
         @Override
         public void onResult(long tag, Result result) {
-            senders.get((int) (tag >>> 32)).recordResult((int) tag, result);
+            senders.get((int) (tag >>> 32)).onResult((int) tag, result);
         }
 
         @Override

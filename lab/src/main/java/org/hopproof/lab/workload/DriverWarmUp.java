@@ -1,54 +1,109 @@
 package org.hopproof.lab.workload;
 
-import java.io.IOException;
-import java.util.List;
-import java.util.function.Supplier;
-import org.hopproof.core.policy.Policy;
-import org.hopproof.gateway.client.ClientProfile;
-import org.hopproof.gateway.daemon.PrivateFederation;
-import org.hopproof.gateway.stream.StreamServer;
-import org.hopproof.net.Address;
-import org.hopproof.net.Environment;
-import org.hopproof.net.Fingerprint;
-import org.hopproof.node.host.Host;
-import org.hopproof.node.verifier.Verifier;
-import org.hopproof.node.verifier.VerifierSettings;
-
 /**
- * Compiles the load generator's own code before a run, so that its slow start is not counted as the nodes' latency. It
- * sends the start of the workload to one verifier of a private federation, and nothing to the real nodes.
+ * Compiles the load generator's own code before a run, so that its slow start is not counted as the nodes' latency. The
+ * updates go to a responder in this process that gives each the same result, and nothing goes to a real node.
  */
-final class DriverWarmUp {
-    private static final int MIN_UPDATE_COUNT = 20_000;
-    private static final long DURATION_MILLIS = 2000;
-    private static final int ASN = 1;
+public final class DriverWarmUp {
+    private static final int UPDATE_COUNT = 20_000;
+    private static final int ROUTER_COUNT = 16;
+    private static final int HOP_COUNT = 5;
+
+    /** Many short bursts, so that the code that runs once for each burst is compiled too. */
+    private static final Duration SEND_INTERVAL = Duration.ofNanos(100_000);
+
+    private record RepeatedWorkload(Workload workload, long durationNanos) implements Workload {
+        @Override
+        public int getSize() {
+            return UPDATE_COUNT;
+        }
+
+        @Override
+        public long getTimeNanos(int index) {
+            return durationNanos * index / UPDATE_COUNT;
+        }
+
+        @Override
+        public int getVerifier(int index) {
+            return 1 + index % ROUTER_COUNT;
+        }
+
+        @Override
+        public void readUpdate(int index, Update update) {
+            workload.readUpdate(index % workload.getSize(), update);
+        }
+
+        @Override
+        public Operation getOperation(int index) {
+            return index % 2 == 0 ? Operation.VERIFY : Operation.ANNOUNCE;
+        }
+    }
 
     private DriverWarmUp() {}
 
-    static void runWorkload(
-            List<ClientProfile> profiles, Workload workload, int threadCount, Supplier<ResultInspector> inspectors)
-            throws IOException, InterruptedException {
-        if (workload.getSize() < MIN_UPDATE_COUNT) {
+    /** Sends updates of {@code workload} for {@code duration}. What {@code inspectors} record must be discarded. */
+    public static void runWorkload(Workload workload, Supplier<ResultInspector> inspectors, Duration duration)
+            throws IOException {
+        if (workload.getSize() == 0) {
             return;
         }
-        List<Policy> policies = List.of(new Policy(ASN, new int[0], new int[0], new int[0]));
-        try (PrivateFederation federation =
-                new PrivateFederation(policies, 0, VerifierSettings.DEFAULT, Environment.SYSTEM)) {
-            Host host = federation.getDaemon().getHost();
-            host.whenReady().join();
-            Verifier verifier = host.getNodes().get(0).getVerifier();
-            try (StreamServer server = StreamServer.start(
-                    host.getTransport(), new Address("127.0.0.1", 0), host.getIdentity(), (asn, unused) -> verifier)) {
-                Address address = server.getAddress();
-                Fingerprint fingerprint = host.getIdentity().getFingerprint();
-                List<ClientProfile> substitutes = profiles.stream()
-                        .map(profile -> new ClientProfile(profile.asn(), address, address, fingerprint, ""))
-                        .toList();
-                try (LoadDriver driver = LoadDriver.connect(substitutes, threadCount)) {
-                    driver.start(workload, inspectors, System.nanoTime() - workload.getTimeNanos(0));
-                    Thread.sleep(DURATION_MILLIS);
-                }
+        Identity identity = Identity.generate();
+        SslContext tls = PinnedTls.createServerContext(identity, null);
+        try (Transport transport = new Transport("warm-up", 1, Transport.Interceptor.NONE)) {
+            Channel listener = transport.listen(
+                    new Address("127.0.0.1", 0),
+                    channel -> channel.pipeline()
+                            .addLast(
+                                    tls.newHandler(channel.alloc()),
+                                    new LengthFieldBasedFrameDecoder(Frames.MAX_BODY_LENGTH, 1, 3),
+                                    new Responder()));
+            Address address = Address.of((InetSocketAddress) listener.localAddress());
+            List<ClientProfile> profiles = IntStream.rangeClosed(1, ROUTER_COUNT)
+                    .mapToObj(asn -> new ClientProfile(asn, address, address, identity.getFingerprint(), ""))
+                    .toList();
+            try (LoadDriver driver = LoadDriver.connect(profiles, 1, LoadDriver.DEFAULT_TIMEOUT, SEND_INTERVAL)) {
+                driver.run(new RepeatedWorkload(workload, duration.toNanos()), () -> {
+                    ResultInspector inspector = inspectors.get();
+                    return (index, result, latencyNanos) ->
+                            inspector.onResult(index % workload.getSize(), result, latencyNanos);
+                });
             }
+        }
+    }
+
+    private static final class Responder extends SimpleChannelInboundHandler<ByteBuf> {
+        private final Result result = new Result();
+
+        Responder() {
+            result.reset(HOP_COUNT);
+            result.verdict = Verdict.VALID;
+        }
+
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+            int type = Frames.getType(frame.readInt());
+            ByteBuf reply = context.alloc().ioBuffer();
+            if (type == Frames.HELLO) {
+                Frames.writeGreeting(reply, Frames.WELCOME, Frames.VERSION);
+            } else if (type == Frames.OPEN) {
+                Frames.writeOpened(reply, Frames.VERSION, frame.readInt(), false);
+            } else {
+                int start = Frames.beginFrame(reply);
+                reply.writeBytes(frame, type == Frames.VERIFY ? 8 : 16);
+                ResultCodec.writeResult(reply, result);
+                Frames.endFrame(reply, start, type == Frames.VERIFY ? Frames.RESULT : Frames.ROUTE_RESULT);
+            }
+            context.write(reply, context.voidPromise());
+        }
+
+        @Override
+        public void channelReadComplete(ChannelHandlerContext context) {
+            context.flush();
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            context.close();
         }
     }
 }

@@ -15,40 +15,51 @@ import org.hopproof.net.Transport;
 /**
  * An open-loop load generator for the stream protocol. Each verifier belongs to one driver thread, so its updates keep
  * their order. Sessions and watched routes outlive a run, and runs may overlap. A host that is down or paused delays no
- * other: its updates are refused, and the driver reconnects in the background. Thread-safe.
+ * other: its updates go to a standby or are refused, and the driver reconnects in the background. Thread-safe.
  */
 public final class LoadDriver implements AutoCloseable {
-    private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(2);
-    private static final long START_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(2);
+    public static final Duration DEFAULT_SEND_INTERVAL = Duration.ofMillis(1);
+    static final long START_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     private final Transport transport;
     private final List<DriverThread> threads;
-    private final Int2IntOpenHashMap threadIndicesByAsn = new Int2IntOpenHashMap();
 
-    private LoadDriver(int threadCount, Duration timeout) {
+    /** Router {@code n} has the slot {@code n / threadCount} on thread {@code n % threadCount}. */
+    private final Int2IntOpenHashMap routerNumbersByAsn = new Int2IntOpenHashMap();
+
+    private LoadDriver(int threadCount, Duration timeout, Duration sendInterval) {
         transport = new Transport("load", threadCount, Transport.Interceptor.NONE);
         threads = transport.getEventLoops().stream()
-                .map(loop -> new DriverThread(transport, loop, timeout))
+                .map(loop -> new DriverThread(transport, loop, timeout, sendInterval))
                 .toList();
+        routerNumbersByAsn.defaultReturnValue(-1);
     }
 
-    /** Opens a session for each profile. An update with no result after 2 s is refused as {@code timeout}. */
     public static LoadDriver connect(Collection<ClientProfile> profiles, int threadCount) {
-        return connect(profiles, threadCount, DEFAULT_TIMEOUT);
+        return connect(profiles, threadCount, DEFAULT_TIMEOUT, DEFAULT_SEND_INTERVAL);
     }
 
-    /** Returns when each host has opened its sessions or has been found unreachable. */
-    public static LoadDriver connect(Collection<ClientProfile> profiles, int threadCount, Duration timeout) {
-        LoadDriver driver = new LoadDriver(threadCount, timeout);
-        List<List<ClientProfile>> shares = new ArrayList<>();
+    /**
+     * Opens a session for each profile, and returns when each host has done so or has been found unreachable. Several
+     * profiles of one network are its hosts, in order of preference.
+     *
+     * @param timeout the wait for a result, after which the update is refused as {@code timeout}
+     * @param sendInterval updates that fall due within this time are sent together; the wait counts as their latency
+     */
+    public static LoadDriver connect(
+            Collection<ClientProfile> profiles, int threadCount, Duration timeout, Duration sendInterval) {
+        LoadDriver driver = new LoadDriver(threadCount, timeout, sendInterval);
+        List<List<List<ClientProfile>>> shares = new ArrayList<>();
         driver.threads.forEach(thread -> shares.add(new ArrayList<>()));
-        for (ClientProfile profile : profiles) {
-            if (!driver.threadIndicesByAsn.containsKey(profile.asn())) {
-                int threadIndex = driver.threadIndicesByAsn.size() % threadCount;
-                driver.threadIndicesByAsn.put(profile.asn(), threadIndex);
-                shares.get(threadIndex).add(profile);
-            }
-        }
+        profiles.stream()
+                .distinct()
+                .collect(Collectors.groupingBy(ClientProfile::asn, LinkedHashMap::new, Collectors.toList()))
+                .forEach((asn, hostProfiles) -> {
+                    int routerNumber = driver.routerNumbersByAsn.size();
+                    driver.routerNumbersByAsn.put((int) asn, routerNumber);
+                    shares.get(routerNumber % threadCount).add(hostProfiles);
+                });
         List<CompletableFuture<Void>> connected = new ArrayList<>();
         for (int index = 0; index < threadCount; index++) {
             DriverThread thread = driver.threads.get(index);
@@ -57,6 +68,14 @@ public final class LoadDriver implements AutoCloseable {
         }
         connected.forEach(CompletableFuture::join);
         return driver;
+    }
+
+    /** Returns the ASNs of the verifiers that had asked a question before their sessions were opened. */
+    public IntStream findWarmVerifiers() {
+        return threads.stream()
+                .flatMapToInt(thread -> IntStream.of(
+                        CompletableFuture.supplyAsync(thread::findWarmVerifiers, thread.eventLoop)
+                                .join()));
     }
 
     /** Installs one inspector on each driver thread. {@code inspectors} is called on the caller's thread. */
@@ -72,34 +91,32 @@ public final class LoadDriver implements AutoCloseable {
         return start(workload, inspectors).awaitReport();
     }
 
-    /** Starts {@code workload} now. {@code inspectors} is called on the caller's thread, once for each driver thread. */
+    /** Prepares {@code workload}, as it is, and starts it. */
     public LoadRun start(Workload workload, Supplier<? extends ResultInspector> inspectors) {
-        List<Sender> senders = createSenders(workload, inspectors);
-        return startSenders(senders, System.nanoTime() + START_DELAY_NANOS);
+        LoadRun run = prepareRun(workload, LinkTokenSource.NONE, inspectors);
+        run.start(System.nanoTime() + START_DELAY_NANOS);
+        return run;
     }
 
-    /** Starts {@code workload} at a {@link System#nanoTime}. Allow about 20 ms for each million updates to prepare. */
-    public LoadRun start(Workload workload, Supplier<? extends ResultInspector> inspectors, long startNanos) {
-        return startSenders(createSenders(workload, inspectors), startNanos);
-    }
-
-    private List<Sender> createSenders(Workload workload, Supplier<? extends ResultInspector> inspectors) {
+    /**
+     * Encodes every update with its link tokens, which takes about 200 bytes of heap for each. {@code inspectors} is
+     * called on the caller's thread, once for each driver thread.
+     */
+    public LoadRun prepareRun(
+            Workload workload, LinkTokenSource linkTokens, Supplier<? extends ResultInspector> inspectors) {
         IntArrayList[] shares =
                 threads.stream().map(thread -> new IntArrayList()).toArray(IntArrayList[]::new);
         for (int index = 0, size = workload.getSize(); index < size; index++) {
-            // A verifier with no profile maps to thread 0, which refuses its updates.
-            shares[threadIndicesByAsn.get(workload.getVerifier(index))].add(index);
+            // A verifier with no profile goes to the last thread with the slot -1, and its updates are refused.
+            shares[Math.floorMod(routerNumbersByAsn.get(workload.getVerifier(index)), shares.length)].add(index);
         }
+        IntUnaryOperator routerSlots = asn -> Math.floorDiv(routerNumbersByAsn.get(asn), shares.length);
         List<Sender> senders = new ArrayList<>();
         for (int index = 0; index < shares.length; index++) {
-            senders.add(new Sender(threads.get(index), workload, shares[index], inspectors.get()));
+            EncodedUpdates updates = new EncodedUpdates(workload, linkTokens, shares[index].toIntArray(), routerSlots);
+            senders.add(new Sender(threads.get(index), workload, updates, inspectors.get()));
         }
-        return senders;
-    }
-
-    private static LoadRun startSenders(List<Sender> senders, long startNanos) {
-        senders.forEach(sender -> sender.start(startNanos));
-        return new LoadRun(startNanos, senders);
+        return new LoadRun(senders);
     }
 
     /** Closes the connections, which drops the watched routes. A run in progress fails. */

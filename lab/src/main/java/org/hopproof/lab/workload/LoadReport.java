@@ -15,25 +15,61 @@ public final class LoadReport {
     private final Histogram latencyMicros = new Histogram(MAX_LATENCY_MICROS, 3);
     private final long[] verdictCounts = new long[Verdict.values().length];
     private final long[] reasonCounts = new long[Reason.values().length];
+    private final MissTimeline timeline = new MissTimeline();
     private long decidedInTimeCount;
+    private long answeredInTimeCount;
     private long elapsedNanos;
+    private long startDelayNanos;
+    private long maxSendLagNanos;
 
-    void recordResult(Result result, long latencyNanos, long receivedNanos) {
+    void recordResult(Result result, long dueNanos, long latencyNanos) {
         latencyMicros.recordValue(Math.min(latencyNanos / 1000, MAX_LATENCY_MICROS));
         verdictCounts[result.verdict.ordinal()]++;
         reasonCounts[result.reason.ordinal()]++;
-        if (latencyNanos <= DEADLINE_NANOS && result.verdict.isDecided()) {
-            decidedInTimeCount++;
+        boolean isInTime = latencyNanos <= DEADLINE_NANOS;
+        boolean isDecidedInTime = isInTime && result.verdict.isDecided();
+        answeredInTimeCount += isInTime ? 1 : 0;
+        decidedInTimeCount += isDecidedInTime ? 1 : 0;
+        timeline.recordResult(dueNanos, !isDecidedInTime);
+        elapsedNanos = dueNanos + latencyNanos;
+    }
+
+    void recordSendLag(long lagNanos, boolean isFirstUpdate) {
+        maxSendLagNanos = Math.max(maxSendLagNanos, lagNanos);
+        if (isFirstUpdate) {
+            startDelayNanos = Math.max(0, lagNanos);
         }
-        elapsedNanos = receivedNanos;
     }
 
     void addReport(LoadReport other) {
         latencyMicros.add(other.latencyMicros);
         Arrays.setAll(verdictCounts, index -> verdictCounts[index] + other.verdictCounts[index]);
         Arrays.setAll(reasonCounts, index -> reasonCounts[index] + other.reasonCounts[index]);
+        timeline.addTimeline(other.timeline);
         decidedInTimeCount += other.decidedInTimeCount;
+        answeredInTimeCount += other.answeredInTimeCount;
         elapsedNanos = Math.max(elapsedNanos, other.elapsedNanos);
+        startDelayNanos = Math.max(startDelayNanos, other.startDelayNanos);
+        maxSendLagNanos = Math.max(maxSendLagNanos, other.maxSendLagNanos);
+    }
+
+    /** Returns the number of results, Unknown and refused included, within 200 ms of their scheduled time. */
+    public long getAnsweredInTimeCount() {
+        return answeredInTimeCount;
+    }
+
+    /** Returns how late the latest driver thread sent its first update. */
+    public long getStartDelayNanos() {
+        return startDelayNanos;
+    }
+
+    /** Returns the longest time by which an update was sent after its scheduled time. */
+    public long getMaxSendLagNanos() {
+        return maxSendLagNanos;
+    }
+
+    public MissTimeline getTimeline() {
+        return timeline;
     }
 
     public long getResultCount() {

@@ -2,14 +2,24 @@ package org.hopproof.lab.workload;
 
 import java.util.List;
 
-/** A workload that a {@link LoadDriver} is sending. Thread-safe. */
+/** A workload that a {@link LoadDriver} has prepared. Start it once. Thread-safe. */
 public final class LoadRun {
-    private final long startNanos;
     private final List<Sender> senders;
+    private volatile long startNanos;
 
-    LoadRun(long startNanos, List<Sender> senders) {
-        this.startNanos = startNanos;
+    LoadRun(List<Sender> senders) {
         this.senders = senders;
+    }
+
+    /** Sends each update at its time after the {@link System#nanoTime} {@code runStartNanos}, which may have passed. */
+    public void start(long runStartNanos) {
+        startNanos = runStartNanos;
+        senders.forEach(sender -> sender.start(runStartNanos));
+    }
+
+    /** Ends a started run early: updates scheduled at {@code endNanos} from the start or later are not sent. */
+    public void truncateAt(long endNanos) {
+        senders.forEach(sender -> sender.truncateAt(endNanos));
     }
 
     /** Returns the {@link System#nanoTime} from which the workload's times count. */

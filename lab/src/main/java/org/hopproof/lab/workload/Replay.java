@@ -21,6 +21,8 @@ import org.slf4j.LoggerFactory;
 /** Sends a file of updates on its own schedule, applies a file of events beside it, and records what came back. */
 public final class Replay {
     private static final Logger LOG = LoggerFactory.getLogger(Replay.class);
+    private static final int MIN_WARM_UP_SIZE = 20_000;
+    private static final Duration WARM_UP_DURATION = Duration.ofSeconds(2);
     private static final int THREAD_COUNT =
             Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 4));
 
@@ -50,19 +52,19 @@ public final class Replay {
             LOG.info("reading {}", options.updatesFile());
             RecordedWorkload recorded =
                     new RecordedWorkload(options.updatesFile(), options.defaultVerifier(), options.speed());
-            Workload workload = options.withLinkTokens()
-                    ? new LinkTokenWorkload(
-                            recorded,
-                            new StoredLinkTokens(target.requireLab("--link-tokens"), collectAddedNeighbors(events)))
-                    : recorded;
+            LinkTokenSource linkTokens = options.withLinkTokens()
+                    ? new StoredLinkTokens(target.requireLab("--link-tokens"), collectAddedNeighbors(events))
+                    : LinkTokenSource.NONE;
             List<ClientProfile> profiles = IntStream.of(recorded.getDistinctVerifiers())
                     .mapToObj(target::findProfile)
                     .filter(Objects::nonNull)
                     .toList();
             ReplayOutput output = new ReplayOutput(recorded);
             try (OutputStream file = Files.newOutputStream(options.outputFile())) {
-                DriverWarmUp.runWorkload(profiles, workload, THREAD_COUNT, new ReplayOutput(recorded)::createInspector);
-                LoadReport report = sendWorkload(profiles, workload, output, player);
+                if (recorded.getSize() >= MIN_WARM_UP_SIZE) {
+                    DriverWarmUp.runWorkload(recorded, new ReplayOutput(recorded)::createInspector, WARM_UP_DURATION);
+                }
+                LoadReport report = sendWorkload(profiles, recorded, linkTokens, output, player);
                 LOG.info("writing {}", options.outputFile());
                 output.writeLines(file, player.getAcknowledgements());
                 return new Summary(
@@ -109,18 +111,19 @@ public final class Replay {
     }
 
     private static LoadReport sendWorkload(
-            List<ClientProfile> profiles, Workload workload, ReplayOutput output, EventPlayer player)
+            List<ClientProfile> profiles, Workload workload, LinkTokenSource linkTokens, ReplayOutput output, EventPlayer player)
             throws InterruptedException {
         try (LoadDriver driver = LoadDriver.connect(profiles, THREAD_COUNT)) {
             long durationNanos = workload.getSize() == 0 ? 0 : workload.getTimeNanos(workload.getSize() - 1);
             LOG.info(
-                    "sending {} updates to {} verifiers over {} ms",
+                    "sending {} updates in {} sessions over {} ms",
                     workload.getSize(),
                     profiles.size(),
                     durationNanos / 1_000_000);
+            LoadRun run = driver.prepareRun(workload, linkTokens, output::createInspector);
             // The garbage from reading the file would otherwise be collected during the run.
             System.gc();
-            LoadRun run = driver.start(workload, output::createInspector);
+            run.start(System.nanoTime() + LoadDriver.START_DELAY_NANOS);
             player.playEvents(run.getStartNanos());
             return run.awaitReport();
         }

@@ -1,53 +1,49 @@
 package org.hopproof.lab.workload;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import org.hopproof.core.path.Asn;
-import org.hopproof.core.path.Update;
-import org.hopproof.core.verdict.Reason;
-import org.hopproof.core.verdict.Result;
-import org.hopproof.gateway.client.StreamSession;
 import org.hopproof.lab.workload.Workload.Operation;
 
 /** One driver thread's share of one run. It sends each update when it is due, whether or not results are coming. */
 final class Sender implements Runnable {
-    /** Updates that fall due within this time are sent together, and the wait counts towards their latency. */
-    private static final long MIN_SLEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
-
     /** A sender that is behind still reads its sockets after this many updates. */
     private static final int MAX_BURST_SIZE = 2048;
 
     final CompletableFuture<LoadReport> completion = new CompletableFuture<>();
     private final DriverThread thread;
     private final Workload workload;
-    private final IntArrayList indices;
+    private final EncodedUpdates updates;
     private final ResultInspector inspector;
     private final LoadReport report = new LoadReport();
-    private final Update update = new Update();
     private long startNanos;
     private long tagBase;
-    private int position;
-    private int remainingCount;
+    private int nextPosition;
+    private int endPosition;
+    private int completedCount;
 
-    Sender(DriverThread thread, Workload workload, IntArrayList indices, ResultInspector inspector) {
+    Sender(DriverThread thread, Workload workload, EncodedUpdates updates, ResultInspector inspector) {
         this.thread = thread;
         this.workload = workload;
-        this.indices = indices;
+        this.updates = updates;
         this.inspector = inspector;
-        remainingCount = indices.size();
+        endPosition = updates.indices.length;
     }
 
-    /** May be called on any thread. Every other method runs on the driver thread. */
+    /** May be called on any thread, like {@link #truncateAt}. Every other method runs on the driver thread. */
     void start(long runStartNanos) {
         thread.eventLoop.execute(() -> {
             startNanos = runStartNanos;
-            if (remainingCount == 0) {
-                completion.complete(report);
-            } else {
-                tagBase = thread.addSender(this);
-                run();
+            tagBase = thread.addSender(this);
+            completeIfDone();
+            run();
+        });
+    }
+
+    /** Leaves out the updates that are due at {@code endNanos} from the start or later, unless they have been sent. */
+    void truncateAt(long endNanos) {
+        thread.eventLoop.execute(() -> {
+            while (endPosition > nextPosition && updates.dueNanos[endPosition - 1] >= endNanos) {
+                endPosition--;
             }
+            completeIfDone();
         });
     }
 
@@ -61,56 +57,74 @@ final class Sender implements Runnable {
     }
 
     private void sendDueUpdates() {
+        if (nextPosition == endPosition || completion.isDone()) {
+            return;
+        }
         long elapsedNanos = System.nanoTime() - startNanos;
-        for (int sentCount = 0; position < indices.size() && !completion.isDone(); sentCount++) {
-            int index = indices.getInt(position);
-            long dueNanos = workload.getTimeNanos(index);
-            if (dueNanos > elapsedNanos || sentCount == MAX_BURST_SIZE) {
-                long wakeNanos = dueNanos > elapsedNanos ? Math.max(dueNanos, elapsedNanos + MIN_SLEEP_NANOS) : 0;
-                thread.eventLoop.schedule(this, startNanos + wakeNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
-                return;
-            }
-            position++;
-            sendUpdate(index);
+        long[] dueNanos = updates.dueNanos;
+        report.recordSendLag(elapsedNanos - dueNanos[nextPosition], nextPosition == 0);
+        int burstEnd = nextPosition + Math.min(MAX_BURST_SIZE, endPosition - nextPosition);
+        while (nextPosition < burstEnd && dueNanos[nextPosition] <= elapsedNanos) {
+            sendUpdate(nextPosition++);
+        }
+        if (nextPosition < endPosition) {
+            long nextNanos = dueNanos[nextPosition];
+            long wakeNanos = nextNanos > elapsedNanos ? Math.max(nextNanos, elapsedNanos + thread.sendIntervalNanos) : 0;
+            thread.eventLoop.schedule(this, startNanos + wakeNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
         }
     }
 
-    private void sendUpdate(int index) {
-        int verifier = workload.getVerifier(index);
-        StreamSession session = thread.findSession(verifier);
+    private void sendUpdate(int position) {
+        int index = updates.indices[position];
+        int routerSlot = updates.routerSlots[position];
+        StreamSession session = routerSlot < 0 ? null : thread.getRouter(routerSlot).selectSession();
         Operation operation = workload.getOperation(index);
         if (operation == Operation.WITHDRAW) {
             if (session != null) {
                 session.withdraw(workload.getRouteId(index));
             }
-            countCompletion();
+            completedCount++;
+            completeIfDone();
         } else if (session == null) {
-            recordResult(index, Result.refuse(Reason.UNREACHABLE, "verifier " + Asn.format(verifier) + " has no node"));
+            String detail = "verifier " + Asn.format(workload.getVerifier(index)) + " has no node";
+            recordResult(position, Result.refuse(Reason.UNREACHABLE, detail));
         } else {
-            update.clear();
-            workload.readUpdate(index, update);
-            if (operation == Operation.VERIFY) {
-                session.verify(tagBase | index, update, false);
-            } else {
-                session.announce(tagBase | index, workload.getRouteId(index), update);
-            }
+            session.sendEncoded(
+                    operation == Operation.ANNOUNCE,
+                    tagBase | position,
+                    workload.getRouteId(index),
+                    updates.getBlock(position),
+                    updates.getStartOffset(position),
+                    updates.getEndOffset(position));
         }
     }
 
-    void recordResult(int index, Result result) {
+    /** An update that was lost with its connection goes to a standby, and keeps its scheduled time. */
+    void onResult(int position, Result result) {
+        if (result.verdict == Verdict.REFUSED
+                && result.reason == Reason.UNREACHABLE
+                && thread.getRouter(updates.routerSlots[position]).canResend()) {
+            sendUpdate(position);
+        } else {
+            recordResult(position, result);
+        }
+    }
+
+    private void recordResult(int position, Result result) {
         try {
-            long receivedNanos = System.nanoTime() - startNanos;
-            long latencyNanos = receivedNanos - workload.getTimeNanos(index);
-            report.recordResult(result, latencyNanos, receivedNanos);
-            inspector.onResult(index, result, latencyNanos);
+            long dueNanos = updates.dueNanos[position];
+            long latencyNanos = System.nanoTime() - startNanos - dueNanos;
+            report.recordResult(result, dueNanos, latencyNanos);
+            inspector.onResult(updates.indices[position], result, latencyNanos);
         } catch (RuntimeException e) {
             completion.completeExceptionally(e);
         }
-        countCompletion();
+        completedCount++;
+        completeIfDone();
     }
 
-    private void countCompletion() {
-        if (--remainingCount == 0) {
+    private void completeIfDone() {
+        if (completedCount == endPosition) {
             thread.removeSender(tagBase);
             completion.complete(report);
         }

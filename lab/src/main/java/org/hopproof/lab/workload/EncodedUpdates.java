@@ -1,0 +1,71 @@
+package org.hopproof.lab.workload;
+
+import org.hopproof.lab.workload.Workload.Operation;
+
+/**
+ * One driver thread's share of a workload, in wire form and in sending order. Sending an update then takes one copy and
+ * sequential reads, with no lookup. The arrays are primitive, so the garbage collector has nothing to trace. Immutable.
+ */
+final class EncodedUpdates {
+    private static final int BLOCK_SIZE = 1 << 14;
+
+    /** By position: the update's index in the workload. */
+    final int[] indices;
+
+    final long[] dueNanos;
+
+    /** By position: the slot of the update's router on its driver thread, or -1 if the verifier has no node. */
+    final int[] routerSlots;
+
+    private final byte[][] blocks;
+    private final int[] endOffsets;
+
+    /** Encodes on all cores. */
+    EncodedUpdates(Workload workload, LinkTokenSource linkTokens, int[] indices, IntUnaryOperator routerSlotsByAsn) {
+        this.indices = indices;
+        dueNanos = new long[indices.length];
+        routerSlots = new int[indices.length];
+        endOffsets = new int[indices.length];
+        blocks = IntStream.range(0, (indices.length + BLOCK_SIZE - 1) / BLOCK_SIZE)
+                .parallel()
+                .mapToObj(block -> encodeBlock(workload, linkTokens, routerSlotsByAsn, block * BLOCK_SIZE))
+                .toArray(byte[][]::new);
+    }
+
+    private byte[] encodeBlock(
+            Workload workload, LinkTokenSource linkTokens, IntUnaryOperator routerSlotsByAsn, int firstPosition) {
+        ByteBuf output = Unpooled.buffer();
+        Update update = new Update();
+        for (int position = firstPosition; position < Math.min(indices.length, firstPosition + BLOCK_SIZE); position++) {
+            int index = indices[position];
+            int verifier = workload.getVerifier(index);
+            dueNanos[position] = workload.getTimeNanos(index);
+            routerSlots[position] = routerSlotsByAsn.applyAsInt(verifier);
+            if (workload.getOperation(index) != Operation.WITHDRAW) {
+                update.clear();
+                workload.readUpdate(index, update);
+                linkTokens.attachTokens(verifier, update);
+                // An oversized update is sent with no bytes, which the node refuses as malformed.
+                if (UpdateCodec.checkSize(update) == null) {
+                    UpdateCodec.writeUpdate(output, update, false);
+                }
+            }
+            endOffsets[position] = output.writerIndex();
+        }
+        byte[] block = ByteBufUtil.getBytes(output);
+        output.release();
+        return block;
+    }
+
+    byte[] getBlock(int position) {
+        return blocks[position / BLOCK_SIZE];
+    }
+
+    int getStartOffset(int position) {
+        return position % BLOCK_SIZE == 0 ? 0 : endOffsets[position - 1];
+    }
+
+    int getEndOffset(int position) {
+        return endOffsets[position];
+    }
+}
