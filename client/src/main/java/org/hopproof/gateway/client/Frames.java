@@ -8,7 +8,13 @@ import io.netty.handler.codec.CorruptedFrameException;
 /** The framing and the constants of the stream protocol. docs/protocol.md is the specification. */
 public final class Frames {
     public static final int MAGIC = 'H' << 24 | 'P' << 16 | 'R' << 8 | 'S';
-    public static final int VERSION = 1;
+
+    /** The newest version. A server also speaks every earlier one. */
+    public static final int VERSION = 2;
+
+    public static final int HEARTBEAT_INTERVAL_MILLIS = 200;
+    static final int SERVING_FLAG = 1;
+    static final int WARM_FLAG = 1;
 
     /** A type byte followed by the 24-bit length of the body. */
     public static final int HEADER_LENGTH = 4;
@@ -58,20 +64,38 @@ public final class Frames {
     }
 
     /** Writes a HELLO or a WELCOME frame. */
-    public static void writeGreeting(ByteBuf output, int type) {
+    public static void writeGreeting(ByteBuf output, int type, int version) {
         writeHeader(output, type, 6);
-        output.writeInt(MAGIC).writeShort(VERSION);
+        output.writeInt(MAGIC).writeShort(version);
     }
 
-    /** Checks the body of a HELLO or a WELCOME frame, which starts at {@code index}. */
-    public static void checkGreeting(ByteBuf input, int index, int bodyLength) {
+    /** Returns the version in the body of a HELLO or a WELCOME frame, which starts at {@code index}. */
+    public static int readGreeting(ByteBuf input, int index, int bodyLength) {
         if (bodyLength < 6 || input.getInt(index) != MAGIC) {
             throw new CorruptedFrameException("the greeting does not start with HPRS and a version");
         }
         int version = input.getUnsignedShort(index + 4);
-        if (version != VERSION) {
-            throw new CorruptedFrameException("protocol version " + version + " is not supported; expected " + VERSION);
+        if (version == 0) {
+            throw new CorruptedFrameException("protocol version 0 is not supported; expected 1 to " + VERSION);
         }
+        return version;
+    }
+
+    public static void writeOpened(ByteBuf output, int version, int sessionId, boolean isWarm) {
+        int start = beginFrame(output);
+        output.writeInt(sessionId);
+        if (version > 1) {
+            output.writeByte(isWarm ? WARM_FLAG : 0);
+        }
+        endFrame(output, start, OPENED);
+    }
+
+    public static void writeHeartbeat(ByteBuf output, int version, boolean isServing) {
+        int start = beginFrame(output);
+        if (version > 1) {
+            output.writeByte(isServing ? SERVING_FLAG : 0);
+        }
+        endFrame(output, start, HEARTBEAT);
     }
 
     /** Writes a frame whose body is a session id followed by UTF-8 text. */

@@ -2,6 +2,7 @@ package org.hopproof.gateway.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.hopproof.core.crypto.Sha256.INT;
+import static org.hopproof.core.crypto.Sha256.LONG;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -20,6 +21,13 @@ public final class ResultCodec {
     private static final int HOP_LENGTH = 9;
     private static final int DETAIL_FLAG = 1;
     private static final int EVIDENCE_FLAG = 2;
+    private static final int LEAK_PROVEN_FLAG = 4;
+    private static final int LACKS_TOKEN_FLAG = 8;
+    private static final int ASPA_FLAG = 16;
+
+    /** A frame's header and three ids. */
+    private static final int MAX_PREFIX_LENGTH = 20;
+
     private static final int MAX_DETAIL_CHARACTERS = 1024;
     private static final Verdict[] VERDICTS = Verdict.values();
     private static final Reason[] REASONS = Reason.values();
@@ -27,21 +35,60 @@ public final class ResultCodec {
 
     private ResultCodec() {}
 
+    /** Appends {@code result} in the newest version. */
     public static void writeResult(ByteBuf output, Result result) {
-        String detail = result.detail;
-        int flags = (detail == null ? 0 : DETAIL_FLAG) | (result.evidence.isEmpty() ? 0 : EVIDENCE_FLAG);
+        byte[] bytes = getStagingArray(result);
+        output.writeBytes(bytes, 0, putFixedPart(bytes, 0, Frames.VERSION, result));
+        writeVariablePart(output, result);
+    }
+
+    /** Appends a RESULT, ROUTE_RESULT or VERDICT_CHANGE frame, with those of the three ids that its type has. */
+    public static void writeFrame(
+            ByteBuf output, int version, int type, int sessionId, int requestId, long routeId, Result result) {
+        byte[] bytes = getStagingArray(result);
+        INT.set(bytes, Frames.HEADER_LENGTH, sessionId);
+        int offset = Frames.HEADER_LENGTH + Integer.BYTES;
+        if (type != Frames.VERDICT_CHANGE) {
+            INT.set(bytes, offset, requestId);
+            offset += Integer.BYTES;
+        }
+        if (type != Frames.RESULT) {
+            LONG.set(bytes, offset, routeId);
+            offset += Long.BYTES;
+        }
+        int start = output.writerIndex();
+        output.writeBytes(bytes, 0, putFixedPart(bytes, offset, version, result));
+        writeVariablePart(output, result);
+        Frames.endFrame(output, start, type);
+    }
+
+    private static byte[] getStagingArray(Result result) {
+        return StagingArray.getArray(MAX_PREFIX_LENGTH + HEAD_LENGTH + getHopsLength(result.hopCount, true));
+    }
+
+    private static int getHopsLength(int hopCount, boolean hasAspaAnswers) {
+        return hopCount == 0 ? 0 : Integer.BYTES + hopCount * (Integer.BYTES + HOP_LENGTH + (hasAspaAnswers ? 1 : 0));
+    }
+
+    /** Writes everything before the detail text, and returns the offset after it. */
+    private static int putFixedPart(byte[] bytes, int start, int version, Result result) {
+        int flags = (result.detail == null ? 0 : DETAIL_FLAG) | (result.evidence.isEmpty() ? 0 : EVIDENCE_FLAG);
+        Reason reason = result.reason;
+        if (version > 1) {
+            flags |= (result.leakProven ? LEAK_PROVEN_FLAG : 0)
+                    | (result.lacksLinkToken ? LACKS_TOKEN_FLAG : 0)
+                    | (result.hasAspaAnswers ? ASPA_FLAG : 0);
+        } else if (reason == Reason.NEIGHBOR_UNLISTED) {
+            reason = Reason.ROLE_CONFLICT;
+        }
         int hopCount = result.hopCount;
-        byte[] bytes = StagingArray.getArray(HEAD_LENGTH + Integer.BYTES + (Integer.BYTES + HOP_LENGTH) * hopCount);
         INT.set(
                 bytes,
-                0,
-                result.verdict.ordinal() << 24
-                        | result.reason.ordinal() << 16
-                        | result.rampCheck.ordinal() << 8
-                        | flags);
-        bytes[4] = (byte) (hopCount >> 8);
-        bytes[5] = (byte) hopCount;
-        int offset = StagingArray.putInts(bytes, HEAD_LENGTH, result.asns, hopCount == 0 ? 0 : hopCount + 1);
+                start,
+                result.verdict.ordinal() << 24 | reason.ordinal() << 16 | result.rampCheck.ordinal() << 8 | flags);
+        bytes[start + 4] = (byte) (hopCount >> 8);
+        bytes[start + 5] = (byte) hopCount;
+        int offset = StagingArray.putInts(bytes, start + HEAD_LENGTH, result.asns, hopCount == 0 ? 0 : hopCount + 1);
         for (int hop = 0; hop < hopCount; hop++, offset += HOP_LENGTH) {
             // An epoch without an answer is undefined in the reused result, and is sent as 0.
             byte code = result.hopCodes[hop];
@@ -49,7 +96,14 @@ public final class ResultCodec {
             INT.set(bytes, offset + 1, (code & 0x3) == 0 ? 0 : result.getSenderEpoch(hop));
             INT.set(bytes, offset + 5, (code & 0xC) == 0 ? 0 : result.getReceiverEpoch(hop));
         }
-        output.writeBytes(bytes, 0, offset);
+        for (int hop = 0; (flags & ASPA_FLAG) != 0 && hop < hopCount; hop++) {
+            bytes[offset++] = (byte) result.getAspaCode(hop);
+        }
+        return offset;
+    }
+
+    private static void writeVariablePart(ByteBuf output, Result result) {
+        String detail = result.detail;
         if (detail != null) {
             writeBlock(
                     output,
@@ -83,18 +137,9 @@ public final class ResultCodec {
         result.verdict = decodeConstant(VERDICTS, "verdict", head >>> 24);
         result.reason = decodeConstant(REASONS, "reason", head >> 16 & 0xFF);
         result.rampCheck = decodeConstant(VERDICTS, "ramp_check", head >> 8 & 0xFF);
-        for (int index = 0; hopCount > 0 && index <= hopCount; index++) {
-            result.asns[index] = input.readInt();
-        }
-        for (int hop = 0; hop < hopCount; hop++) {
-            int code = input.readUnsignedByte();
-            if (code >= HOP_CODE_LIMIT) {
-                throw new CorruptedFrameException("hop type " + (code >> 4) + " is undefined");
-            }
-            result.hopCodes[hop] = (byte) code;
-            result.epochs[2 * hop] = input.readInt();
-            result.epochs[2 * hop + 1] = input.readInt();
-        }
+        result.leakProven = (head & LEAK_PROVEN_FLAG) != 0;
+        result.lacksLinkToken = (head & LACKS_TOKEN_FLAG) != 0;
+        readHops(input, (head & ASPA_FLAG) != 0, result);
         if ((head & DETAIL_FLAG) != 0) {
             result.detail = new String(readBlock(input), UTF_8);
         }
@@ -103,6 +148,29 @@ public final class ResultCodec {
         }
         if (input.readerIndex() != end) {
             throw new CorruptedFrameException("a result does not end where its frame ends");
+        }
+    }
+
+    private static void readHops(ByteBuf input, boolean hasAspaAnswers, Result result) {
+        int hopCount = result.hopCount;
+        int length = getHopsLength(hopCount, hasAspaAnswers);
+        byte[] bytes = StagingArray.getArray(length);
+        input.readBytes(bytes, 0, length);
+        int offset = 0;
+        for (int index = 0; hopCount > 0 && index <= hopCount; index++, offset += Integer.BYTES) {
+            result.asns[index] = (int) INT.get(bytes, offset);
+        }
+        for (int hop = 0; hop < hopCount; hop++, offset += HOP_LENGTH) {
+            int code = bytes[offset] & 0xFF;
+            if (code >= HOP_CODE_LIMIT) {
+                throw new CorruptedFrameException("hop type " + (code >> 4) + " is undefined");
+            }
+            result.hopCodes[hop] = (byte) code;
+            result.epochs[2 * hop] = (int) INT.get(bytes, offset + 1);
+            result.epochs[2 * hop + 1] = (int) INT.get(bytes, offset + 5);
+        }
+        for (int hop = 0; offset < length; hop++) {
+            result.setAspaCode(hop, bytes[offset++] & 0xF);
         }
     }
 

@@ -40,7 +40,11 @@ import org.jspecify.annotations.Nullable;
 public final class StreamClient {
     private static final int TICK_MILLIS = 50;
     private static final int MIN_SILENCE_TICKS = 10_000 / TICK_MILLIS;
-    private static final int WRITE_THRESHOLD_BYTES = 32 * 1024;
+
+    /** Less than the capacity by more than a usual request, so that the buffer does not grow. */
+    private static final int WRITE_THRESHOLD_BYTES = 31 * 1024;
+
+    private static final int OUTPUT_CAPACITY = 32 * 1024;
     private static final int MAX_UNSENT_BYTES = 8 * 1024 * 1024;
 
     private final Address address;
@@ -55,6 +59,7 @@ public final class StreamClient {
     private @Nullable Result disconnected;
     private @Nullable ByteBuf output;
     private boolean isSecured;
+    private boolean isServing;
     private boolean isFlushScheduled;
     private int nextSessionId;
 
@@ -77,7 +82,7 @@ public final class StreamClient {
         });
         channel = connected.channel();
         ticker = eventLoop.scheduleWithFixedDelay(this::advanceTick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
-        Frames.writeGreeting(getOutput(), Frames.HELLO);
+        Frames.writeGreeting(getOutput(), Frames.HELLO, Frames.VERSION);
         connected.addListener(future -> {
             if (!future.isSuccess()) {
                 disconnect(future.cause());
@@ -104,44 +109,69 @@ public final class StreamClient {
         return disconnected != null;
     }
 
+    /** Returns whether the host's last heartbeat said that it is ready and in contact with the federation. */
+    public boolean isServing() {
+        return isServing;
+    }
+
+    /** Returns the time since the host last sent anything, without the pauses of this event loop. */
+    public int getSilenceMillis() {
+        return (tick - lastReadTick) * TICK_MILLIS;
+    }
+
     /** Ends the connection and refuses the requests that have no result. */
     public void close() {
         disconnect("the client closed the connection");
     }
 
     void sendRequest(StreamSession session, int type, long tag, long routeId, Update update, boolean withEvidence) {
-        Result refusal = findRefusal(session, update);
+        String problem = UpdateCodec.checkSize(update);
+        Result refusal = problem == null ? findRefusal(session) : Result.refuse(Reason.MALFORMED_PATH, problem);
         if (refusal != null) {
-            if (type == Frames.ANNOUNCE) {
-                // The route that this one replaces must not stay watched.
-                sendWithdraw(session, routeId);
-            }
-            session.listener.onResult(tag, refusal);
+            refuseRequest(session, type, tag, routeId, refusal);
             return;
         }
-        ByteBuf buffer = getOutput();
-        int start = Frames.beginFrame(buffer);
-        buffer.writeInt(session.id).writeInt(pending.addRequest(session, tag, tick));
-        if (type == Frames.ANNOUNCE) {
-            buffer.writeLong(routeId);
-        }
+        ByteBuf buffer = beginRequest(session, type, tag, routeId, UpdateCodec.computeLength(update));
         UpdateCodec.writeUpdate(buffer, update, withEvidence);
-        Frames.endFrame(buffer, start, type);
+        flushIfFull(buffer);
+    }
+
+    void sendEncoded(StreamSession session, int type, long tag, long routeId, byte[] bytes, int start, int end) {
+        Result refusal = findRefusal(session);
+        if (refusal != null) {
+            refuseRequest(session, type, tag, routeId, refusal);
+            return;
+        }
+        flushIfFull(beginRequest(session, type, tag, routeId, end - start).writeBytes(bytes, start, end - start));
+    }
+
+    private ByteBuf beginRequest(StreamSession session, int type, long tag, long routeId, int updateLength) {
+        ByteBuf buffer = getOutput();
+        Frames.writeHeader(buffer, type, (type == Frames.ANNOUNCE ? 16 : 8) + updateLength);
+        buffer.writeInt(session.id).writeInt(pending.addRequest(session, tag, tick));
+        return type == Frames.ANNOUNCE ? buffer.writeLong(routeId) : buffer;
+    }
+
+    private void flushIfFull(ByteBuf buffer) {
         if (buffer.writerIndex() >= WRITE_THRESHOLD_BYTES) {
             flushOutput();
         }
     }
 
-    private @Nullable Result findRefusal(StreamSession session, Update update) {
+    private void refuseRequest(StreamSession session, int type, long tag, long routeId, Result refusal) {
+        if (type == Frames.ANNOUNCE) {
+            // The route that this one replaces must not stay watched.
+            sendWithdraw(session, routeId);
+        }
+        session.listener.onResult(tag, refusal);
+    }
+
+    private @Nullable Result findRefusal(StreamSession session) {
         if (disconnected != null) {
             return disconnected;
         }
         if (session.refusal != null) {
             return session.refusal;
-        }
-        String problem = UpdateCodec.checkSize(update);
-        if (problem != null) {
-            return Result.refuse(Reason.MALFORMED_PATH, problem);
         }
         return pending.isFull() || (isSecured && !channel.isWritable()) ? overloaded : null;
     }
@@ -172,7 +202,7 @@ public final class StreamClient {
 
     private ByteBuf getOutput() {
         if (output == null) {
-            output = channel.alloc().ioBuffer(2048);
+            output = channel.alloc().ioBuffer(OUTPUT_CAPACITY);
         }
         if (!isFlushScheduled) {
             isFlushScheduled = true;
@@ -257,9 +287,9 @@ public final class StreamClient {
                 }
                 case Frames.ROUTE_RESULT, Frames.VERDICT_CHANGE -> handleRouteFrame(type, input, end);
                 case Frames.OPENED, Frames.DENIED -> handleOpenReply(type, input, end);
-                case Frames.WELCOME -> Frames.checkGreeting(input, input.readerIndex(), end - input.readerIndex());
+                case Frames.WELCOME -> Frames.readGreeting(input, input.readerIndex(), end - input.readerIndex());
                 case Frames.ERROR -> disconnect(readText(input, end));
-                case Frames.HEARTBEAT -> {}
+                case Frames.HEARTBEAT -> isServing = (input.readByte() & Frames.SERVING_FLAG) != 0;
                 default -> throw new CorruptedFrameException("frame type " + type + " is undefined");
             }
         }
@@ -281,6 +311,8 @@ public final class StreamClient {
         private void handleOpenReply(int type, ByteBuf input, int end) {
             StreamSession session = sessions.get(input.readInt());
             if (session != null && type == Frames.OPENED) {
+                session.isAccepted = true;
+                session.isWarm = (input.readByte() & Frames.WARM_FLAG) != 0;
                 session.opened.complete(null);
             } else if (session != null) {
                 endSession(session, address + ": " + readText(input, end));

@@ -18,6 +18,8 @@ public final class StreamSession {
     @Nullable
     Result refusal;
 
+    boolean isAccepted;
+    boolean isWarm;
     private final StreamClient client;
 
     StreamSession(StreamClient client, int id, StreamListener listener) {
@@ -31,6 +33,16 @@ public final class StreamSession {
         return opened;
     }
 
+    /** Returns whether the node has accepted the session, and neither it nor its connection has ended. */
+    public boolean isOpen() {
+        return isAccepted && refusal == null && !client.isClosed();
+    }
+
+    /** Returns whether the network's verifier had asked any question when the node accepted the session. */
+    public boolean isWarm() {
+        return isWarm;
+    }
+
     /** Verifies one path. With {@code withEvidence} the result carries its proofs. */
     public void verify(long tag, Update update, boolean withEvidence) {
         client.sendRequest(this, Frames.VERIFY, tag, 0, update, withEvidence);
@@ -39,6 +51,15 @@ public final class StreamSession {
     /** Verifies a route and watches it, replacing any route with the same {@code routeId}. */
     public void announce(long tag, long routeId, Update update) {
         client.sendRequest(this, Frames.ANNOUNCE, tag, routeId, update, false);
+    }
+
+    /**
+     * Like {@link #verify} or {@link #announce}, for an update that {@link UpdateCodec} has written to {@code bytes},
+     * from {@code startOffset} to {@code endOffset}.
+     */
+    public void sendEncoded(boolean isAnnounce, long tag, long routeId, byte[] bytes, int startOffset, int endOffset) {
+        client.sendEncoded(
+                this, isAnnounce ? Frames.ANNOUNCE : Frames.VERIFY, tag, routeId, bytes, startOffset, endOffset);
     }
 
     public void withdraw(long routeId) {

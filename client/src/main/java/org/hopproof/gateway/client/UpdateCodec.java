@@ -31,6 +31,19 @@ public final class UpdateCodec {
         return null;
     }
 
+    /** Returns the number of bytes that {@link #writeUpdate} appends. */
+    static int computeLength(Update update) {
+        return computeLength(update.ipVersion, update.pathLength, update.communityCount);
+    }
+
+    private static int computeLength(int ipVersion, int pathLength, int communityCount) {
+        return FIXED_LENGTH + getAddressLength(ipVersion) + 4 * pathLength + 12 * communityCount;
+    }
+
+    private static int getAddressLength(int ipVersion) {
+        return ipVersion == 4 ? 4 : ipVersion == 6 ? 16 : 0;
+    }
+
     /** Appends {@code update}, which must have passed {@link #checkSize}. */
     public static void writeUpdate(ByteBuf output, Update update, boolean withEvidence) {
         int flags = (update.hasAsSet ? AS_SET_FLAG : 0) | (withEvidence ? EVIDENCE_FLAG : 0);
@@ -67,8 +80,8 @@ public final class UpdateCodec {
         int counts = (int) INT.get(bytes, 8);
         int pathLength = counts >>> 16;
         int communityCount = counts & 0xFFFF;
-        int addressLength = ipVersion == 4 ? 4 : ipVersion == 6 ? 16 : 0;
-        int expectedLength = FIXED_LENGTH + addressLength + 4 * pathLength + 12 * communityCount;
+        int addressLength = getAddressLength(ipVersion);
+        int expectedLength = computeLength(ipVersion, pathLength, communityCount);
         if (flags > (AS_SET_FLAG | EVIDENCE_FLAG)) {
             return "flags " + flags + " has an undefined bit set";
         }

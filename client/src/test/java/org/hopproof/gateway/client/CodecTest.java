@@ -54,6 +54,11 @@ class CodecTest {
             Answer receiver = drawConstant(Answer.values());
             result.setHop(hop, drawConstant(HopType.values()), sender, random.nextInt(), receiver, random.nextInt());
         }
+        result.leakProven = random.nextBoolean();
+        result.lacksLinkToken = random.nextBoolean();
+        if (result.hopCount > 0 && random.nextBoolean()) {
+            result.setAspaAnswers(random.nextInt(result.hopCount), Answer.NOT_PROVIDER, Answer.PROVIDER);
+        }
         result.detail = random.nextBoolean() ? null : "größe";
         if (random.nextBoolean()) {
             result.evidence = List.of(
@@ -96,6 +101,23 @@ class CodecTest {
             ResultCodec.writeResult(encoded, result);
             ResultCodec.readResult(encoded, encoded.writerIndex(), decoded);
             assertThat(ResultJson.format(decoded)).isEqualTo(ResultJson.format(result));
+        }
+    }
+
+    @Test
+    void versionOneHasOnlyItsOwnFlagsAndReasons() {
+        Result result = new Result();
+        result.reset(1);
+        result.reason = Reason.NEIGHBOR_UNLISTED;
+        result.leakProven = true;
+        result.lacksLinkToken = true;
+        result.setAspaAnswers(0, Answer.NOT_PROVIDER, Answer.NONE);
+        String hops = "0001 00000000 00000000 00 00000000 00000000";
+        for (String expected : List.of(
+                "8300001f 00000007 00000009 02030200" + hops, "83000020 00000007 00000009 020c021c" + hops + "02")) {
+            ByteBuf encoded = Unpooled.buffer();
+            ResultCodec.writeFrame(encoded, expected.endsWith("02") ? 2 : 1, Frames.RESULT, 7, 9, 0, result);
+            assertThat(ByteBufUtil.hexDump(encoded)).isEqualTo(expected.replace(" ", ""));
         }
     }
 

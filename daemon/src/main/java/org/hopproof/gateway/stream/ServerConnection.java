@@ -1,77 +1,50 @@
 package org.hopproof.gateway.stream;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import io.netty.buffer.ByteBuf;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.EventLoop;
-import io.netty.channel.WriteBufferWaterMark;
-import io.netty.handler.codec.ByteToMessageDecoder;
-import io.netty.handler.codec.CorruptedFrameException;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.hopproof.core.path.Asn;
-import org.hopproof.core.verdict.Reason;
-import org.hopproof.core.verdict.Result;
-import org.hopproof.gateway.client.Frames;
-import org.hopproof.gateway.client.ResultCodec;
-import org.hopproof.node.verifier.Verifier;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.slf4j.event.Level;
-
 /**
  * The reading side of one router connection: checks the framing, authenticates sessions and copies each frame into the
- * batch of its verifier's event loop. Runs on the channel's event loop, except where a method says otherwise.
+ * batch of its partition's event loop. Runs on the channel's event loop.
  */
 final class ServerConnection extends ByteToMessageDecoder {
     private static final Logger LOG = LoggerFactory.getLogger(ServerConnection.class);
     private static final int MAX_CREDENTIAL_LENGTH = 1024;
-    private static final int BATCH_BYTES = 32 * 1024;
-    private static final int UNWRITABLE_BYTES = 4 << 20;
+    private static final int TICKS_PER_SECOND = 1000 / Frames.HEARTBEAT_INTERVAL_MILLIS;
     private static final Result NOT_OPEN = Result.refuse(Reason.UNREACHABLE, "the session is not open");
+    private static final RoutePartitioner SINGLE_PARTITION = new RoutePartitioner(1);
 
-    /** The frames read for one verifier loop and not yet handed over. */
-    private static final class Lane {
-        final SessionGroup group;
-        final BatchQueue queue;
+    /** An accepted OPEN. Its partitions are assigned on its first request, when the client's other sessions are open. */
+    private static final class Login {
+        final int asn;
+        final String credential;
+        final Verifier verifier;
+        RoutePartitioner partitioner = SINGLE_PARTITION;
+        PartitionFeed[] feeds = {};
 
-        @Nullable
-        ByteBuf batch;
-
-        Lane(SessionGroup group, BatchQueue queue) {
-            this.group = group;
-            this.queue = queue;
+        Login(int asn, String credential, Verifier verifier) {
+            this.asn = asn;
+            this.credential = credential;
+            this.verifier = verifier;
         }
     }
-
-    private record Login(int asn, String credential) {}
 
     private final StreamServer server;
     private final Channel channel;
     private final StreamServer.Authenticator authenticator;
     private final StreamLimits limits;
-    private final Map<EventLoop, Lane> lanesByLoop = new HashMap<>();
-    private final Int2ObjectOpenHashMap<Lane> lanesBySession = new Int2ObjectOpenHashMap<>();
+    private final FlowControl flow;
+    private final FrameBuffer replies;
+    private final Map<EventLoop, PartitionFeed> feedsByLoop = new HashMap<>();
+    private final List<PartitionFeed> feeds = new ArrayList<>();
     private final Int2ObjectOpenHashMap<Login> loginsBySession = new Int2ObjectOpenHashMap<>();
-    private final List<Lane> lanes = new ArrayList<>();
-    private final AtomicInteger queuedBytes = new AtomicInteger();
     private final Future<?> ticker;
     private long credentialVersion;
-    private boolean isGreeted;
+
+    /** The negotiated protocol version; 0 before HELLO. */
+    private int version;
+
     private boolean isAuthenticated;
     private boolean isFailed;
     private int deniedCount;
-    private int ageSeconds;
-    private int unwritableSeconds;
+    private long tickCount;
 
     ServerConnection(
             StreamServer server, Channel channel, StreamServer.Authenticator authenticator, StreamLimits limits) {
@@ -79,16 +52,18 @@ final class ServerConnection extends ByteToMessageDecoder {
         this.channel = channel;
         this.authenticator = authenticator;
         this.limits = limits;
+        flow = new FlowControl(channel, server.bufferBudget);
+        replies = new FrameBuffer(channel.alloc(), flow::sendFrames);
         credentialVersion = authenticator.getCredentialVersion();
-        int highWaterMark = Math.min(UNWRITABLE_BYTES, limits.maxUnsentBytes());
-        channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(highWaterMark / 2, highWaterMark));
-        ticker = channel.eventLoop().scheduleWithFixedDelay(this::advanceSecond, 1, 1, TimeUnit.SECONDS);
+        int interval = Frames.HEARTBEAT_INTERVAL_MILLIS;
+        ticker = channel.eventLoop().scheduleWithFixedDelay(this::advanceTick, interval, interval, TimeUnit.MILLISECONDS);
     }
 
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
         int start = input.readerIndex();
         int limit = input.writerIndex();
+        isFailed |= flow.isClosed();
         while (!isFailed && limit - start >= Frames.HEADER_LENGTH) {
             int header = input.getInt(start);
             int bodyLength = Frames.getBodyLength(header);
@@ -103,16 +78,17 @@ final class ServerConnection extends ByteToMessageDecoder {
             start += Frames.HEADER_LENGTH + bodyLength;
         }
         input.readerIndex(isFailed ? limit : start);
+        flow.updateReading();
     }
 
     private void handleFrame(int type, ByteBuf input, int start, int bodyLength) {
         int body = start + Frames.HEADER_LENGTH;
-        if (!isGreeted) {
-            Frames.checkGreeting(input, body, type == Frames.HELLO ? bodyLength : 0);
-            isGreeted = true;
-            ByteBuf reply = channel.alloc().ioBuffer();
-            Frames.writeGreeting(reply, Frames.WELCOME);
-            sendFrames(reply);
+        if (version == 0) {
+            version = Math.min(Frames.VERSION, Frames.readGreeting(input, body, type == Frames.HELLO ? bodyLength : 0));
+            Frames.writeGreeting(replies.getBuffer(), Frames.WELCOME, version);
+            if (version > 1) {
+                Frames.writeHeartbeat(replies.getBuffer(), version, authenticator.isServing());
+            }
             return;
         }
         if (bodyLength < getMinBodyLength(type)) {
@@ -123,14 +99,23 @@ final class ServerConnection extends ByteToMessageDecoder {
             openSession(sessionId, input, body, bodyLength);
             return;
         }
-        Lane lane = type == Frames.CLOSE ? removeSession(sessionId) : lanesBySession.get(sessionId);
-        if (lane != null) {
-            ByteBuf batch = getBatch(lane).writeBytes(input, start, Frames.HEADER_LENGTH + bodyLength);
-            if (batch.writerIndex() >= BATCH_BYTES) {
-                submitBatch(lane);
-            }
-        } else if (type == Frames.VERIFY || type == Frames.ANNOUNCE) {
+        Login login = loginsBySession.get(sessionId);
+        if (login == null) {
             refuseRequest(type, input, body);
+        } else if (type == Frames.CLOSE) {
+            releaseLogin(loginsBySession.remove(sessionId));
+            for (PartitionFeed feed : login.feeds) {
+                feed.addFrame(input, start, Frames.HEADER_LENGTH + bodyLength);
+            }
+        } else {
+            if (login.feeds.length == 0) {
+                assignPartitions(sessionId, login);
+            }
+            // A single verification has no route id, and may go to any partition.
+            long key = type == Frames.VERIFY
+                    ? input.getUnsignedInt(body + 4)
+                    : input.getLong(body + (type == Frames.ANNOUNCE ? 8 : 4));
+            login.feeds[login.partitioner.getPartition(key)].addFrame(input, start, Frames.HEADER_LENGTH + bodyLength);
         }
     }
 
@@ -145,12 +130,8 @@ final class ServerConnection extends ByteToMessageDecoder {
     }
 
     private void openSession(int sessionId, ByteBuf input, int body, int bodyLength) {
-        if (lanesBySession.containsKey(sessionId)) {
+        if (loginsBySession.containsKey(sessionId)) {
             throw new CorruptedFrameException("session " + Integer.toUnsignedString(sessionId) + " is already open");
-        }
-        if (lanesBySession.size() >= limits.maxSessionCount()) {
-            denySession(sessionId, "the connection already has " + limits.maxSessionCount() + " sessions");
-            return;
         }
         int asn = input.getInt(body + 4);
         String credential = input.toString(body + 8, Math.min(bodyLength - 8, MAX_CREDENTIAL_LENGTH), UTF_8);
@@ -159,136 +140,116 @@ final class ServerConnection extends ByteToMessageDecoder {
             denySession(sessionId, "the credential is not valid for " + Asn.format(asn) + " on this host");
             return;
         }
+        if (!server.sessionRegistry.addSession(verifier)) {
+            denySession(sessionId, "the host already has " + limits.maxSessionCount() + " sessions");
+            return;
+        }
+        loginsBySession.put(sessionId, new Login(asn, credential, verifier));
         if (!isAuthenticated) {
             isAuthenticated = true;
             server.removeUnauthenticated(channel);
         }
-        Lane lane = lanesByLoop.computeIfAbsent(verifier.getEventLoop(), this::createLane);
-        lanesBySession.put(sessionId, lane);
-        loginsBySession.put(sessionId, new Login(asn, credential));
-        lane.group.addOpeningVerifier(verifier);
-        ByteBuf batch = getBatch(lane);
-        Frames.writeHeader(batch, Frames.OPEN, 4);
-        batch.writeInt(sessionId);
+        Frames.writeOpened(replies.getBuffer(), version, sessionId, !verifier.isCold());
     }
 
-    private @Nullable Lane removeSession(int sessionId) {
-        loginsBySession.remove(sessionId);
-        return lanesBySession.remove(sessionId);
+    private void assignPartitions(int sessionId, Login login) {
+        List<EventLoop> loops = server.sessionRegistry.assignEventLoops(login.verifier);
+        login.partitioner = new RoutePartitioner(loops.size());
+        login.feeds = loops.stream()
+                .map(loop -> feedsByLoop.computeIfAbsent(loop, this::createFeed))
+                .toArray(PartitionFeed[]::new);
+        VerifierClient client =
+                login.verifier.createClient("stream " + Address.of((InetSocketAddress) channel.remoteAddress()));
+        for (int partition = 0; partition < loops.size(); partition++) {
+            PartitionFeed feed = login.feeds[partition];
+            feed.openSession(new ServerSession(sessionId, feed.group, client, login.partitioner, partition));
+        }
+    }
+
+    private PartitionFeed createFeed(EventLoop loop) {
+        SessionGroup group = new SessionGroup(loop, flow, channel.alloc(), version);
+        PartitionFeed feed = new PartitionFeed(group, server.getQueue(loop), flow, channel.alloc());
+        feeds.add(feed);
+        return feed;
+    }
+
+    private void releaseLogin(Login login) {
+        server.sessionRegistry.removeSession(login.verifier, login.partitioner.partitionCount());
     }
 
     /** Hashes the credentials only after a change, because a connection may have 100,000 sessions. */
     private void closeIfCredentialReplaced() {
-        long version = authenticator.getCredentialVersion();
-        if (version == credentialVersion) {
+        long currentVersion = authenticator.getCredentialVersion();
+        if (currentVersion == credentialVersion) {
             return;
         }
-        credentialVersion = version;
+        credentialVersion = currentVersion;
         for (Login login : loginsBySession.values()) {
-            if (authenticator.findVerifier(login.asn(), login.credential()) == null) {
-                closeWithError("the credential of " + Asn.format(login.asn()) + " has been replaced");
+            if (authenticator.findVerifier(login.asn, login.credential) == null) {
+                closeWithError("the credential of " + Asn.format(login.asn) + " has been replaced");
                 return;
             }
         }
     }
 
-    private Lane createLane(EventLoop loop) {
-        Lane lane = new Lane(new SessionGroup(this, channel.alloc(), loop), server.getQueue(loop));
-        lanes.add(lane);
-        return lane;
-    }
-
     private void denySession(int sessionId, String cause) {
-        ByteBuf reply = channel.alloc().ioBuffer();
-        Frames.writeSessionText(reply, Frames.DENIED, sessionId, cause);
-        sendFrames(reply);
+        Frames.writeSessionText(replies.getBuffer(), Frames.DENIED, sessionId, cause);
         if (++deniedCount >= limits.maxDeniedCount()) {
             throw new CorruptedFrameException(deniedCount + " sessions were denied; the last because " + cause);
         }
     }
 
     private void refuseRequest(int type, ByteBuf input, int body) {
-        ByteBuf reply = channel.alloc().ioBuffer(64);
-        int start = Frames.beginFrame(reply);
-        // The reply repeats the request's session id, request id and route id.
-        reply.writeBytes(input, body, getMinBodyLength(type));
-        ResultCodec.writeResult(reply, NOT_OPEN);
-        Frames.endFrame(reply, start, type == Frames.VERIFY ? Frames.RESULT : Frames.ROUTE_RESULT);
-        sendFrames(reply);
+        if (type == Frames.VERIFY || type == Frames.ANNOUNCE) {
+            ResultCodec.writeFrame(
+                    replies.getBuffer(),
+                    version,
+                    type == Frames.VERIFY ? Frames.RESULT : Frames.ROUTE_RESULT,
+                    input.getInt(body),
+                    input.getInt(body + 4),
+                    type == Frames.VERIFY ? 0 : input.getLong(body + 8),
+                    NOT_OPEN);
+        }
     }
 
-    private ByteBuf getBatch(Lane lane) {
-        if (lane.batch == null) {
-            lane.batch = channel.alloc().ioBuffer(2048);
-        }
-        return lane.batch;
-    }
-
-    private void submitBatch(Lane lane) {
-        ByteBuf batch = lane.batch;
-        if (batch != null) {
-            lane.batch = null;
-            queuedBytes.addAndGet(batch.capacity());
-            lane.queue.addBatch(lane.group, batch);
-            updateAutoRead();
-        }
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
+        super.channelRead(context, message);
+        // WELCOME and OPENED must precede the results of a batch that has filled up during this read.
+        replies.flush();
     }
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
-        for (int index = 0; index < lanes.size(); index++) {
-            submitBatch(lanes.get(index));
+        for (int index = 0; index < feeds.size(); index++) {
+            feeds.get(index).flush();
         }
         // The inherited method would ask for another read while reading is paused.
         discardSomeReadBytes();
+        flow.setInputBytes(internalBuffer().capacity());
+        flow.updateReading();
         context.fireChannelReadComplete();
     }
 
-    /** Releases a decoded batch and resumes reading if that was paused for it. Called on a verifier's event loop. */
-    void releaseBatch(ByteBuf batch) {
-        int capacity = batch.capacity();
-        batch.release();
-        int remaining = queuedBytes.addAndGet(-capacity);
-        if (remaining <= limits.maxQueuedRequestBytes() && remaining + capacity > limits.maxQueuedRequestBytes()) {
-            channel.eventLoop().execute(this::updateAutoRead);
+    private void advanceTick() {
+        try {
+            checkConnection();
+        } catch (RuntimeException | Error e) {
+            flow.abortConnection("an internal error", e);
         }
     }
 
-    private void updateAutoRead() {
-        channel.config().setAutoRead(channel.isWritable() && queuedBytes.get() <= limits.maxQueuedRequestBytes());
-    }
-
-    @Override
-    public void channelWritabilityChanged(ChannelHandlerContext context) {
-        unwritableSeconds = 0;
-        updateAutoRead();
-    }
-
-    /** Takes ownership of {@code frames} and sends them. May be called on any thread. */
-    void sendFrames(ByteBuf frames) {
-        if (!channel.isActive()) {
-            frames.release();
-        } else if (channel.bytesBeforeWritable() > limits.maxUnsentBytes()) {
-            frames.release();
-            // Results are lost from here on, so the connection must not go on.
-            channel.pipeline().firstContext().close();
-        } else {
-            channel.writeAndFlush(frames, channel.voidPromise());
-        }
-    }
-
-    private void advanceSecond() {
+    private void checkConnection() {
         closeIfCredentialReplaced();
-        if (!isAuthenticated && ++ageSeconds >= limits.authenticationSeconds()) {
+        flow.updateReading();
+        tickCount++;
+        if (!isAuthenticated && tickCount >= (long) limits.authenticationSeconds() * TICKS_PER_SECOND) {
             closeWithError("no session was opened within " + limits.authenticationSeconds() + " s");
-        } else if (!channel.isWritable()) {
-            if (++unwritableSeconds >= limits.stallSeconds()) {
-                closeWithError("the client has not read its results for " + limits.stallSeconds() + " s");
-            }
-        } else if (isGreeted) {
-            ByteBuf heartbeat = channel.alloc().ioBuffer(Frames.HEADER_LENGTH);
-            Frames.writeHeader(heartbeat, Frames.HEARTBEAT, 0);
-            sendFrames(heartbeat);
+        } else if (flow.getStallNanos() > TimeUnit.SECONDS.toNanos(limits.stallSeconds())) {
+            flow.abortConnection("the client has not read its results for " + limits.stallSeconds() + " s", null);
+        } else if (!isFailed && (version > 1 || (version == 1 && tickCount % TICKS_PER_SECOND == 0))) {
+            Frames.writeHeartbeat(replies.getBuffer(), version, authenticator.isServing());
+            replies.flush();
         }
     }
 
@@ -300,11 +261,11 @@ final class ServerConnection extends ByteToMessageDecoder {
         // An unauthenticated client must not be able to fill the log file.
         LOG.atLevel(isAuthenticated ? Level.WARN : Level.DEBUG)
                 .log("closing the stream connection from {}: {}", channel.remoteAddress(), cause);
-        ByteBuf reply = channel.alloc().ioBuffer();
+        ByteBuf reply = replies.getBuffer();
         int start = Frames.beginFrame(reply);
         reply.writeCharSequence(cause, UTF_8);
         Frames.endFrame(reply, start, Frames.ERROR);
-        sendFrames(reply);
+        replies.flush();
         channel.close();
     }
 
@@ -319,19 +280,13 @@ final class ServerConnection extends ByteToMessageDecoder {
         }
     }
 
-    /** Closes the connection after a failure in a verifier. May be called on any thread. */
-    void abortConnection(RuntimeException cause) {
-        LOG.error("closing the stream connection from {} after an internal error", channel.remoteAddress(), cause);
-        channel.close();
-    }
-
     @Override
     protected void handlerRemoved0(ChannelHandlerContext context) {
         ticker.cancel(false);
-        for (Lane lane : lanes) {
-            // An ERROR frame in a batch tells the group that the connection has ended.
-            Frames.writeHeader(getBatch(lane), Frames.ERROR, 0);
-            submitBatch(lane);
-        }
+        flow.close();
+        replies.flush();
+        loginsBySession.values().forEach(this::releaseLogin);
+        loginsBySession.clear();
+        feeds.forEach(PartitionFeed::close);
     }
 }

@@ -1,126 +1,136 @@
 package org.hopproof.gateway.stream;
 
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import org.hopproof.core.path.Update;
-import org.hopproof.core.verdict.Reason;
-import org.hopproof.core.verdict.Result;
-import org.hopproof.node.verifier.VerdictListener;
-import org.hopproof.node.verifier.Verifier;
-import org.hopproof.node.verifier.VerifierSession;
-import org.jspecify.annotations.Nullable;
-
 /**
- * One authenticated session, on its verifier's event loop. Request ids and route ids may coincide, so single
+ * One partition of an authenticated session, on its verifier loop. Request ids and route ids may coincide, so single
  * verifications and watched routes use separate verifier sessions, each opened on first use.
  */
-final class ServerSession implements VerdictListener {
+final class ServerSession {
     private static final Result SUPERSEDED =
             Result.refuse(Reason.NONE, "the route was replaced or withdrawn before its verdict was ready");
 
+    final int id;
     private final SessionGroup group;
-    private final int id;
-    private final Verifier verifier;
-    private @Nullable VerifierSession requests;
+    private final VerifierClient client;
+    private final RoutePartitioner partitioner;
+    private final int partition;
+    private @Nullable Requests requests;
     private @Nullable WatchedRoutes routes;
 
-    ServerSession(SessionGroup group, int id, Verifier verifier) {
-        this.group = group;
+    ServerSession(int id, SessionGroup group, VerifierClient client, RoutePartitioner partitioner, int partition) {
         this.id = id;
-        this.verifier = verifier;
+        this.group = group;
+        this.client = client;
+        this.partitioner = partitioner;
+        this.partition = partition;
     }
 
-    void verify(int requestId, Update update, boolean withEvidence, int timeLimitMillis) {
+    void verify(int requestId, Update update, boolean withEvidence) {
         if (requests == null) {
-            requests = verifier.openSession(this);
+            requests = new Requests();
         }
-        requests.setTimeLimit(timeLimitMillis);
-        requests.verify(requestId, update, withEvidence);
+        requests.getBatchSession().verify(requestId, update, withEvidence);
     }
 
-    @Override
-    public void onVerdict(long requestId, Result result) {
-        group.writeResult(id, (int) requestId, result);
-    }
-
-    void announce(int requestId, long routeId, Update update, int timeLimitMillis) {
+    void announce(int requestId, long routeId, Update update) {
         if (routes == null) {
             routes = new WatchedRoutes();
         }
-        routes.announce(requestId, routeId, update, timeLimitMillis);
+        routes.announce(requestId, partitioner.toLocalId(routeId), update);
     }
 
     void withdraw(long routeId) {
         if (routes != null) {
-            routes.withdraw(routeId);
+            routes.withdraw(partitioner.toLocalId(routeId));
         }
     }
 
     void close() {
         if (requests != null) {
-            requests.close();
+            requests.session.close();
         }
         if (routes != null) {
             routes.session.close();
         }
     }
 
-    private final class WatchedRoutes implements VerdictListener {
+    /** A verifier session and its listener. */
+    abstract class Binding implements VerdictListener {
+        final VerifierSession session = client.openSession(group.eventLoop, this);
+        private boolean isInBatch;
+
+        VerifierSession getBatchSession() {
+            if (!isInBatch) {
+                isInBatch = true;
+                session.beginBatch(group.joinBatch(this));
+            }
+            return session;
+        }
+
+        void endBatch() {
+            isInBatch = false;
+            session.endBatch();
+        }
+    }
+
+    private final class Requests extends Binding {
+        @Override
+        public void onVerdict(long requestId, Result result) {
+            group.writeResult(id, (int) requestId, result);
+        }
+    }
+
+    private final class WatchedRoutes extends Binding {
         private static final long NO_REQUEST = -1;
 
-        /** The unsigned request id of each announce that has no result yet, by route id. */
+        /** The unsigned request id of each announce that has no result yet, by local route id. */
         private final Long2LongOpenHashMap requestIds = new Long2LongOpenHashMap();
 
-        private final VerifierSession session;
-
-        /** The announce in progress. Most are decided during the call, and never enter the map. */
+        /** The announce in progress. Many are decided during the call, and never enter the map. */
         private long currentRequestId = NO_REQUEST;
 
-        private long currentRouteId;
+        private long currentLocalId;
 
         WatchedRoutes() {
             requestIds.defaultReturnValue(NO_REQUEST);
-            session = verifier.openSession(this);
         }
 
-        void announce(int requestId, long routeId, Update update, int timeLimitMillis) {
-            completeRequest(removeRequest(routeId), routeId, SUPERSEDED);
-            currentRouteId = routeId;
+        void announce(int requestId, long localId, Update update) {
+            VerifierSession batchSession = getBatchSession();
+            completeRequest(localId, SUPERSEDED);
+            currentLocalId = localId;
             currentRequestId = Integer.toUnsignedLong(requestId);
-            session.setTimeLimit(timeLimitMillis);
-            session.announce(routeId, update);
+            batchSession.announce(localId, update);
             if (currentRequestId != NO_REQUEST) {
-                requestIds.put(routeId, currentRequestId);
+                requestIds.put(localId, currentRequestId);
                 currentRequestId = NO_REQUEST;
             }
         }
 
-        void withdraw(long routeId) {
-            completeRequest(removeRequest(routeId), routeId, SUPERSEDED);
-            session.withdraw(routeId);
+        void withdraw(long localId) {
+            VerifierSession batchSession = getBatchSession();
+            completeRequest(localId, SUPERSEDED);
+            batchSession.withdraw(localId);
         }
 
         @Override
-        public void onVerdict(long routeId, Result result) {
-            completeRequest(removeRequest(routeId), routeId, result);
+        public void onVerdict(long localId, Result result) {
+            completeRequest(localId, result);
         }
 
         @Override
-        public void onVerdictChange(long routeId, Result result) {
-            group.writeVerdictChange(id, routeId, result);
+        public void onVerdictChange(long localId, Result result) {
+            group.writeVerdictChange(id, partitioner.toRouteId(partition, localId), result);
         }
 
-        private long removeRequest(long routeId) {
-            if (currentRequestId == NO_REQUEST || routeId != currentRouteId) {
-                return requestIds.remove(routeId);
-            }
+        private void completeRequest(long localId, Result result) {
             long requestId = currentRequestId;
-            currentRequestId = NO_REQUEST;
-            return requestId;
-        }
-
-        private void completeRequest(long requestId, long routeId, Result result) {
+            if (requestId == NO_REQUEST || localId != currentLocalId) {
+                requestId = requestIds.remove(localId);
+            } else {
+                currentRequestId = NO_REQUEST;
+            }
             if (requestId != NO_REQUEST) {
-                group.writeRouteResult(id, (int) requestId, routeId, result);
+                group.writeRouteResult(id, (int) requestId, partitioner.toRouteId(partition, localId), result);
             }
         }
     }

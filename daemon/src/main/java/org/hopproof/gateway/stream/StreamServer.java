@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Serves the router stream protocol. Thread-safe.
  *
- * <p>A connection's event loop decrypts, authenticates and splits the frames by the event loop of their verifier
+ * <p>A connection's event loop decrypts, authenticates and splits the frames by the event loop of their partition
  * ({@link ServerConnection}). Each verifier loop takes the batches from its {@link BatchQueue}, decodes them and encodes
  * the results ({@link SessionGroup}). Threads exchange whole buffers, never single updates.
  */
@@ -39,10 +39,17 @@ public final class StreamServer implements AutoCloseable {
         default long getCredentialVersion() {
             return 0;
         }
+
+        /** Returns whether the host is ready and in contact with the federation. If not, routers prefer a standby. */
+        default boolean isServing() {
+            return true;
+        }
     }
 
     private static final int MAX_CONSOLIDATED_FLUSHES = 64;
 
+    final BufferBudget bufferBudget;
+    final SessionRegistry sessionRegistry;
     private final Authenticator authenticator;
     private final StreamLimits limits;
     private final SslContext tls;
@@ -62,6 +69,8 @@ public final class StreamServer implements AutoCloseable {
             throws IOException {
         this.authenticator = authenticator;
         this.limits = limits;
+        bufferBudget = new BufferBudget(limits.maxBufferBytes());
+        sessionRegistry = new SessionRegistry(limits.maxSessionCount());
         tls = PinnedTls.createServerContext(identity, null);
         listener = transport.listen(address, this::acceptConnection);
     }
@@ -101,7 +110,7 @@ public final class StreamServer implements AutoCloseable {
     }
 
     BatchQueue getQueue(EventLoop verifierLoop) {
-        return queues.computeIfAbsent(verifierLoop, loop -> new BatchQueue(loop, System::nanoTime));
+        return queues.computeIfAbsent(verifierLoop, BatchQueue::new);
     }
 
     /** Stops listening and closes every connection. */

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A path is Valid if the answers establish a match, and Invalid if nothing matches even when every missing answer
  * is read as "provider" and any one hop as a peering. Anything else, and any path with an unproven hop, is Unknown.
  *
+ * A leak is proven if nothing matches under that reading, whether or not every hop is proven.
+ *
  * <p>Thread-safe if the policy source is.
  */
 public final class Oracle {
@@ -36,10 +38,16 @@ public final class Oracle {
     }
 
     private final IntFunction<@Nullable Policy> policies;
+    private final boolean confirmsPeerings;
 
     /** {@code policies} maps an ASN to its current committed policy, or to null if it has none. */
     public Oracle(IntFunction<@Nullable Policy> policies) {
+        this(policies, true);
+    }
+
+    private Oracle(IntFunction<@Nullable Policy> policies, boolean confirmsPeerings) {
         this.policies = policies;
+        this.confirmsPeerings = confirmsPeerings;
     }
 
     public Oracle(Topology topology) {
@@ -51,25 +59,31 @@ public final class Oracle {
 
     /** Returns an oracle in which {@code policy} replaces that of its network. */
     public Oracle withPolicy(Policy policy) {
-        return new Oracle(asn -> asn == policy.asn() ? policy : policies.apply(asn));
+        return new Oracle(asn -> asn == policy.asn() ? policy : policies.apply(asn), confirmsPeerings);
+    }
+
+    /** Returns an oracle for verifiers that have never seen a link token, to which no peering is proven. */
+    public Oracle withoutLinkTokens() {
+        return new Oracle(policies, false);
     }
 
     /** Returns the verdict that {@code verifier} must reach when every committed network answers. */
     public Verdict getExpectedVerdict(int verifier, Update update) {
         int[] path = reversePath(update);
-        if (isMalformed(update, path)) {
+        if (isMalformed(verifier, update, path)) {
             return Verdict.REFUSED;
         }
         return judgePath(update.role, policies.apply(verifier), path, (hop, isSender) -> {
             Policy policy = policies.apply(path[isSender ? hop : hop + 1]);
-            return policy == null ? Answer.NONE : getTrueAnswer(policy, path[isSender ? hop + 1 : hop]);
+            Answer answer = policy == null ? Answer.NONE : getTrueAnswer(policy, path[isSender ? hop + 1 : hop]);
+            return answer == Answer.PEER && !confirmsPeerings ? Answer.NOT_PROVIDER : answer;
         });
     }
 
     /**
      * Judges a result against the policies of the epochs that it cites, whether or not they are current. Each citation
-     * must be true in its epoch, a network must be cited in one epoch only, and a decided verdict must follow from
-     * the citations. Unknown and refused results are checked for their citations and their reason.
+     * must be true in its epoch, a network must be cited in one epoch only, and a decided verdict and {@code leakProven}
+     * must follow from the citations. Public ASPA records are taken as cited, and for non-members only.
      *
      * @return a description of the first error, or null
      */
@@ -78,12 +92,12 @@ public final class Oracle {
             return "the verdict is unknown with the reason " + Labels.format(result.reason);
         }
         String citationError = findCitationError(result, history);
-        if (citationError != null || !result.verdict.isDecided()) {
+        if (citationError != null || !(result.verdict.isDecided() || result.leakProven)) {
             return citationError;
         }
         int[] path = reversePath(update);
-        if (isMalformed(update, path)) {
-            return "a malformed path got a decided verdict";
+        if (isMalformed(verifier, update, path)) {
+            return "a malformed path got a decided verdict or leak_proven";
         }
         boolean hasVerifierHop = result.hopCount == path.length && result.asns[path.length] == verifier;
         boolean hasPathHops = (hasVerifierHop || result.hopCount == path.length - 1)
@@ -91,24 +105,49 @@ public final class Oracle {
         if (!hasPathHops) {
             return "the hops of the result are not those of the path";
         }
-        Policy verifierPolicy = policies.apply(verifier);
-        if (hasVerifierHop) {
-            if (result.getReceiverAnswer(path.length - 1) == Answer.NONE) {
-                return "the result does not cite the verifier's own commitment";
-            }
+        if (hasVerifierHop == (update.role == Role.OBSERVER)) {
+            return hasVerifierHop ? "an observed path has a hop to the verifier" : "the result has no hop to the verifier";
+        }
+        // Without a citation, the verifier's commitment has no leaf for the neighbor and cannot list it.
+        Policy verifierPolicy = null;
+        if (hasVerifierHop && result.getReceiverAnswer(path.length - 1) != Answer.NONE) {
             verifierPolicy = history.findPolicy(verifier, result.getReceiverEpoch(path.length - 1));
-        } else if (update.role != Role.OBSERVER && update.role != Role.UNSPECIFIED) {
-            return "the result has no hop to the verifier";
+        } else if (hasVerifierHop && result.verdict.isDecided()) {
+            return "the result does not cite the verifier's own commitment";
         }
         Verdict supported = judgePath(
-                hasVerifierHop ? update.role : Role.OBSERVER,
+                update.role,
                 verifierPolicy,
                 path,
                 (hop, isSender) -> isSender ? result.getSenderAnswer(hop) : result.getReceiverAnswer(hop));
-        return supported == result.verdict
-                ? null
-                : "the verdict is " + Labels.format(result.verdict) + ", but its citations support "
-                        + Labels.format(supported);
+        if (result.verdict.isDecided() && supported != result.verdict) {
+            return "the verdict is " + Labels.format(result.verdict) + ", but its citations support "
+                    + Labels.format(supported);
+        }
+        return findLeakError(result, path, mayDescend(update.role, verifierPolicy, path[path.length - 1]));
+    }
+
+    private @Nullable String findLeakError(Result result, int[] path, boolean mayDescend) {
+        if (!result.leakProven) {
+            return result.verdict == Verdict.INVALID ? "the verdict is invalid, but leak_proven is false" : null;
+        }
+        if (result.reason == Reason.STALE_LOG) {
+            return "leak_proven is true under stale_log";
+        }
+        int states = ASCENDING;
+        for (int hop = 0; hop < path.length - 1; hop++) {
+            states = advanceStates(
+                    states,
+                    mayBeProvider(path[hop], result.getSenderAnswer(hop), result.getSenderAspaAnswer(hop)),
+                    true,
+                    mayBeProvider(path[hop + 1], result.getReceiverAnswer(hop), result.getReceiverAspaAnswer(hop)));
+        }
+        return isAccepted(states, mayDescend) ? "leak_proven is true, but the citations allow a valley-free path" : null;
+    }
+
+    private boolean mayBeProvider(int asn, Answer committedAnswer, Answer aspaAnswer) {
+        Answer answer = committedAnswer == Answer.NONE && policies.apply(asn) == null ? aspaAnswer : committedAnswer;
+        return answer == Answer.NONE || answer == Answer.PROVIDER;
     }
 
     /** Returns the first error of {@link #findError} that is in the citations themselves, or null. */
@@ -165,7 +204,7 @@ public final class Oracle {
         return length == path.length ? path : Arrays.copyOf(path, length);
     }
 
-    private static boolean isMalformed(Update update, int[] path) {
+    private static boolean isMalformed(int verifier, Update update, int[] path) {
         if (path.length == 0 || update.hasAsSet || update.pathLength > Update.MAX_PATH_LENGTH) {
             return true;
         }
@@ -173,6 +212,9 @@ public final class Oracle {
             if (asn == 0) {
                 return true;
             }
+        }
+        if (update.path[0] == verifier && update.role != Role.OBSERVER) {
+            return true;
         }
         return update.neighborAsn != 0 && update.neighborAsn != update.path[0] && update.role != Role.ROUTE_SERVER;
     }
@@ -186,17 +228,27 @@ public final class Oracle {
             return Verdict.UNKNOWN;
         }
         int neighbor = path[hopCount];
-        Answer ownAnswer = getTrueAnswer(verifierPolicy, neighbor);
-        boolean isFromProvider = ownAnswer == Answer.PROVIDER;
-        if (role == Role.UNSPECIFIED) {
-            boolean isNeighbor =
-                    ownAnswer != Answer.NOT_PROVIDER || Arrays.binarySearch(verifierPolicy.customers(), neighbor) >= 0;
-            return matchHops(hopCount, answers, isFromProvider || !isNeighbor);
-        }
+        boolean isFromProvider = getTrueAnswer(verifierPolicy, neighbor) == Answer.PROVIDER;
         Verdict verdict = matchHops(hopCount, answers, isFromProvider);
-        boolean hasRoleConflict =
-                isFromProvider != (role == Role.PROVIDER) && verdict != matchHops(hopCount, answers, !isFromProvider);
-        return hasRoleConflict ? Verdict.UNKNOWN : verdict;
+        boolean isAmbiguous =
+                role == Role.UNSPECIFIED ? !isListed(verifierPolicy, neighbor) : isFromProvider != (role == Role.PROVIDER);
+        return isAmbiguous && verdict != matchHops(hopCount, answers, !isFromProvider) ? Verdict.UNKNOWN : verdict;
+    }
+
+    /** Returns whether the verifier's commitment or the stated role allows the route to have come down to it. */
+    private static boolean mayDescend(Role role, @Nullable Policy verifierPolicy, int neighbor) {
+        return role == Role.OBSERVER
+                || role == Role.PROVIDER
+                || (verifierPolicy != null && getTrueAnswer(verifierPolicy, neighbor) == Answer.PROVIDER)
+                || (role == Role.UNSPECIFIED && (verifierPolicy == null || !isListed(verifierPolicy, neighbor)));
+    }
+
+    private static boolean isListed(Policy policy, int neighbor) {
+        return policy.getRelation(neighbor) != Relation.NONE;
+    }
+
+    private static boolean isAccepted(int states, boolean mayDescend) {
+        return (states & (mayDescend ? ASCENDING | DESCENDING : ASCENDING)) != 0;
     }
 
     private static Verdict matchHops(int hopCount, HopAnswers answers, boolean mayDescend) {
@@ -215,11 +267,10 @@ public final class Oracle {
             possibleStates = advanceStates(
                     possibleStates, isUp || sender == Answer.NONE, true, isDown || receiver == Answer.NONE);
         }
-        int acceptedStates = mayDescend ? ASCENDING | DESCENDING : ASCENDING;
-        if ((certainStates & acceptedStates) != 0) {
+        if (isAccepted(certainStates, mayDescend)) {
             return Verdict.VALID;
         }
-        return (possibleStates & acceptedStates) == 0 ? Verdict.INVALID : Verdict.UNKNOWN;
+        return isAccepted(possibleStates, mayDescend) ? Verdict.UNKNOWN : Verdict.INVALID;
     }
 
     private static int advanceStates(int states, boolean isUp, boolean isPeering, boolean isDown) {

@@ -40,6 +40,7 @@ class CheckersTest {
         Result result = new Result();
         result.reset(2);
         result.verdict = verdict;
+        result.leakProven = verdict == Verdict.INVALID;
         System.arraycopy(new int[] {1, 2, 3}, 0, result.asns, 0, 3);
         result.setHop(0, HopType.UP, hubAnswer, hubEpoch, Answer.NOT_PROVIDER, 1);
         result.setHop(1, HopType.UP, Answer.NONE, 0, Answer.NOT_PROVIDER, 1);

@@ -62,7 +62,9 @@ class OracleTest {
         "stated role changes the verdict, 5, CUSTOMER, 2 1 4, UNKNOWN",
         "stated role does not matter, 5, CUSTOMER, 2 3, VALID",
         "default role of a peer, 6, UNSPECIFIED, 2 1 4, INVALID",
-        "default role of a non-neighbor, 7, UNSPECIFIED, 2 1 4, VALID",
+        "unlisted neighbor whose role matters, 7, UNSPECIFIED, 2 1 4, UNKNOWN",
+        "unlisted neighbor whose role does not matter, 7, UNSPECIFIED, 1 4, VALID",
+        "own ASN first, 5, PEER, 5 2 3, REFUSED",
         "AS0, 5, PROVIDER, 2 0 4, REFUSED"
     })
     void judgesPath(String description, int verifier, Role role, String path, Verdict expected) {
@@ -82,6 +84,7 @@ class OracleTest {
         Result result = new Result();
         result.reset(3);
         result.verdict = Verdict.INVALID;
+        result.leakProven = true;
         System.arraycopy(new int[] {1, 3, 2, 5}, 0, result.asns, 0, 4);
         result.setHop(0, HopType.DOWN, Answer.NOT_PROVIDER, 1, Answer.PROVIDER, 1);
         result.setHop(1, HopType.UP, Answer.PROVIDER, 1, Answer.NOT_PROVIDER, 1);
@@ -91,6 +94,38 @@ class OracleTest {
 
     private static String findError(Result result) {
         return ORACLE.findError(5, Update.of(Role.PROVIDER, 2, 3, 3, 1), result, HISTORY);
+    }
+
+    @Test
+    void confirmsNoPeeringWithoutLinkTokens() {
+        Oracle oracle = ORACLE.withoutLinkTokens();
+        assertThat(oracle.getExpectedVerdict(5, Update.of(Role.PROVIDER, 2, 1, 4))).isEqualTo(Verdict.UNKNOWN);
+        assertThat(oracle.getExpectedVerdict(6, Update.of(Role.PEER, 2, 3))).isEqualTo(Verdict.VALID);
+        assertThat(oracle.getExpectedVerdict(6, Update.of(Role.PEER, 2, 1, 4))).isEqualTo(Verdict.INVALID);
+    }
+
+    @Test
+    void checksLeakProvenAgainstTheCitations() {
+        Result result = createLeakResult();
+        result.leakProven = false;
+        assertThat(findError(result)).contains("leak_proven is false");
+
+        // The leaker AS3 is silent, and its two providers still prove the leak.
+        result.leakProven = true;
+        result.verdict = Verdict.UNKNOWN;
+        result.reason = Reason.UNREACHABLE;
+        result.setHop(0, HopType.UNPROVEN, Answer.NOT_PROVIDER, 1, Answer.NONE, 0);
+        result.setHop(1, HopType.UNPROVEN, Answer.NONE, 0, Answer.NOT_PROVIDER, 1);
+        assertThat(findError(result)).isNull();
+
+        result.reason = Reason.STALE_LOG;
+        assertThat(findError(result)).contains("under stale_log");
+
+        // A public record does not stand in for the member AS1.
+        result.reason = Reason.UNREACHABLE;
+        result.setHop(0, HopType.UNPROVEN, Answer.NONE, 0, Answer.NONE, 0);
+        result.setAspaAnswers(0, Answer.NOT_PROVIDER, Answer.NONE);
+        assertThat(findError(result)).contains("allow a valley-free path");
     }
 
     @Test
