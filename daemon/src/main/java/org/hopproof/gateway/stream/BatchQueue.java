@@ -1,5 +1,12 @@
 package org.hopproof.gateway.stream;
 
+import io.netty.channel.EventLoop;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+
 /**
  * The request batches that wait for one verifier loop, from every connection. Any thread may add a batch.
  *

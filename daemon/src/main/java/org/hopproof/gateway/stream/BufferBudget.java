@@ -1,5 +1,10 @@
 package org.hopproof.gateway.stream;
 
+import java.util.Comparator;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+
 /**
  * Bounds the buffers of all stream connections together: incomplete frames, queued requests and unsent results.
  * Thread-safe.

@@ -1,5 +1,13 @@
 package org.hopproof.gateway.stream;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** Sends one connection's frames, counts its buffers, and pauses reading while they are too many. Thread-safe. */
 final class FlowControl {
     private static final Logger LOG = LoggerFactory.getLogger(FlowControl.class);

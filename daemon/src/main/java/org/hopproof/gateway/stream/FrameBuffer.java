@@ -1,5 +1,10 @@
 package org.hopproof.gateway.stream;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /** Collects frames for another thread or a socket. Each buffer starts at the size of the last. Not thread-safe. */
 final class FrameBuffer {
     private static final int MIN_CAPACITY = 1024;

@@ -1,5 +1,9 @@
 package org.hopproof.gateway.stream;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import org.hopproof.gateway.client.Frames;
+
 /** Passes one connection's frames for one verifier loop to their {@link SessionGroup}. Runs on the connection's loop. */
 final class PartitionFeed {
     final SessionGroup group;

@@ -1,5 +1,7 @@
 package org.hopproof.gateway.stream;
 
+import it.unimi.dsi.fastutil.HashCommon;
+
 /**
  * Assigns a session's route ids to its partitions, in blocks of 64 consecutive ids. Each partition knows a route by a
  * local id, and dense route ids give dense local ids, which a verifier stores best. Immutable.

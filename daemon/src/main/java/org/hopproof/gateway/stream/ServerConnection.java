@@ -1,5 +1,33 @@
 package org.hopproof.gateway.stream;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.CorruptedFrameException;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.hopproof.core.path.Asn;
+import org.hopproof.core.verdict.Reason;
+import org.hopproof.core.verdict.Result;
+import org.hopproof.gateway.client.Frames;
+import org.hopproof.gateway.client.ResultCodec;
+import org.hopproof.net.Address;
+import org.hopproof.node.verifier.Verifier;
+import org.hopproof.node.verifier.VerifierClient;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+
 /**
  * The reading side of one router connection: checks the framing, authenticates sessions and copies each frame into the
  * batch of its partition's event loop. Runs on the channel's event loop.
@@ -213,14 +241,8 @@ final class ServerConnection extends ByteToMessageDecoder {
     }
 
     @Override
-    public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
-        super.channelRead(context, message);
-        // WELCOME and OPENED must precede the results of a batch that has filled up during this read.
-        replies.flush();
-    }
-
-    @Override
     public void channelReadComplete(ChannelHandlerContext context) {
+        replies.flush();
         for (int index = 0; index < feeds.size(); index++) {
             feeds.get(index).flush();
         }

@@ -1,5 +1,14 @@
 package org.hopproof.gateway.stream;
 
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import org.hopproof.core.path.Update;
+import org.hopproof.core.verdict.Reason;
+import org.hopproof.core.verdict.Result;
+import org.hopproof.node.verifier.VerdictListener;
+import org.hopproof.node.verifier.VerifierClient;
+import org.hopproof.node.verifier.VerifierSession;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One partition of an authenticated session, on its verifier loop. Request ids and route ids may coincide, so single
  * verifications and watched routes use separate verifier sessions, each opened on first use.

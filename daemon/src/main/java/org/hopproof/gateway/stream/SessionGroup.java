@@ -1,5 +1,21 @@
 package org.hopproof.gateway.stream;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.EventLoop;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.hopproof.core.path.Update;
+import org.hopproof.core.verdict.Reason;
+import org.hopproof.core.verdict.Result;
+import org.hopproof.gateway.client.Frames;
+import org.hopproof.gateway.client.ResultCodec;
+import org.hopproof.gateway.client.UpdateCodec;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One connection's sessions on one verifier loop. It decodes their requests and encodes their results into one buffer.
  * Runs on that event loop, except where a method says otherwise.

@@ -1,9 +1,15 @@
 package org.hopproof.gateway.stream;
 
+import io.netty.channel.EventLoop;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import org.hopproof.node.verifier.Verifier;
+
 /** Counts the sessions of all connections, and decides which are spread over several event loops. Thread-safe. */
 final class SessionRegistry {
     private final int maxSessionCount;
-    private final Reference2IntOpenHashMap<Verifier> sessionCounts = new Reference2IntOpenHashMap<>();
+    private final Map<Verifier, Integer> sessionCounts = new IdentityHashMap<>();
     private int partitionCount;
 
     SessionRegistry(int maxSessionCount) {
@@ -16,7 +22,7 @@ final class SessionRegistry {
             return false;
         }
         partitionCount++;
-        sessionCounts.addTo(verifier, 1);
+        sessionCounts.merge(verifier, 1, Integer::sum);
         return true;
     }
 
@@ -35,8 +41,6 @@ final class SessionRegistry {
 
     synchronized void removeSession(Verifier verifier, int sessionPartitionCount) {
         partitionCount -= sessionPartitionCount;
-        if (sessionCounts.addTo(verifier, -1) == 1) {
-            sessionCounts.removeInt(verifier);
-        }
+        sessionCounts.computeIfPresent(verifier, (key, count) -> count == 1 ? null : count - 1);
     }
 }

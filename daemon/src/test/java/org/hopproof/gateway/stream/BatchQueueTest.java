@@ -2,66 +2,27 @@ package org.hopproof.gateway.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.netty.buffer.Unpooled;
-import io.netty.channel.embedded.EmbeddedChannel;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import org.hopproof.net.Transport;
 import org.junit.jupiter.api.Test;
 
-/** Each batch takes 10 ms of a simulated clock, and a refused one takes none. */
 class BatchQueueTest {
-    private static final long BATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-
-    private final EmbeddedChannel channel = new EmbeddedChannel();
-    private final List<Long> admittedWaits = new ArrayList<>();
-    private long nowNanos;
-    private int refusedCount;
-    private final BatchQueue queue = new BatchQueue(channel.eventLoop(), () -> nowNanos);
-
-    /** Each admitted batch brings three more until {@code arrivalEndNanos}. */
-    private void addBatches(int count, long arrivalEndNanos) {
-        long arrivalNanos = nowNanos;
-        for (int index = 0; index < count; index++) {
-            queue.addBatch(
-                    (frames, timeLimitMillis) -> {
-                        if (timeLimitMillis == 0) {
-                            refusedCount++;
-                            return;
-                        }
-                        admittedWaits.add(nowNanos - arrivalNanos);
-                        nowNanos += BATCH_NANOS;
-                        addBatches(nowNanos < arrivalEndNanos ? 3 : 0, arrivalEndNanos);
-                    },
-                    Unpooled.EMPTY_BUFFER);
-        }
-    }
-
-    private void drainQueue() {
-        while (channel.runScheduledPendingTasks() >= 0) {
-            channel.runPendingTasks();
-        }
-    }
-
     @Test
-    void absorbsABurstThatFitsTheDeadline() {
-        addBatches(18, 0);
-        drainQueue();
-        assertThat(admittedWaits).hasSize(18);
-    }
-
-    @Test
-    void keepsWaitsShortUnderLastingOverloadAndAbsorbsBurstsAgainAfterwards() {
-        addBatches(1, TimeUnit.SECONDS.toNanos(5));
-        drainQueue();
-        assertThat(admittedWaits.size()).isGreaterThanOrEqualTo(500);
-        assertThat(refusedCount).isGreaterThan(900);
-        assertThat(admittedWaits).allMatch(wait -> wait <= BatchQueue.BURST_WAIT_NANOS);
-        assertThat(admittedWaits.subList(110, 500)).allMatch(wait -> wait <= BatchQueue.OVERLOAD_WAIT_NANOS);
-
-        refusedCount = 0;
-        addBatches(18, 0);
-        drainQueue();
-        assertThat(refusedCount).isZero();
+    void runsLaterBatchesInOrderAfterOneHasThrown() throws InterruptedException {
+        BlockingQueue<Integer> finished = new LinkedBlockingQueue<>();
+        try (Transport transport = new Transport("test-queue", 1, Transport.Interceptor.NONE)) {
+            BatchQueue queue = new BatchQueue(transport.getNextEventLoop());
+            for (int round = 0; round < 3; round++) {
+                queue.addBatch(() -> {
+                    throw new OutOfMemoryError("a planted failure");
+                });
+                queue.addBatch(() -> finished.add(1));
+                queue.addBatch(() -> finished.add(2));
+                assertThat(finished.poll(60, TimeUnit.SECONDS)).isEqualTo(1);
+                assertThat(finished.poll(60, TimeUnit.SECONDS)).isEqualTo(2);
+            }
+        }
     }
 }

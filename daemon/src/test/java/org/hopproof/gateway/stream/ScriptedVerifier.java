@@ -15,19 +15,24 @@ import org.hopproof.core.verdict.Result;
 import org.hopproof.core.verdict.Verdict;
 import org.hopproof.node.verifier.VerdictListener;
 import org.hopproof.node.verifier.Verifier;
+import org.hopproof.node.verifier.VerifierClient;
 import org.hopproof.node.verifier.VerifierSession;
 
-/** Echoes each path followed by its own ASN as Valid, except that it never answers for {@link #SILENT_ASN}. */
+/**
+ * Echoes each path followed by its own ASN as Valid, except that it never answers for {@link #SILENT_ASN} and throws for
+ * {@link #FAILING_ASN}.
+ */
 final class ScriptedVerifier implements Verifier {
     static final int SILENT_ASN = 666;
+    static final int FAILING_ASN = 667;
 
     private final int asn;
-    private final EventLoop eventLoop;
+    private final List<EventLoop> eventLoops;
     private final List<Session> sessions = new CopyOnWriteArrayList<>();
 
-    ScriptedVerifier(int asn, EventLoop eventLoop) {
+    ScriptedVerifier(int asn, List<EventLoop> eventLoops) {
         this.asn = asn;
-        this.eventLoop = eventLoop;
+        this.eventLoops = eventLoops;
     }
 
     int getOpenSessionCount() {
@@ -36,26 +41,26 @@ final class ScriptedVerifier implements Verifier {
 
     /** Pushes Invalid for every watched route, {@code repeatCount} times, and returns the number of routes. */
     int invalidateRoutes(int repeatCount) throws Exception {
-        return eventLoop
-                .submit(() -> {
-                    int routeCount = 0;
-                    for (Session session : sessions) {
-                        routeCount += session.routes.size();
+        int routeCount = 0;
+        for (Session session : sessions) {
+            routeCount += session.eventLoop
+                    .submit(() -> {
                         session.routes.forEach((routeId, result) -> {
                             result.verdict = Verdict.INVALID;
                             for (int count = 0; count < repeatCount; count++) {
                                 session.listener.onVerdictChange(routeId, result);
                             }
                         });
-                    }
-                    return routeCount;
-                })
-                .get();
+                        return session.routes.size();
+                    })
+                    .get();
+        }
+        return routeCount;
     }
 
     private Result createEcho(Update update) {
-        if (!eventLoop.inEventLoop()) {
-            throw new IllegalStateException("a session was used outside its event loop");
+        if (update.path[0] == FAILING_ASN) {
+            throw new OutOfMemoryError("a planted failure");
         }
         Result result = new Result();
         result.reset(update.pathLength);
@@ -71,14 +76,26 @@ final class ScriptedVerifier implements Verifier {
 
     @Override
     public EventLoop getEventLoop() {
-        return eventLoop;
+        return eventLoops.get(0);
+    }
+
+    @Override
+    public List<EventLoop> getEventLoops() {
+        return eventLoops;
     }
 
     @Override
     public VerifierSession openSession(VerdictListener listener) {
-        Session session = new Session(listener);
-        sessions.add(session);
-        return session;
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public VerifierClient createClient(String name) {
+        return (eventLoop, listener) -> {
+            Session session = new Session(eventLoop, listener);
+            sessions.add(session);
+            return session;
+        };
     }
 
     @Override
@@ -100,12 +117,19 @@ final class ScriptedVerifier implements Verifier {
         private final VerdictListener listener;
         private final Map<Long, Result> routes = new HashMap<>();
 
-        Session(VerdictListener listener) {
+        private final EventLoop eventLoop;
+        private boolean isInBatch;
+
+        Session(EventLoop eventLoop, VerdictListener listener) {
+            this.eventLoop = eventLoop;
             this.listener = listener;
         }
 
         @Override
         public void verify(long requestId, Update update, boolean withEvidence) {
+            if (!eventLoop.inEventLoop() || !isInBatch) {
+                throw new IllegalStateException("a session was used outside its event loop or outside a batch");
+            }
             if (update.path[0] != SILENT_ASN) {
                 listener.onVerdict(requestId, createEcho(update));
             }
@@ -118,7 +142,14 @@ final class ScriptedVerifier implements Verifier {
         }
 
         @Override
-        public void setTimeLimit(int millis) {}
+        public void beginBatch(long arrivalNanos) {
+            isInBatch = true;
+        }
+
+        @Override
+        public void endBatch() {
+            isInBatch = false;
+        }
 
         @Override
         public void withdraw(long routeId) {

@@ -104,10 +104,31 @@ class StreamClientTest implements StreamListener {
             int tag = (int) event.id();
             assertThat(isSeen[tag]).isFalse();
             isSeen[tag] = true;
-            // A starved test machine may make the server shed a batch.
-            if (event.result().reason != Reason.OVERLOADED) {
-                assertThat(event.result().asns).containsExactly(-1 - tag, 1 + tag % StreamFixture.NETWORK_COUNT);
+            assertThat(event.result().asns).containsExactly(-1 - tag, 1 + tag % StreamFixture.NETWORK_COUNT);
+        }
+        // With more networks than event loops, no session is spread.
+        assertThat(fixture.verifiers).allMatch(verifier -> verifier.getOpenSessionCount() == 1);
+    }
+
+    @Test
+    void spreadsALoneSessionOverAllLoopsAndKeepsTheOrderOfEachRoute() throws Exception {
+        int routeCount = 1000;
+        StreamSession session = openSession(LONG_TIMEOUT);
+        loop.execute(() -> {
+            for (int tag = 0; tag < 2 * routeCount; tag++) {
+                session.announce(tag, tag % routeCount, createUpdate(1000 + tag));
             }
+            session.withdraw(0);
+            session.announce(2 * routeCount, 0, createUpdate(1000 + routeCount));
+        });
+        for (int count = 0; count <= 2 * routeCount; count++) {
+            assertThat(events.poll(60, TimeUnit.SECONDS).kind()).isEqualTo("result");
+        }
+        assertThat(fixture.verifiers.get(0).getOpenSessionCount()).isEqualTo(3);
+        assertThat(fixture.verifiers.get(0).invalidateRoutes(1)).isEqualTo(routeCount);
+        for (int count = 0; count < routeCount; count++) {
+            Event change = events.poll(60, TimeUnit.SECONDS);
+            assertThat((long) change.result().asns[0]).isEqualTo(1000 + routeCount + change.id());
         }
     }
 
@@ -115,7 +136,7 @@ class StreamClientTest implements StreamListener {
     void pushesChangesOnlyForRoutesThatAreStillWatched() throws Exception {
         StreamSession session = openSession(LONG_TIMEOUT);
         loop.execute(() -> {
-            session.announce(1, -5, createUpdate(10));
+            session.announce(1, 5, createUpdate(10));
             session.announce(2, 6, createUpdate(11));
             session.withdraw(6);
             session.announce(3, 7, createUpdate(12));
@@ -129,7 +150,7 @@ class StreamClientTest implements StreamListener {
         assertThat(takeEvent("result", 4).reason).isEqualTo(Reason.MALFORMED_PATH);
 
         assertThat(fixture.verifiers.get(0).invalidateRoutes(1)).isEqualTo(1);
-        assertThat(takeEvent("change", -5).verdict).isEqualTo(Verdict.INVALID);
+        assertThat(takeEvent("change", 5).verdict).isEqualTo(Verdict.INVALID);
         loop.execute(session::close);
         waitUntil(() -> fixture.verifiers.get(0).getOpenSessionCount() == 0);
     }
@@ -152,7 +173,7 @@ class StreamClientTest implements StreamListener {
     void refusesByTimeoutWhileTheNodeIsPausedAndReportsALateRouteAsAChange() throws Exception {
         StreamSession session = openSession(Duration.ofMillis(100));
         CountDownLatch resumed = new CountDownLatch(1);
-        fixture.verifiers.get(0).getEventLoop().submit(() -> resumed.await(60, TimeUnit.SECONDS));
+        fixture.transport.getEventLoops().forEach(each -> each.submit(() -> resumed.await(60, TimeUnit.SECONDS)));
         loop.execute(() -> {
             session.verify(1, createUpdate(10), false);
             session.announce(2, 5, createUpdate(11));

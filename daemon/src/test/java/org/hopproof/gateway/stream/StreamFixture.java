@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.EventLoop;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.Socket;
 import java.security.GeneralSecurityException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
@@ -25,7 +28,7 @@ final class StreamFixture implements AutoCloseable {
 
     final Transport transport = new Transport("test-server", 3, Transport.Interceptor.NONE);
     final List<ScriptedVerifier> verifiers = IntStream.rangeClosed(1, NETWORK_COUNT)
-            .mapToObj(asn -> new ScriptedVerifier(asn, transport.getNextEventLoop()))
+            .mapToObj(asn -> new ScriptedVerifier(asn, rotateEventLoops(asn)))
             .toList();
     final StreamServer server;
 
@@ -40,17 +43,25 @@ final class StreamFixture implements AutoCloseable {
                 limits);
     }
 
+    private List<EventLoop> rotateEventLoops(int distance) {
+        List<EventLoop> loops = new ArrayList<>(transport.getEventLoops());
+        Collections.rotate(loops, distance);
+        return loops;
+    }
+
     /** A client that is written from docs/protocol.md on the JDK's TLS, and shares no code with the server. */
     final class RawClient implements AutoCloseable {
         record Frame(int type, ByteBuf body) {}
 
+        private final Socket plainSocket;
         private final Socket socket;
 
         RawClient() throws IOException, GeneralSecurityException {
             SSLContext tls = SSLContext.getInstance("TLSv1.3");
             tls.init(null, new TrustManager[] {PinnedTls.createTrustManager(IDENTITY.getFingerprint()::equals)}, null);
             Address address = server.getAddress();
-            socket = tls.getSocketFactory().createSocket(address.host(), address.port());
+            plainSocket = new Socket(address.host(), address.port());
+            socket = tls.getSocketFactory().createSocket(plainSocket, address.host(), address.port(), true);
             socket.setSoTimeout(60_000);
         }
 
@@ -84,7 +95,8 @@ final class StreamFixture implements AutoCloseable {
 
         @Override
         public void close() throws IOException {
-            socket.close();
+            // Closing the TLS socket would wait for a blocked write.
+            plainSocket.close();
         }
     }
 

@@ -8,6 +8,8 @@ import static org.hopproof.gateway.Polling.waitUntil;
 import io.netty.buffer.ByteBufUtil;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.hopproof.gateway.stream.StreamFixture.RawClient;
@@ -22,7 +24,7 @@ class StreamServerTest {
     private static final String ANNOUNCE = "04000028 00000007 0000002b 0000000000000009 " + UPDATE;
 
     private static StreamLimits createLimits(int unauthenticatedCount, int authenticationSeconds, int bufferBytes) {
-        return new StreamLimits(4096, unauthenticatedCount, authenticationSeconds, 3, 2, bufferBytes, bufferBytes, 600);
+        return new StreamLimits(4096, unauthenticatedCount, authenticationSeconds, 3, 2, bufferBytes, 600);
     }
 
     private static String readText(RawClient client, int expectedType) throws IOException {
@@ -72,7 +74,7 @@ class StreamServerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"01000006 48505253 0002, version 2", "03000006 48505253 0001, HPRS", "47455420 2f204854, exceeds 131072"
+    @CsvSource({"01000006 48505253 0000, version 0", "03000006 48505253 0001, HPRS", "47455420 2f204854, exceeds 131072"
     })
     void closesAConnectionWithABadGreeting(String greeting, String expectedText) throws Exception {
         try (var fixture = new StreamFixture(StreamLimits.DEFAULT);
@@ -156,9 +158,9 @@ class StreamServerTest {
     }
 
     @Test
-    void answersEveryRequestOfAClientThatOutrunsTheQueueLimit() throws Exception {
+    void answersEveryRequestOfAClientThatOutrunsTheBufferLimit() throws Exception {
         int requestCount = 100_000;
-        StreamLimits limits = new StreamLimits(4096, 8, 600, 3, 2, 4096, 128 << 20, 600);
+        StreamLimits limits = createLimits(8, 600, 2 << 20);
         try (var fixture = new StreamFixture(limits);
                 var client = fixture.new RawClient()) {
             client.openSession();
@@ -173,6 +175,68 @@ class StreamServerTest {
                 assertThat(client.readFrame().type()).isEqualTo(0x83);
             }
             sent.join();
+        }
+    }
+
+    @Test
+    void answersANewerClientInVersionTwoWithItsFlags() throws Exception {
+        try (var fixture = new StreamFixture(StreamLimits.DEFAULT);
+                var client = fixture.new RawClient()) {
+            client.sendHex("01000006 48505253 0009 02000010 00000007 00000001 7365637265742d31");
+            assertThat(ByteBufUtil.hexDump(client.readFrame().body())).isEqualTo("485052530002");
+            assertThat(ByteBufUtil.hexDump(client.readFrame().body())).isEqualTo("0000000700");
+        }
+    }
+
+    @Test
+    void boundsTheBuffersOfManyClientsThatNeverReadAndServesOthersMeanwhile() throws Exception {
+        int maxBufferBytes = 16 << 20;
+        byte[] requests = ByteBufUtil.decodeHexDump(VERIFY.repeat(1000).replace(" ", ""));
+        List<RawClient> clients = new ArrayList<>();
+        try (var fixture = new StreamFixture(new StreamLimits(4096, 8, 600, 3, 100, maxBufferBytes, 600));
+                var router = fixture.new RawClient()) {
+            router.openSession();
+            for (int count = 0; count < 12; count++) {
+                RawClient client = fixture.new RawClient();
+                clients.add(client);
+                client.openSession();
+                new Thread(() -> sendUntilClosed(client, requests)).start();
+            }
+            // Each client alone may leave 4 MiB unread, which for all would be three times the limit.
+            BufferBudget budget = fixture.server.bufferBudget;
+            waitUntil(() -> budget.getTotalBytes() > maxBufferBytes / 2);
+            for (int count = 0; count < 200; count++) {
+                router.sendHex(VERIFY);
+                assertThat(router.readFrame().body().getByte(8)).as("verdict").isZero();
+                assertThat(budget.getTotalBytes()).isLessThan(maxBufferBytes + (1 << 20));
+            }
+            for (RawClient client : clients) {
+                client.close();
+            }
+            waitUntil(() -> budget.getTotalBytes() < 1 << 17 && fixture.verifiers.get(0).getOpenSessionCount() == 1);
+        }
+    }
+
+    private static void sendUntilClosed(RawClient client, byte[] requests) {
+        assertThatThrownBy(() -> {
+                    while (true) {
+                        client.sendBytes(requests);
+                    }
+                })
+                .isInstanceOf(IOException.class);
+    }
+
+    @Test
+    void closesOnlyTheConnectionWhoseRequestFailedInTheVerifier() throws Exception {
+        try (var fixture = new StreamFixture(StreamLimits.DEFAULT);
+                var failing = fixture.new RawClient();
+                var other = fixture.new RawClient()) {
+            failing.openSession();
+            other.openSession();
+            failing.sendHex(VERIFY.replace("0000fbf5", "%08x".formatted(ScriptedVerifier.FAILING_ASN)));
+            assertClosed(failing);
+            other.sendHex(VERIFY);
+            readText(other, 0x83);
         }
     }
 

@@ -15,10 +15,10 @@ import java.util.stream.IntStream;
 import org.hopproof.gateway.http.ApiClient;
 import org.hopproof.lab.topology.Topology;
 import org.hopproof.lab.topology.UpdatePlan;
+import org.hopproof.lab.workload.LinkTokenSource;
 import org.hopproof.lab.workload.LoadReport;
 import org.hopproof.lab.workload.LoadRun;
 import org.hopproof.lab.workload.ResultInspector;
-import org.hopproof.lab.workload.Workload;
 
 /** One measured interval: some kinds of traffic, offered together. Set the fields, then run it once. */
 final class Phase {
@@ -85,8 +85,9 @@ final class Phase {
                 .mapToDouble(part -> part.startSeconds() + part.durationSeconds())
                 .max()
                 .orElse(0);
-        List<Workload> workloads =
-                traffic.stream().map(session::attachLinkTokens).toList();
+        List<LoadRun> loadRuns = IntStream.range(0, traffic.size())
+                .mapToObj(index -> session.getDriver().prepareRun(session.attachLinkTokens(traffic.get(index)), LinkTokenSource.NONE, inspectors.get(index)))
+                .toList();
         OptionalLong agreedStartNanos = run.reservePhaseStart(durationSeconds);
         if (agreedStartNanos.isPresent()) {
             double leadSeconds = run.parameters.warmUpSeconds + PREPARATION_SECONDS;
@@ -101,9 +102,8 @@ final class Phase {
         run.parameters.progress.accept("Measuring " + name + " for " + Math.round(durationSeconds) + " s");
         ResourceMeter meter = new ResourceMeter(run.createHostClients(), run.processSource);
         long startNanos = awaitStart(agreedStartNanos, meter);
-        List<LoadRun> loadRuns = new ArrayList<>();
         for (int index = 0; index < traffic.size(); index++) {
-            loadRuns.add(session.getDriver().start(workloads.get(index), inspectors.get(index), startNanos));
+            loadRuns.get(index).start(startNanos);
         }
         action.perform(startNanos);
         List<LoadReport> loadReports = new ArrayList<>();

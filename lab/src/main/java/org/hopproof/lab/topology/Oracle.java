@@ -7,6 +7,7 @@ import org.hopproof.core.path.Asn;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.policy.Policy;
+import org.hopproof.core.policy.Relation;
 import org.hopproof.core.verdict.Answer;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;

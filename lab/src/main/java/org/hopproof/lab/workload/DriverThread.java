@@ -1,5 +1,25 @@
 package org.hopproof.lab.workload;
 
+import io.netty.channel.EventLoop;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.hopproof.core.verdict.Result;
+import org.hopproof.gateway.client.ClientProfile;
+import org.hopproof.gateway.client.StreamClient;
+import org.hopproof.gateway.client.StreamListener;
+import org.hopproof.net.Address;
+import org.hopproof.net.Transport;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** One event loop of a {@link LoadDriver}, with its own connection to each host. Every method runs on that loop. */
 final class DriverThread {
     private static final Logger LOG = LoggerFactory.getLogger(DriverThread.class);

@@ -1,5 +1,29 @@
 package org.hopproof.lab.workload;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.hopproof.core.path.Update;
+import org.hopproof.core.verdict.Result;
+import org.hopproof.core.verdict.Verdict;
+import org.hopproof.gateway.client.ClientProfile;
+import org.hopproof.gateway.client.Frames;
+import org.hopproof.gateway.client.ResultCodec;
+import org.hopproof.lab.workload.Workload.Operation;
+import org.hopproof.net.Address;
+import org.hopproof.net.Identity;
+import org.hopproof.net.PinnedTls;
+import org.hopproof.net.Transport;
+
 /**
  * Compiles the load generator's own code before a run, so that its slow start is not counted as the nodes' latency. The
  * updates go to a responder in this process that gives each the same result, and nothing goes to a real node.

@@ -1,5 +1,12 @@
 package org.hopproof.lab.workload;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import org.hopproof.core.path.Update;
+import org.hopproof.gateway.client.UpdateCodec;
 import org.hopproof.lab.workload.Workload.Operation;
 
 /**

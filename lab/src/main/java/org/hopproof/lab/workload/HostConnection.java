@@ -1,5 +1,11 @@
 package org.hopproof.lab.workload;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.hopproof.gateway.client.StreamClient;
+import org.hopproof.gateway.client.StreamSession;
 import org.hopproof.lab.workload.SimulatedRouter.Endpoint;
 
 /** A driver thread's connection to one host, which it opens again after a failure. Runs on that thread. */

@@ -5,10 +5,14 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.hopproof.gateway.client.ClientProfile;
 import org.hopproof.net.Transport;
 
@@ -95,6 +99,13 @@ public final class LoadDriver implements AutoCloseable {
     public LoadRun start(Workload workload, Supplier<? extends ResultInspector> inspectors) {
         LoadRun run = prepareRun(workload, LinkTokenSource.NONE, inspectors);
         run.start(System.nanoTime() + START_DELAY_NANOS);
+        return run;
+    }
+
+    /** Prepares {@code workload}, as it is, and starts it at the {@link System#nanoTime} {@code startNanos}. */
+    public LoadRun start(Workload workload, Supplier<? extends ResultInspector> inspectors, long startNanos) {
+        LoadRun run = prepareRun(workload, LinkTokenSource.NONE, inspectors);
+        run.start(startNanos);
         return run;
     }
 

@@ -1,5 +1,9 @@
 package org.hopproof.lab.workload;
 
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
 /** The results of a run and the misses among them, in intervals of 50 ms of their scheduled time. Not thread-safe. */
 public final class MissTimeline {
     private static final int INTERVAL_MILLIS = 50;

@@ -1,5 +1,12 @@
 package org.hopproof.lab.workload;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.hopproof.core.path.Asn;
+import org.hopproof.core.verdict.Reason;
+import org.hopproof.core.verdict.Result;
+import org.hopproof.core.verdict.Verdict;
+import org.hopproof.gateway.client.StreamSession;
 import org.hopproof.lab.workload.Workload.Operation;
 
 /** One driver thread's share of one run. It sends each update when it is due, whether or not results are coming. */

@@ -1,5 +1,14 @@
 package org.hopproof.lab.workload;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.hopproof.gateway.client.ClientProfile;
+import org.hopproof.gateway.client.StreamListener;
+import org.hopproof.gateway.client.StreamSession;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One network's router, with a session on each of the network's hosts. It keeps to one host until that fails. Runs on
  * its driver thread.

@@ -30,6 +30,11 @@ public interface Verifier {
         return List.of(getEventLoop());
     }
 
+    /** Returns whether this verifier has asked no question since the host started. */
+    default boolean isCold() {
+        return true;
+    }
+
     /** Opens the only session of an unnamed client, on the home event loop. */
     VerifierSession openSession(VerdictListener listener);
 
