@@ -39,7 +39,8 @@ final class FrameBuffer {
         ByteBuf frames = buffer;
         if (frames != null) {
             buffer = null;
-            nextCapacity = Math.max(MIN_CAPACITY, Math.min(MAX_CAPACITY, 2 * Integer.highestOneBit(frames.writerIndex())));
+            nextCapacity =
+                    Math.max(MIN_CAPACITY, Math.min(MAX_CAPACITY, 2 * Integer.highestOneBit(frames.writerIndex())));
             receiver.accept(frames);
         }
     }

@@ -84,7 +84,8 @@ final class ServerConnection extends ByteToMessageDecoder {
         replies = new FrameBuffer(channel.alloc(), flow::sendFrames);
         credentialVersion = authenticator.getCredentialVersion();
         int interval = Frames.HEARTBEAT_INTERVAL_MILLIS;
-        ticker = channel.eventLoop().scheduleWithFixedDelay(this::advanceTick, interval, interval, TimeUnit.MILLISECONDS);
+        ticker = channel.eventLoop()
+                .scheduleWithFixedDelay(this::advanceTick, interval, interval, TimeUnit.MILLISECONDS);
     }
 
     @Override

@@ -89,7 +89,8 @@ final class SessionGroup {
                 int requestId = frames.getInt(body + 4);
                 Result refusal = readUpdate(frames, body + 8, end);
                 if (refusal == null) {
-                    sessions.get(sessionId).verify(requestId, update, UpdateCodec.isEvidenceRequested(frames, body + 8));
+                    sessions.get(sessionId)
+                            .verify(requestId, update, UpdateCodec.isEvidenceRequested(frames, body + 8));
                 } else {
                     writeResult(sessionId, requestId, refusal);
                 }

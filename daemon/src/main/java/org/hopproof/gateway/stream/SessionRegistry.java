@@ -3,13 +3,12 @@ package org.hopproof.gateway.stream;
 import io.netty.channel.EventLoop;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import org.hopproof.node.verifier.Verifier;
 
 /** Counts the sessions of all connections, and decides which are spread over several event loops. Thread-safe. */
 final class SessionRegistry {
     private final int maxSessionCount;
-    private final Map<Verifier, Integer> sessionCounts = new IdentityHashMap<>();
+    private final IdentityHashMap<Verifier, Integer> sessionCounts = new IdentityHashMap<>();
     private int partitionCount;
 
     SessionRegistry(int maxSessionCount) {

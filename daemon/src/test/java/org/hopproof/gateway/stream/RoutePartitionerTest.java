@@ -15,8 +15,8 @@ class RoutePartitionerTest {
     void recoversEveryRouteIdFromItsPartitionAndLocalId(int partitionCount) {
         RoutePartitioner partitioner = new RoutePartitioner(partitionCount);
         LongStream.concat(LongStream.range(-5000, 5000), new Random(1).longs(10_000))
-                .forEach(routeId -> assertThat(
-                                partitioner.toRouteId(partitioner.getPartition(routeId), partitioner.toLocalId(routeId)))
+                .forEach(routeId -> assertThat(partitioner.toRouteId(
+                                partitioner.getPartition(routeId), partitioner.toLocalId(routeId)))
                         .isEqualTo(routeId));
     }
 
@@ -31,7 +31,9 @@ class RoutePartitionerTest {
 
     @Test
     void keepsDenseIdsDense() {
-        assertThat(LongStream.range(0, 64 * 700).map(new RoutePartitioner(7)::toLocalId).max())
+        assertThat(LongStream.range(0, 64 * 700)
+                        .map(new RoutePartitioner(7)::toLocalId)
+                        .max())
                 .hasValue(64 * 100 - 1);
     }
 }

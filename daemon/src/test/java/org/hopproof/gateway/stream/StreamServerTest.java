@@ -213,7 +213,8 @@ class StreamServerTest {
             for (RawClient client : clients) {
                 client.close();
             }
-            waitUntil(() -> budget.getTotalBytes() < 1 << 17 && fixture.verifiers.get(0).getOpenSessionCount() == 1);
+            waitUntil(() ->
+                    budget.getTotalBytes() < 1 << 17 && fixture.verifiers.get(0).getOpenSessionCount() == 1);
         }
     }
 

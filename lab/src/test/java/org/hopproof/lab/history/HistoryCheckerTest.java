@@ -291,6 +291,7 @@ class HistoryCheckerTest {
         Result result = new Result();
         result.reset(hopCount);
         result.verdict = verdict;
+        result.leakProven = verdict == Verdict.INVALID;
         result.reason = reason;
         Arrays.setAll(result.asns, index -> index + 1);
         result.setHop(1, HopType.UP, Answer.NONE, 0, Answer.NOT_PROVIDER, 1);
