@@ -119,7 +119,7 @@ class StreamClientTest implements StreamListener {
                 session.announce(tag, tag % routeCount, createUpdate(1000 + tag));
             }
             session.withdraw(0);
-            session.announce(2 * routeCount, 0, createUpdate(1000 + routeCount));
+            session.announce(2L * routeCount, 0, createUpdate(1000 + routeCount));
         });
         for (int count = 0; count <= 2 * routeCount; count++) {
             assertThat(events.poll(60, TimeUnit.SECONDS).kind()).isEqualTo("result");
