@@ -86,7 +86,11 @@ final class Phase {
                 .max()
                 .orElse(0);
         List<LoadRun> loadRuns = IntStream.range(0, traffic.size())
-                .mapToObj(index -> session.getDriver().prepareRun(session.attachLinkTokens(traffic.get(index)), LinkTokenSource.NONE, inspectors.get(index)))
+                .mapToObj(index -> session.getDriver()
+                        .prepareRun(
+                                session.attachLinkTokens(traffic.get(index)),
+                                LinkTokenSource.NONE,
+                                inspectors.get(index)))
                 .toList();
         OptionalLong agreedStartNanos = run.reservePhaseStart(durationSeconds);
         if (agreedStartNanos.isPresent()) {

@@ -107,7 +107,9 @@ public final class Oracle {
             return "the hops of the result are not those of the path";
         }
         if (hasVerifierHop == (update.role == Role.OBSERVER)) {
-            return hasVerifierHop ? "an observed path has a hop to the verifier" : "the result has no hop to the verifier";
+            return hasVerifierHop
+                    ? "an observed path has a hop to the verifier"
+                    : "the result has no hop to the verifier";
         }
         // Without a citation, the verifier's commitment has no leaf for the neighbor and cannot list it.
         Policy verifierPolicy = null;
@@ -143,7 +145,9 @@ public final class Oracle {
                     true,
                     mayBeProvider(path[hop + 1], result.getReceiverAnswer(hop), result.getReceiverAspaAnswer(hop)));
         }
-        return isAccepted(states, mayDescend) ? "leak_proven is true, but the citations allow a valley-free path" : null;
+        return isAccepted(states, mayDescend)
+                ? "leak_proven is true, but the citations allow a valley-free path"
+                : null;
     }
 
     private boolean mayBeProvider(int asn, Answer committedAnswer, Answer aspaAnswer) {
@@ -231,8 +235,9 @@ public final class Oracle {
         int neighbor = path[hopCount];
         boolean isFromProvider = getTrueAnswer(verifierPolicy, neighbor) == Answer.PROVIDER;
         Verdict verdict = matchHops(hopCount, answers, isFromProvider);
-        boolean isAmbiguous =
-                role == Role.UNSPECIFIED ? !isListed(verifierPolicy, neighbor) : isFromProvider != (role == Role.PROVIDER);
+        boolean isAmbiguous = role == Role.UNSPECIFIED
+                ? !isListed(verifierPolicy, neighbor)
+                : isFromProvider != (role == Role.PROVIDER);
         return isAmbiguous && verdict != matchHops(hopCount, answers, !isFromProvider) ? Verdict.UNKNOWN : verdict;
     }
 

@@ -43,7 +43,9 @@ final class EncodedUpdates {
             Workload workload, LinkTokenSource linkTokens, IntUnaryOperator routerSlotsByAsn, int firstPosition) {
         ByteBuf output = Unpooled.buffer();
         Update update = new Update();
-        for (int position = firstPosition; position < Math.min(indices.length, firstPosition + BLOCK_SIZE); position++) {
+        for (int position = firstPosition;
+                position < Math.min(indices.length, firstPosition + BLOCK_SIZE);
+                position++) {
             int index = indices[position];
             int verifier = workload.getVerifier(index);
             dueNanos[position] = workload.getTimeNanos(index);

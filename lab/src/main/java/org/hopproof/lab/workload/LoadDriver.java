@@ -77,8 +77,8 @@ public final class LoadDriver implements AutoCloseable {
     /** Returns the ASNs of the verifiers that had asked a question before their sessions were opened. */
     public IntStream findWarmVerifiers() {
         return threads.stream()
-                .flatMapToInt(thread -> IntStream.of(
-                        CompletableFuture.supplyAsync(thread::findWarmVerifiers, thread.eventLoop)
+                .flatMapToInt(thread ->
+                        IntStream.of(CompletableFuture.supplyAsync(thread::findWarmVerifiers, thread.eventLoop)
                                 .join()));
     }
 

@@ -112,7 +112,11 @@ public final class Replay {
     }
 
     private static LoadReport sendWorkload(
-            List<ClientProfile> profiles, Workload workload, LinkTokenSource linkTokens, ReplayOutput output, EventPlayer player)
+            List<ClientProfile> profiles,
+            Workload workload,
+            LinkTokenSource linkTokens,
+            ReplayOutput output,
+            EventPlayer player)
             throws InterruptedException {
         try (LoadDriver driver = LoadDriver.connect(profiles, THREAD_COUNT)) {
             long durationNanos = workload.getSize() == 0 ? 0 : workload.getTimeNanos(workload.getSize() - 1);

@@ -76,7 +76,8 @@ final class Sender implements Runnable {
         }
         if (nextPosition < endPosition) {
             long nextNanos = dueNanos[nextPosition];
-            long wakeNanos = nextNanos > elapsedNanos ? Math.max(nextNanos, elapsedNanos + thread.sendIntervalNanos) : 0;
+            long wakeNanos =
+                    nextNanos > elapsedNanos ? Math.max(nextNanos, elapsedNanos + thread.sendIntervalNanos) : 0;
             thread.eventLoop.schedule(this, startNanos + wakeNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
         }
     }
@@ -84,7 +85,8 @@ final class Sender implements Runnable {
     private void sendUpdate(int position) {
         int index = updates.indices[position];
         int routerSlot = updates.routerSlots[position];
-        StreamSession session = routerSlot < 0 ? null : thread.getRouter(routerSlot).selectSession();
+        StreamSession session =
+                routerSlot < 0 ? null : thread.getRouter(routerSlot).selectSession();
         Operation operation = workload.getOperation(index);
         if (operation == Operation.WITHDRAW) {
             if (session != null) {

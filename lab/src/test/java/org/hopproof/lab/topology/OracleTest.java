@@ -99,7 +99,8 @@ class OracleTest {
     @Test
     void confirmsNoPeeringWithoutLinkTokens() {
         Oracle oracle = ORACLE.withoutLinkTokens();
-        assertThat(oracle.getExpectedVerdict(5, Update.of(Role.PROVIDER, 2, 1, 4))).isEqualTo(Verdict.UNKNOWN);
+        assertThat(oracle.getExpectedVerdict(5, Update.of(Role.PROVIDER, 2, 1, 4)))
+                .isEqualTo(Verdict.UNKNOWN);
         assertThat(oracle.getExpectedVerdict(6, Update.of(Role.PEER, 2, 3))).isEqualTo(Verdict.VALID);
         assertThat(oracle.getExpectedVerdict(6, Update.of(Role.PEER, 2, 1, 4))).isEqualTo(Verdict.INVALID);
     }

@@ -122,7 +122,8 @@ class LoadDriverTest {
         ClientProfile down = new ClientProfile(3, address, address, up.hostFingerprint(), "any");
         Workload workload = new TestWorkload(2, Operation.VERIFY);
         Host host = daemon.getHost();
-        try (LoadDriver driver = LoadDriver.connect(List.of(up, down), 1, Duration.ofSeconds(30), LoadDriver.DEFAULT_SEND_INTERVAL)) {
+        try (LoadDriver driver =
+                LoadDriver.connect(List.of(up, down), 1, Duration.ofSeconds(30), LoadDriver.DEFAULT_SEND_INTERVAL)) {
             assertThat(runUntilValid(driver, workload, 1).getCount(Reason.UNREACHABLE))
                     .isEqualTo(1);
             try (StreamServer server = StreamServer.start(
