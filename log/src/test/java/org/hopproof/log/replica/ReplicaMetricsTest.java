@@ -43,6 +43,7 @@ class ReplicaMetricsTest {
             group.readFrom(0);
             assertThat(readMetrics(addresses.get(0)))
                     .contains("hopproof_replica_height 2.0", "hopproof_replica_voters 3.0")
+                    .contains(AlertRulesTest.findInRules("federation-alerts.yml", "(hopproof_replica_\\w+)"))
                     .containsPattern("hopproof_replica_syncs_total\\{result=\"served\"} [1-9]");
             TestGroup.waitUntil(
                     "the leader reaches all followers",

@@ -1,0 +1,43 @@
+# Restart of a log replica with a current disk
+
+**Problem.** After every start a replica had to assume an old disk ([log-recovery.md](log-recovery.md)). With one of three
+replicas down, a restart of a second stopped the log, and 25 s later every verdict in the federation. So did a restart of all five
+with one left down.
+
+**Options.** All keep something outside the data directory that lasts as long as the boot.
+
+1. *A counter of writes, also stored in `raft.wal`.* It changes the file's format, and two copies that have diverged can reach the
+   same count: restore a copy at 5, run to 10, restore the first disk at 10.
+2. *A digest of the file, chained over its records.* No format change, and equal digests mean equal Raft state. Chosen: `DiskMarker`.
+3. *A flag written at a clean stop.* It does not cover SIGKILL or an out-of-memory exit, which are the restarts that nobody plans.
+
+A kill between the fsync and the marker's update would leave the disk one write ahead. So the marker names both outcomes before the
+write and only the new one after it, and nothing is acknowledged in between. That is two unsynced writes of about 100 bytes to tmpfs
+for each fsync; their cost was not measured. During a recovery the first outcome is left out, or an interrupted recovery would vouch
+for the old disk.
+
+**The location is not a setting.** A marker on the disk that gets restored is restored with it, and then vouches for the old copy.
+The first plan took `$RUNTIME_DIRECTORY` under systemd and `/dev/shm` otherwise. Then a stop, a backup, a run from a shell and a
+restore leave the service's marker matching an old disk. Every start now prefers the unit's directory if it exists.
+
+**A consequence found by reading.** A forced recovery relied on every other replica waiting at its start. One with a current disk no
+longer waits, and if its snapshot is ahead of the forced log, Raft cannot replace it. It now recognizes the forced term, deletes its
+marker and exits; its next start takes the old path.
+
+**The search.** `RecoveryModel` visits every schedule of an abstract Raft group, and calls the real `RecoveryRule` at each recovery.
+It checks that a term has one leader, that no acknowledged entry is lost or contradicted, and that no deposed leader can confirm a read.
+
+| Replicas | Highest term | Elections | Restarts | States | Violations |
+|---|---|---|---|---|---|
+| 3 | 3 | 2 | 2 | 2,738,245 | 0; runs as a test |
+| 5 | 2 | 2 | 1 | 3,635,987 | 0; runs as a test |
+| 3 | 3 | 3 | 2 | 6,801,670 | 0 |
+| 3 | 3 | 2 | 3 | 30,314,249 | 0 |
+
+Within the bounds of the first two rows it finds each of seven planted faults: trusting any readable disk, a leader without its
+majority, a majority without its leader, a marker that ignores terms, one that ignores entries, voting in the stored term, and no
+vote fence.
+
+It leaves out changes of membership, snapshots, forced recovery, more than one entry in a term, messages of a sender that has since
+restarted, and old disks that hold a truncated branch. States are compared by a 64-bit hash. The marker and the fence are modelled,
+not run; `RaftFileTest`, `VoteFenceTest` and `RecoveryTest` run them.

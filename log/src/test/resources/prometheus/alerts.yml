@@ -1,0 +1,111 @@
+# Input for "promtool test rules". In each test one instance has the fault, and no other may raise the alert.
+rule_files: [../../../../../packaging/prometheus/alerts.yml]
+evaluation_interval: 30s
+tests:
+  - name: HopproofDown
+    interval: 1m
+    input_series:
+      - {series: 'up{instance="a", job="hopproof"}', values: 1 1 0x5}
+      - {series: 'up{instance="b", job="hopproof"}', values: 1x7}
+      - {series: 'up{instance="c", job="other"}', values: 0x7}
+    alert_rule_test:
+      - {eval_time: 2m30s, alertname: HopproofDown, exp_alerts: []}
+      - eval_time: 3m
+        alertname: HopproofDown
+        exp_alerts:
+          - exp_labels: {instance: a, job: hopproof, severity: critical}
+            exp_annotations:
+              summary: a does not respond
+              description: Its routers accept routes unverified, and other members cannot prove its hops.
+
+  - name: HopproofLogStale
+    interval: 1m
+    input_series:
+      - {series: 'hopproof_log_sync_age_seconds{instance="a"}', values: 1 1 20x5}
+      - {series: 'hopproof_log_sync_age_seconds{instance="b"}', values: 5x7}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: HopproofLogStale, exp_alerts: []}
+      - eval_time: 2m30s
+        alertname: HopproofLogStale
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical}
+            exp_annotations:
+              summary: a cannot sync with the log
+              description: Every verdict is Unknown (stale_log) from 25 s after the last sync. Check the log's replicas.
+
+  - name: HopproofNetworkNotAnswering
+    interval: 1m
+    input_series:
+      - {series: 'hopproof_networks{instance="a", state="moved"}', values: 0 0 1x5}
+      - {series: 'hopproof_networks{instance="b", state="ready"}', values: 1x7}
+    alert_rule_test:
+      - {eval_time: 3m30s, alertname: HopproofNetworkNotAnswering, exp_alerts: []}
+      - eval_time: 4m
+        alertname: HopproofNetworkNotAnswering
+        exp_alerts:
+          - exp_labels: {instance: a, state: moved, severity: critical}
+            exp_annotations:
+              summary: A network on a is in state moved
+              description: It answers no hop question. "hopproof status" gives the remedy.
+
+  - name: HopproofBudgetNearLimit
+    interval: 1m
+    input_series:
+      - {series: 'hopproof_budgets{instance="a", state="near_limit"}', values: 0 0 1x5}
+      - {series: 'hopproof_budgets{instance="b", state="near_limit"}', values: 0x7}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: HopproofBudgetNearLimit, exp_alerts: []}
+      - eval_time: 2m
+        alertname: HopproofBudgetNearLimit
+        exp_alerts:
+          - exp_labels: {instance: a, state: near_limit, severity: warning}
+            exp_annotations:
+              summary: A privacy budget on a is three quarters spent
+              description: Run "hopproof budget show" to see which queriers spent it.
+
+  - name: HopproofBudgetRefusing
+    interval: 1m
+    input_series:
+      - {series: 'hopproof_budgets{instance="a", state="exhausted"}', values: 0 0 1x5}
+      - {series: 'hopproof_budgets{instance="b", state="open"}', values: 1x7}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: HopproofBudgetRefusing, exp_alerts: []}
+      - eval_time: 2m
+        alertname: HopproofBudgetRefusing
+        exp_alerts:
+          - exp_labels: {instance: a, state: exhausted, severity: critical}
+            exp_annotations:
+              summary: A privacy budget on a is in state exhausted
+              description: Questions without a token are refused. Run "hopproof budget show".
+
+  - name: HopproofMissedDeadlines
+    interval: 1m
+    input_series:
+      - {series: 'hopproof_verdict_reasons_total{instance="a", reason="timeout"}', values: 0+20x20}
+      - {series: 'hopproof_verdict_reasons_total{instance="b", reason="timeout"}', values: 0+5x20}
+      - {series: 'hopproof_verdicts_total{instance="a", verdict="valid"}', values: 0+10000x20}
+      - {series: 'hopproof_verdicts_total{instance="b", verdict="valid"}', values: 0+10000x20}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: HopproofMissedDeadlines, exp_alerts: []}
+      - eval_time: 12m
+        alertname: HopproofMissedDeadlines
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations:
+              summary: Over 0.1% of the verdicts on a miss the deadline
+              description: This node is overloaded, or the nodes that it asks are slow.
+
+  - name: HopproofBadProofs
+    interval: 1m
+    input_series:
+      - {series: 'hopproof_failed_questions_total{instance="a", reason="bad_proof"}', values: 0 0 1x5}
+      - {series: 'hopproof_failed_questions_total{instance="b", reason="bad_proof"}', values: 3x7}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: HopproofBadProofs, exp_alerts: []}
+      - eval_time: 2m
+        alertname: HopproofBadProofs
+        exp_alerts:
+          - exp_labels: {instance: a, reason: bad_proof, severity: warning}
+            exp_annotations:
+              summary: a received answers that do not match their commitments
+              description: Another member's node is faulty or dishonest. The affected verdicts are Unknown.

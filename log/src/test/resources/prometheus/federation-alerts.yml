@@ -1,0 +1,83 @@
+# Input for "promtool test rules". In each test one instance has the fault, and no other may raise the alert.
+rule_files: [../../../../../packaging/prometheus/federation-alerts.yml]
+evaluation_interval: 30s
+tests:
+  - name: HopproofReplicaDown
+    interval: 1m
+    input_series:
+      - {series: 'up{instance="a", job="hopproof-log"}', values: 1 1 0x5}
+      - {series: 'up{instance="b", job="hopproof-log"}', values: 1x7}
+      - {series: 'up{instance="c", job="other"}', values: 0x7}
+    alert_rule_test:
+      - {eval_time: 2m30s, alertname: HopproofReplicaDown, exp_alerts: []}
+      - eval_time: 3m
+        alertname: HopproofReplicaDown
+        exp_alerts:
+          - exp_labels: {instance: a, job: hopproof-log, severity: critical}
+            exp_annotations:
+              summary: Log replica a does not respond
+              description: Without a majority of the replicas, every verdict becomes Unknown. Run "hopproof log status".
+
+  - name: HopproofReplicaUnreachable
+    interval: 1m
+    input_series:
+      - {series: 'hopproof_replica_unreachable_followers{instance="a"}', values: 0 0 1x5}
+      - {series: 'hopproof_replica_unreachable_followers{instance="b"}', values: 0x7}
+    alert_rule_test:
+      - {eval_time: 2m30s, alertname: HopproofReplicaUnreachable, exp_alerts: []}
+      - eval_time: 3m
+        alertname: HopproofReplicaUnreachable
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical}
+            exp_annotations:
+              summary: The log's leader a cannot reach 1 of its followers
+              description: Without a majority of the replicas, every verdict becomes Unknown. Run "hopproof log status".
+
+  - name: HopproofReplicaNotServing
+    interval: 1m
+    input_series:
+      - {series: 'hopproof_replica_state{instance="a", state="recovering"}', values: 0 0 1 0x4}
+      - {series: 'hopproof_replica_state{instance="a", state="electing"}', values: 0 0 0 1x4}
+      - {series: 'hopproof_replica_state{instance="b", state="follower"}', values: 1x7}
+    alert_rule_test:
+      - {eval_time: 2m30s, alertname: HopproofReplicaNotServing, exp_alerts: []}
+      - eval_time: 3m
+        alertname: HopproofReplicaNotServing
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical}
+            exp_annotations:
+              summary: Log replica a is recovering or knows no leader
+              description: Run "hopproof log status" to see what it waits for.
+
+  - name: HopproofReplicaHistoryIncomplete
+    interval: 1m
+    input_series:
+      - {series: 'hopproof_replica_height{instance="a"}', values: 10+10x20}
+      - {series: 'hopproof_replica_height{instance="b"}', values: 10+10x20}
+      - {series: 'hopproof_replica_history_height{instance="a"}', values: 5x20}
+      - {series: 'hopproof_replica_history_height{instance="b"}', values: 9+10x20}
+    alert_rule_test:
+      - {eval_time: 14m, alertname: HopproofReplicaHistoryIncomplete, exp_alerts: []}
+      - eval_time: 15m
+        alertname: HopproofReplicaHistoryIncomplete
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations:
+              summary: Log replica a cannot complete its history file
+              description: No reachable replica has the missing blocks, so an export fails. Restore history.log from a backup.
+
+  - name: HopproofRelayDown
+    interval: 1m
+    input_series:
+      - {series: 'up{instance="a", job="hopproof-relay"}', values: 1 1 0x5}
+      - {series: 'up{instance="b", job="hopproof-relay"}', values: 1x7}
+      - {series: 'up{instance="c", job="other"}', values: 0x7}
+    alert_rule_test:
+      - {eval_time: 2m30s, alertname: HopproofRelayDown, exp_alerts: []}
+      - eval_time: 3m
+        alertname: HopproofRelayDown
+        exp_alerts:
+          - exp_labels: {instance: a, job: hopproof-relay, severity: critical}
+            exp_annotations:
+              summary: Relay a does not respond
+              description: Its hosts depend on their other relay. Start it, or run "hopproof federation remove-relay".
