@@ -17,7 +17,11 @@ class AlertRulesTest {
     /** Returns the first group of each match of {@code pattern} in a shipped rule file. */
     static List<String> findInRules(String fileName, String pattern) throws IOException {
         Path file = Path.of(System.getProperty("hopproof.root"), "packaging/prometheus", fileName);
-        return Pattern.compile(pattern).matcher(Files.readString(file)).results().map(match -> match.group(1)).toList();
+        return Pattern.compile(pattern)
+                .matcher(Files.readString(file))
+                .results()
+                .map(match -> match.group(1))
+                .toList();
     }
 
     @ParameterizedTest
@@ -27,7 +31,9 @@ class AlertRulesTest {
         assertThat(Files.readString(cases)).contains(findInRules(fileName, "alert: (\\w+)"));
         assumeTrue(new ProcessBuilder("sh", "-c", "command -v promtool").start().waitFor() == 0, "needs promtool");
 
-        Process promtool = new ProcessBuilder("promtool", "test", "rules", cases.toString()).redirectErrorStream(true).start();
+        Process promtool = new ProcessBuilder("promtool", "test", "rules", cases.toString())
+                .redirectErrorStream(true)
+                .start();
         String output = new String(promtool.getInputStream().readAllBytes(), UTF_8);
 
         assertThat(promtool.waitFor()).as(output).isZero();
