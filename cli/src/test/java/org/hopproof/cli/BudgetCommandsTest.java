@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.gateway.daemon.PrivateFederation;
 import org.hopproof.gateway.http.ApiClient;
@@ -20,6 +21,7 @@ import org.hopproof.net.Environment;
 import org.hopproof.net.Json;
 import org.hopproof.node.budget.BudgetReport;
 import org.hopproof.node.budget.BudgetSettings;
+import org.hopproof.node.budget.BudgetState;
 import org.hopproof.node.budget.LinkTokenList;
 import org.hopproof.node.verifier.VerifierSettings;
 import org.junit.jupiter.api.AfterEach;
@@ -31,6 +33,9 @@ import org.junit.jupiter.api.io.TempDir;
 class BudgetCommandsTest {
     private static final int OWNER = (int) 4_200_000_000L;
 
+    /** Enough members that the owner charges for one of them. */
+    private static final int LAST_MEMBER = 64;
+
     @TempDir
     private Path directory;
 
@@ -39,7 +44,7 @@ class BudgetCommandsTest {
     @BeforeEach
     void startFederation() throws Exception {
         List<Policy> policies = new ArrayList<>(List.of(new Policy(OWNER, new int[] {1}, new int[0], new int[0])));
-        for (int asn = 1; asn <= 5; asn++) {
+        for (int asn = 1; asn <= LAST_MEMBER; asn++) {
             policies.add(new Policy(asn, new int[0], new int[0], new int[] {OWNER}));
         }
         federation = new PrivateFederation(policies, 0, VerifierSettings.DEFAULT, Environment.SYSTEM);
@@ -89,8 +94,14 @@ class BudgetCommandsTest {
 
     @Test
     void showNamesTheQuerierAndResetForgetsIt() throws IOException {
-        verifyPath(2, 3);
-        assertThat(runCommand(0, "budget show")).contains("AS4200000000: open", "AS2 guessed AS3");
+        BudgetState state =
+                federation.getDaemon().getHost().findNode(OWNER).getBudget().getState();
+        int subject = IntStream.rangeClosed(3, LAST_MEMBER)
+                .filter(state::isChargeable)
+                .findFirst()
+                .orElseThrow();
+        verifyPath(2, subject);
+        assertThat(runCommand(0, "budget show")).contains("AS4200000000: open", "4 of 32", "AS2 guessed AS" + subject);
         assertThat(runForReport("budget reset").queriers()).isEmpty();
     }
 
@@ -118,9 +129,11 @@ class BudgetCommandsTest {
     @Test
     void setChangesOnlyTheNamedLimits() throws IOException {
         runCommand(0, "budget set --disclosure-limit 5 --public-threshold 0");
-        assertThat(runForReport("budget set --guess-limit 4").settings()).isEqualTo(new BudgetSettings(4, 8, 0, 5));
+        assertThat(runForReport("budget set --guess-limit 4").settings()).isEqualTo(new BudgetSettings(4, 16, 0, 5));
         assertThat(runForReport("budget set --disclosure-limit none").settings().disclosureLimit())
                 .isNull();
+        assertThat(runForReport("budget set --open-peerings true").settings().openPeerings())
+                .isTrue();
         assertThat(runForReport("budget set --from-config").settings()).isEqualTo(BudgetSettings.DEFAULT);
     }
 

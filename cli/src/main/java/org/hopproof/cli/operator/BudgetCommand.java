@@ -51,7 +51,7 @@ public final class BudgetCommand {
 
     @Command(
             name = "reset",
-            description = "Refills the limits and forgets guesses, disclosures and public links. Blocks stay.")
+            description = "Refills the limits and forgets disclosures and public links. Blocks and paid subjects stay.")
     void resetBudget(@Mixin CommonOptions options) throws IOException {
         sendRequest(options, HttpMethod.POST, "budget/reset", null);
     }
@@ -102,7 +102,7 @@ public final class BudgetCommand {
         BudgetSettings settings = report.settings();
         output.println("Privacy budget of AS" + report.asn() + ": " + describeStatus(report));
         output.printf(
-                "  guesses spent      %d of %d (drawn in secret from guess_limit %d; querier_guess_limit %d)%n",
+                "  guesses spent      %d of %d on this host (each charge counts 4; guess_limit %d, querier_guess_limit %d)%n",
                 report.spentGuessCount(),
                 report.effectiveGuessLimit(),
                 settings.guessLimit(),
@@ -114,6 +114,7 @@ public final class BudgetCommand {
         output.printf(
                 "  public subjects    %d (public_threshold %d)%n",
                 report.publicSubjectCount(), settings.publicThreshold());
+        output.println("  open_peerings      " + settings.openPeerings());
         output.println("  refused questions  " + report.refusedCount() + " since the node started");
         output.println("  blocked queriers   " + formatAsns(report.blockedQueriers()));
         output.println("  settings from      " + (report.hasSettingsOverride() ? "'budget set'" : "the configuration"));
@@ -132,6 +133,7 @@ public final class BudgetCommand {
             case LEDGER_LOST ->
                 "counted as spent, because its ledger is missing or rolled back; run 'hopproof budget reset'";
             case LEDGER_FAILED -> "its ledger cannot be written; check the node's disk";
+            case CHECKPOINT_OVERDUE -> "only questions with a token are answered until the log acknowledges a charge";
         };
     }
 

@@ -11,7 +11,8 @@ public final class BudgetLimitOptions {
     @Option(
             names = "--guess-limit",
             paramLabel = "N",
-            description = "Wrong guesses of all queriers together in 30 days. 0 answers only questions with a token.")
+            description =
+                    "Expected wrong guesses of all queriers together in 30 days. 0 answers only questions with a link token.")
     private @Nullable Integer guessLimit;
 
     @Option(names = "--querier-guess-limit", paramLabel = "N", description = "The same for one querier.")
@@ -29,8 +30,19 @@ public final class BudgetLimitOptions {
             description = "Cap on the providers and peers disclosed, with or without a token.")
     private @Nullable String disclosureLimit;
 
+    @Option(
+            names = "--open-peerings",
+            arity = "1",
+            paramLabel = "true|false",
+            description = "Proves a peering without a link token if the peer sets this too.")
+    private @Nullable Boolean openPeerings;
+
     boolean hasLimit() {
-        return guessLimit != null || querierGuessLimit != null || publicThreshold != null || disclosureLimit != null;
+        return guessLimit != null
+                || querierGuessLimit != null
+                || publicThreshold != null
+                || disclosureLimit != null
+                || openPeerings != null;
     }
 
     public BudgetSettings applyTo(BudgetSettings current) {
@@ -38,7 +50,8 @@ public final class BudgetLimitOptions {
                 Objects.requireNonNullElse(guessLimit, current.guessLimit()),
                 Objects.requireNonNullElse(querierGuessLimit, current.querierGuessLimit()),
                 Objects.requireNonNullElse(publicThreshold, current.publicThreshold()),
-                disclosureLimit == null ? current.disclosureLimit() : parseDisclosureLimit(disclosureLimit));
+                disclosureLimit == null ? current.disclosureLimit() : parseDisclosureLimit(disclosureLimit),
+                Objects.requireNonNullElse(openPeerings, current.openPeerings()));
     }
 
     private static @Nullable Integer parseDisclosureLimit(String text) {

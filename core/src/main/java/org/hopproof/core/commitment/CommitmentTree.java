@@ -6,8 +6,8 @@ import org.hopproof.core.crypto.Sha256;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A dense salted Merkle tree with one leaf for each directory index. It stores the levels above the subtrees of about
- * 250 leaves and recomputes a subtree when an opening needs it. Immutable and thread-safe.
+ * A dense salted Merkle tree with one leaf for each directory index. It stores the levels above subtrees of a chosen
+ * height, which changes no hash, and recomputes a subtree when an opening needs it. Immutable and thread-safe.
  *
  * <p>{@code asnByIndex} maps a directory index to its ASN. Indices are append-only, so any directory with at least
  * {@code leafCount} entries gives the same result.
@@ -20,38 +20,50 @@ public final class CommitmentTree {
         }
     }
 
+    /** 27 leaves: an opening takes 40 hashes, and a tree of 40,000 leaves stores 71 KB. */
+    public static final int SMALL_SUBTREE_HEIGHT = TreeLevels.getHeight(25);
+
+    /** 243 leaves: an opening takes 364 hashes, and a tree of 40,000 leaves stores 8 KB. */
+    public static final int LARGE_SUBTREE_HEIGHT = TreeLevels.getHeight(200);
+
     private final Leaves leaves;
+    private final byte[] peerLocks;
+    private final int subtreeHeight;
+    private final int subtreeCapacity;
     private final int subtreeCount;
     private final int upperHeight;
     private final byte[] upperLevels;
 
-    private CommitmentTree(Leaves leaves) {
+    private CommitmentTree(Leaves leaves, int maxSubtreeHeight) {
         this.leaves = leaves;
-        subtreeCount = (leaves.leafCount() - 1) / SubtreeBuilder.MAX_LEAF_COUNT + 1;
+        peerLocks = SubtreeBuilder.getInstance().computePeerLocks(leaves);
+        subtreeHeight = Math.min(maxSubtreeHeight, TreeLevels.getHeight(leaves.leafCount()));
+        subtreeCapacity = TreeLevels.getCapacity(subtreeHeight);
+        subtreeCount = (leaves.leafCount() - 1) / subtreeCapacity + 1;
         upperHeight = TreeLevels.getHeight(subtreeCount);
         upperLevels = new byte[TreeLevels.getLength(subtreeCount, upperHeight)];
     }
 
     public static CommitmentTree build(Leaves leaves, IntUnaryOperator asnByIndex) {
-        return build(leaves, asnByIndex, new OpeningBuffer(new int[0], new byte[0], 0, 0));
+        return build(leaves, asnByIndex, new OpeningBuffer(new int[0], new byte[0], 0, 0), LARGE_SUBTREE_HEIGHT);
     }
 
-    /** Builds the tree and fills {@code openings}, whose indices must ascend, at no extra hashing cost. */
-    public static CommitmentTree build(Leaves leaves, IntUnaryOperator asnByIndex, OpeningBuffer openings) {
+    /** Builds the tree and fills {@code openings}, whose indices must ascend, at no extra hashing cost. {@code subtreeHeight} is at most {@link #LARGE_SUBTREE_HEIGHT}. */
+    public static CommitmentTree build(
+            Leaves leaves, IntUnaryOperator asnByIndex, OpeningBuffer openings, int subtreeHeight) {
         int[] indices = openings.subjectIndices();
         Leaves.checkIndices("subjectIndices", indices, leaves.leafCount());
-        CommitmentTree tree = new CommitmentTree(leaves);
+        CommitmentTree tree = new CommitmentTree(leaves, subtreeHeight);
         SubtreeBuilder builder = SubtreeBuilder.getInstance();
         int next = 0;
         for (int subtree = 0; subtree < tree.subtreeCount; subtree++) {
-            builder.buildSubtree(leaves, asnByIndex, subtree);
+            builder.buildSubtree(leaves, tree.peerLocks, asnByIndex, tree.subtreeHeight, subtree);
             builder.copyRoot(tree.upperLevels, subtree * Sha256.LENGTH);
-            for (; next < indices.length && indices[next] / SubtreeBuilder.MAX_LEAF_COUNT == subtree; next++) {
+            for (; next < indices.length && indices[next] / tree.subtreeCapacity == subtree; next++) {
                 builder.writeLowerOpening(indices[next], openings.bytes(), openings.getOffset(next));
             }
         }
-        builder.hashLevels(
-                leaves.seed(), tree.upperLevels, tree.subtreeCount, SubtreeBuilder.MAX_HEIGHT, tree.upperHeight);
+        builder.hashLevels(leaves.seed(), tree.upperLevels, tree.subtreeCount, tree.subtreeHeight, tree.upperHeight);
         for (int i = 0; i < indices.length; i++) {
             tree.writeUpperOpening(indices[i], openings.bytes(), openings.getOffset(i));
         }
@@ -66,7 +78,7 @@ public final class CommitmentTree {
         return Arrays.copyOfRange(upperLevels, upperLevels.length - Sha256.LENGTH, upperLevels.length);
     }
 
-    /** Recomputes the subtree of {@code subjectIndex} (about 500 hashes) and returns the opening. */
+    /** Recomputes the subtree of {@code subjectIndex}, in the same time for every relation, and returns the opening. */
     public byte[] createOpening(int subjectIndex, IntUnaryOperator asnByIndex) {
         if (subjectIndex < 0 || subjectIndex >= leaves.leafCount()) {
             throw new IllegalArgumentException(
@@ -74,7 +86,7 @@ public final class CommitmentTree {
         }
         byte[] opening = new byte[OpeningVerifier.getOpeningLength(leaves.leafCount())];
         SubtreeBuilder builder = SubtreeBuilder.getInstance();
-        builder.buildSubtree(leaves, asnByIndex, subjectIndex / SubtreeBuilder.MAX_LEAF_COUNT);
+        builder.buildSubtree(leaves, peerLocks, asnByIndex, subtreeHeight, subjectIndex / subtreeCapacity);
         builder.writeLowerOpening(subjectIndex, opening, 0);
         writeUpperOpening(subjectIndex, opening, 0);
         return opening;
@@ -97,8 +109,8 @@ public final class CommitmentTree {
                 upperLevels,
                 subtreeCount,
                 upperHeight,
-                subjectIndex / SubtreeBuilder.MAX_LEAF_COUNT,
+                subjectIndex / subtreeCapacity,
                 output,
-                offset + TreeHasher.SIBLINGS_OFFSET + SubtreeBuilder.getHeight(leaves) * TreeLevels.SIBLINGS_LENGTH);
+                offset + TreeHasher.SIBLINGS_OFFSET + subtreeHeight * TreeLevels.SIBLINGS_LENGTH);
     }
 }

@@ -1,16 +1,13 @@
 package org.hopproof.core.commitment;
 
-import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
+import org.hopproof.core.crypto.ConstantTime;
 import org.hopproof.core.crypto.KeyStream;
 import org.hopproof.core.crypto.Sha256;
 
 /** Hashes one subtree at a time in scratch buffers that fit the L1 cache. Each thread has its own instance. */
 final class SubtreeBuilder {
-    /** The height of the smallest full subtree with at least 200 leaves: 5 for a ternary tree. */
-    static final int MAX_HEIGHT = TreeLevels.getHeight(200);
-
-    static final int MAX_LEAF_COUNT = (int) Math.pow(TreeLevels.ARITY, MAX_HEIGHT);
+    private static final int MAX_LEAF_COUNT = TreeLevels.getCapacity(CommitmentTree.LARGE_SUBTREE_HEIGHT);
 
     private static final long LEAF_DOMAIN = 0;
     private static final long PADDING_DOMAIN = 1;
@@ -25,7 +22,8 @@ final class SubtreeBuilder {
     private final byte[] secrets = new byte[MAX_LEAF_COUNT * TreeHasher.LEAF_SECRET_LENGTH];
     private final KeyStream keyStream = new KeyStream(secrets.length);
     private final byte[] providerBits = new byte[MAX_LEAF_COUNT];
-    private final byte[] levels = new byte[TreeLevels.getLength(MAX_LEAF_COUNT, MAX_HEIGHT)];
+    private final byte[] levels = new byte[TreeLevels.getLength(MAX_LEAF_COUNT, CommitmentTree.LARGE_SUBTREE_HEIGHT)];
+    private int firstIndex;
     private int leafCount;
     private int height;
 
@@ -35,15 +33,23 @@ final class SubtreeBuilder {
         return INSTANCE.get();
     }
 
-    static int getHeight(Leaves leaves) {
-        return Math.min(MAX_HEIGHT, TreeLevels.getHeight(leaves.leafCount()));
+    /** Returns the lock of each peer, followed by one unused lock. */
+    byte[] computePeerLocks(Leaves leaves) {
+        int[] peers = leaves.peerIndices();
+        byte[] locks = new byte[(peers.length + 1) * TreeHasher.LOCK_LENGTH];
+        for (int i = 0; i < peers.length; i++) {
+            hasher.hashPeerKey(readPeerKey(leaves.seed(), peers[i]), 0, locks, i * TreeHasher.LOCK_LENGTH);
+        }
+        return locks;
     }
 
-    /** Replaces the scratch buffers' content with the subtree at {@code subtreeIndex}. */
-    void buildSubtree(Leaves leaves, IntUnaryOperator asnByIndex, int subtreeIndex) {
-        int firstIndex = subtreeIndex * MAX_LEAF_COUNT;
-        leafCount = Math.min(MAX_LEAF_COUNT, leaves.leafCount() - firstIndex);
-        height = getHeight(leaves);
+    /** Replaces the scratch buffers' content with the subtree of {@code subtreeHeight} at {@code subtreeIndex}. */
+    void buildSubtree(
+            Leaves leaves, byte[] peerLocks, IntUnaryOperator asnByIndex, int subtreeHeight, int subtreeIndex) {
+        int capacity = TreeLevels.getCapacity(subtreeHeight);
+        firstIndex = subtreeIndex * capacity;
+        leafCount = Math.min(capacity, leaves.leafCount() - firstIndex);
+        height = subtreeHeight;
         keyStream.readBytes(
                 leaves.seed(),
                 LEAF_DOMAIN,
@@ -51,7 +57,7 @@ final class SubtreeBuilder {
                 secrets,
                 0,
                 leafCount * TreeHasher.LEAF_SECRET_LENGTH);
-        applyPolicy(leaves, firstIndex);
+        applyPolicy(leaves, peerLocks);
         hasher.selectTree(leaves.network(), leaves.epoch());
         for (int i = 0; i < leafCount; i++) {
             hasher.hashLeaf(
@@ -65,24 +71,27 @@ final class SubtreeBuilder {
         hashLevels(leaves.seed(), levels, leafCount, 0, height);
     }
 
-    /** Sets the provider bits, and replaces each peer's key in the keystream with its lock. */
-    private void applyPolicy(Leaves leaves, int firstIndex) {
-        int endIndex = firstIndex + leafCount;
-        Arrays.fill(providerBits, (byte) 0);
-        int[] providers = leaves.providerIndices();
-        for (int i = findLowerBound(providers, firstIndex); i < providers.length && providers[i] < endIndex; i++) {
-            providerBits[providers[i] - firstIndex] = 1;
+    /**
+     * Sets the provider bits, and replaces each peer's key in the keystream with its lock. Every leaf costs the same, so
+     * that the time of an opening does not count the neighbors in its subtree.
+     */
+    private void applyPolicy(Leaves leaves, byte[] peerLocks) {
+        int providerPosition = ConstantTime.findLowerBound(leaves.providerIndices(), firstIndex);
+        int peerPosition = ConstantTime.findLowerBound(leaves.peerIndices(), firstIndex);
+        for (int i = 0; i < leafCount; i++) {
+            int providerMask = ConstantTime.getMatchMask(leaves.providerIndices(), providerPosition, firstIndex + i);
+            int peerMask = ConstantTime.getMatchMask(leaves.peerIndices(), peerPosition, firstIndex + i);
+            providerBits[i] = (byte) -providerMask;
+            ConstantTime.copyMasked(
+                    peerMask,
+                    peerLocks,
+                    peerPosition * TreeHasher.LOCK_LENGTH,
+                    secrets,
+                    i * TreeHasher.LEAF_SECRET_LENGTH + TreeHasher.SALT_LENGTH,
+                    TreeHasher.LOCK_LENGTH);
+            providerPosition -= providerMask;
+            peerPosition -= peerMask;
         }
-        int[] peers = leaves.peerIndices();
-        for (int i = findLowerBound(peers, firstIndex); i < peers.length && peers[i] < endIndex; i++) {
-            int lockOffset = (peers[i] - firstIndex) * TreeHasher.LEAF_SECRET_LENGTH + TreeHasher.SALT_LENGTH;
-            hasher.hashPeerKey(secrets, lockOffset, secrets, lockOffset);
-        }
-    }
-
-    private static int findLowerBound(int[] sorted, int value) {
-        int position = Arrays.binarySearch(sorted, value);
-        return position >= 0 ? position : ~position;
     }
 
     /** Fills the {@code levelCount} levels above the first {@code nodeCount} nodes, which are at {@code firstLevel}. */
@@ -112,7 +121,7 @@ final class SubtreeBuilder {
 
     /** Writes the part of an opening that lies in the current subtree. */
     void writeLowerOpening(int subjectIndex, byte[] output, int offset) {
-        int position = subjectIndex % MAX_LEAF_COUNT;
+        int position = subjectIndex - firstIndex;
         output[offset] = providerBits[position];
         System.arraycopy(
                 secrets,

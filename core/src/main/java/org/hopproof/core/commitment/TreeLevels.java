@@ -30,6 +30,11 @@ final class TreeLevels {
         return height;
     }
 
+    /** Returns the number of leaves below a node at {@code height}. */
+    static int getCapacity(int height) {
+        return height == 0 ? 1 : ARITY * getCapacity(height - 1);
+    }
+
     static int getParentCount(int nodeCount) {
         return (nodeCount + ARITY - 1) / ARITY;
     }

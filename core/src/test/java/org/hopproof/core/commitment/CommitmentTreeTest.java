@@ -49,7 +49,10 @@ class CommitmentTreeTest {
         int[] indices = IntStream.range(0, leaves.leafCount()).toArray();
         byte[] bytes = new byte[indices.length * length];
         CommitmentTree.build(
-                leaves, CommitmentTreeTest::getAsn, new CommitmentTree.OpeningBuffer(indices, bytes, 0, length));
+                leaves,
+                CommitmentTreeTest::getAsn,
+                new CommitmentTree.OpeningBuffer(indices, bytes, 0, length),
+                CommitmentTree.SMALL_SUBTREE_HEIGHT);
         return IntStream.of(indices)
                 .mapToObj(i -> Arrays.copyOfRange(bytes, i * length, (i + 1) * length))
                 .toList();

@@ -389,11 +389,12 @@ components:
         querier_guess_limit: {type: integer, minimum: 1}
         public_threshold: {type: integer, minimum: 0}
         disclosure_limit: {type: integer, nullable: true}
+        open_peerings: {type: boolean}
     Budget:
       type: object
       properties:
         asn: {$ref: "#/components/schemas/Asn"}
-        status: {type: string, enum: [open, near_limit, exhausted, tokens_only, ledger_lost, ledger_failed]}
+        status: {type: string, enum: [open, near_limit, exhausted, tokens_only, ledger_lost, ledger_failed, checkpoint_overdue]}
         settings: {$ref: "#/components/schemas/BudgetSettings"}
         has_settings_override: {type: boolean}
         spent_guess_count: {type: integer}

@@ -34,11 +34,11 @@ public final class CollusionBench {
     private record Setting(String name, BudgetSettings limits) {}
 
     private static final Setting CONTROL =
-            new Setting("per_querier_only", BudgetSettings.of(BudgetSettings.MAX_LIMIT, null, null, null));
+            new Setting("per_querier_only", BudgetSettings.of(BudgetSettings.MAX_LIMIT, null, null, null, null));
     private static final List<Setting> SETTINGS = List.of(
             new Setting("default", BudgetSettings.DEFAULT),
-            new Setting("tokens_only", BudgetSettings.of(0, null, null, null)),
-            new Setting("hard_cap", BudgetSettings.of(null, null, null, HARD_CAP)),
+            new Setting("tokens_only", BudgetSettings.of(0, null, null, null, null)),
+            new Setting("hard_cap", BudgetSettings.of(null, null, null, HARD_CAP, null)),
             CONTROL);
 
     private final Testbed testbed;

@@ -12,20 +12,15 @@ import java.util.function.IntPredicate;
  */
 final class AsnSet {
     private static final int[] EMPTY_TABLE = {0};
+    private static final int[] NO_ASNS = {};
     private static final float LOAD_FACTOR = 0.7f;
 
     private volatile int[] table = EMPTY_TABLE;
     private int size;
 
     boolean contains(int asn) {
-        return findSlot(asn) >= 0;
-    }
-
-    /** Returns the slot of {@code asn}, or -1. Slots are below {@link #getSlotCount}, and stable between changes. */
-    int findSlot(int asn) {
         int[] current = table;
-        int slot = probeTable(current, asn);
-        return asn != 0 && current[slot] == asn ? slot : -1;
+        return asn != 0 && current[probeTable(current, asn)] == asn;
     }
 
     /** Returns the slot that holds {@code asn}, or the empty one where it belongs. */
@@ -36,10 +31,6 @@ final class AsnSet {
             slot = (slot + 1) & mask;
         }
         return slot;
-    }
-
-    int getSlotCount() {
-        return table.length;
     }
 
     int getSize() {
@@ -78,6 +69,8 @@ final class AsnSet {
 
     /** Returns the elements in no particular order. */
     int[] toArray() {
-        return Arrays.stream(table).filter(asn -> asn != 0).toArray();
+        return table == EMPTY_TABLE
+                ? NO_ASNS
+                : Arrays.stream(table).filter(asn -> asn != 0).toArray();
     }
 }

@@ -1,126 +1,122 @@
 package org.hopproof.node.budget;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 import org.hopproof.core.BadInputException;
+import org.hopproof.core.commitment.PeerClaims.Release;
 import org.hopproof.core.policy.Policy;
-import org.hopproof.core.policy.Relation;
 import org.hopproof.node.budget.LedgerEntry.EntryType;
-import org.hopproof.node.transport.AnswerWriter;
 import org.hopproof.node.transport.Question;
 import org.hopproof.node.transport.Refusal;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One network's privacy budget, shared by all queriers. Thread-safe; no method blocks on I/O, and each future
- * completes once its change is durable.
+ * One network's privacy budget on one of its hosts, shared by all queriers. Thread-safe; no method blocks on I/O, and
+ * each future completes once its change is durable.
  *
- * <p>Whether a question is refused depends on its querier, its tokens, the public subjects and what is spent, and
- * never on the subject's relation. A {@code not_provider} answer to a question without a token waits for the ledger's
- * next commit whether or not it was charged, so its latency does not tell a neighbor from any other network.
+ * <p>Whether a question is refused depends on its querier, its tokens, the public subjects and what is spent, and never
+ * on the subject's relation. Whether it is charged can be observed, but three quarters of the non-neighbors are as free
+ * as a neighbor, so a free question raises the odds of a link by at most 4/3 at each of its ends.
  */
 public final class Budget {
     public static final Duration DEFAULT_OVERLAP = Duration.ofDays(7);
     public static final Duration MAX_OVERLAP = Duration.ofDays(365);
 
+    private static final int MAX_BLOCKED_COUNT = 100_000;
+
     private final int asn;
     private final BudgetGroup group;
-    private final Ledger ledger;
     private final Limiter limiter;
     private final BudgetSettings configuredSettings;
     private final LongAdder refusedCount = new LongAdder();
 
-    Budget(BudgetSpec spec, Account account, BudgetGroup group, Ledger ledger) {
+    /** The stored state, with the blocks that are not yet migrated. */
+    private volatile BudgetState state;
+
+    private volatile BudgetSettings settings;
+    private CompletableFuture<?> blockMigration = CompletableFuture.completedFuture(null);
+
+    Budget(BudgetSpec spec, Limiter limiter, BudgetGroup group) {
         this.group = group;
-        this.ledger = ledger;
+        this.limiter = limiter;
         asn = spec.asn();
         configuredSettings = spec.settings();
-        limiter = new Limiter(account, ledger, selectSettings(spec.state()), spec.state());
-    }
-
-    private BudgetSettings selectSettings(BudgetState state) {
-        return state.settingsOverride == null ? configuredSettings : state.settingsOverride;
+        settings = configuredSettings;
+        state = spec.state();
+        setState(spec.state());
     }
 
     /**
-     * Decides a question, on the event loop of {@code writer}. Unless the question is a guess or a {@code
-     * disclosure_limit} is set, this takes no lock.
+     * Decides a question into {@code admission}. It takes no lock unless the question is charged or a {@code
+     * disclosure_limit} is set.
      *
-     * @param relations gives a subject's relation in the commitment that will answer. It is not called when a guess
-     *     limit refuses the question, because unlimited refusals would let a querier measure the lookup's duration
-     * @return where to write the answer before the next call, or null if a refusal was written
+     * @param policy the policy of the commitment that will answer
+     * @param isOverloaded whether to refuse, before any charge, a question without a link token
      */
-    public @Nullable Admission admit(Question question, IntFunction<Relation> relations, AnswerWriter writer) {
-        if (limiter.isBlocked(question.querier)) {
-            return refuse(question, writer, Refusal.BUDGET_EXCEEDED);
+    public void admit(Question question, Policy policy, boolean isOverloaded, Admission admission) {
+        admission.clear();
+        decideQuestion(question, policy, isOverloaded, admission);
+        if (admission.refusal != null) {
+            refusedCount.increment();
         }
-        Admission admission = group.getAdmission();
+    }
+
+    private void decideQuestion(Question question, Policy policy, boolean isOverloaded, Admission admission) {
+        BudgetState state = this.state;
+        BudgetSettings settings = this.settings;
+        if (Arrays.binarySearch(state.blockedQueriers, question.querier) >= 0) {
+            admission.refusal = Refusal.BUDGET_EXCEEDED;
+            return;
+        }
         Tokens tokens = admission.tokens;
-        BudgetSettings settings = limiter.getSettings();
-        BudgetState state = limiter.getState();
-        long nowMillis = ledger.getTimeMillis();
+        long nowMillis = group.getCoarseWallMillis();
         boolean hasLinkToken = hasLinkToken(tokens, state, question);
         boolean usesAnswerToken = !hasLinkToken && hasAnswerToken(tokens, state, question, nowMillis);
-        if (question.requiresToken && !hasLinkToken && !usesAnswerToken) {
-            return refuse(question, writer, Refusal.BUDGET_EXCEEDED);
-        }
-        boolean isExempt = hasLinkToken
-                || usesAnswerToken
-                || (settings.guessLimit() > 0 && settings.publicThreshold() > 0 && limiter.isPublic(question.subject));
-        admission.hasLinkToken = hasLinkToken || (usesAnswerToken && Tokens.inheritsLinkToken(question.answerToken));
-        boolean isCapped = settings.disclosureLimit() != null;
-        if (!isExempt || isCapped) {
-            Refusal refusal = chargeQuestion(question, relations, isExempt, settings, admission);
-            if (refusal != null) {
-                return refuse(question, writer, refusal);
+        boolean provesLink = hasLinkToken || (usesAnswerToken && Tokens.inheritsLinkToken(question.answerToken));
+        if (!provesLink) {
+            if (settings.guessLimit() == 0 || (question.requiresToken && !usesAnswerToken)) {
+                admission.refusal = Refusal.BUDGET_EXCEEDED;
+            } else if (isOverloaded) {
+                admission.refusal = Refusal.OVERLOADED;
+            } else if (!usesAnswerToken && !(settings.publicThreshold() > 0 && limiter.isPublic(question.subject))) {
+                chargeQuestion(question, state, settings.publicThreshold(), admission);
             }
         }
-        // Renewing a token for neighbors alone would identify them, and renewing it for all would extend a guess
-        // forever. So only a provider's token renews itself; that answer identifies the subject anyway.
-        boolean isProvider = relations.apply(question.subject) == Relation.PROVIDER;
-        long answerToken = usesAnswerToken && !isProvider
-                ? question.answerToken
-                : tokens.createAnswerToken(state.tokenKey, question, admission.hasLinkToken, nowMillis);
-        return admission.prepare(writer, question.id, answerToken, isCapped || (!isExempt && !isProvider));
-    }
-
-    private @Nullable Refusal chargeQuestion(
-            Question question,
-            IntFunction<Relation> relations,
-            boolean isExempt,
-            BudgetSettings settings,
-            Admission admission) {
-        if (!isExempt && !limiter.isOpen(question.querier)) {
-            return Refusal.BUDGET_EXCEEDED;
-        }
-        if (!ledger.isWritable()) {
-            return Refusal.UNAVAILABLE;
-        }
-        if (admission.isFull()) {
-            return Refusal.OVERLOADED;
-        }
-        admission.markArrival();
         Integer disclosureLimit = settings.disclosureLimit();
-        boolean isAdmitted = disclosureLimit == null
-                ? limiter.chargeQuestion(question.querier, question.subject, admission.hash)
-                : limiter.chargeCappedQuestion(
-                        question.querier,
-                        question.subject,
-                        isExempt,
-                        isCommitted(relations.apply(question.subject)),
-                        disclosureLimit,
-                        admission.hash);
-        return isAdmitted ? null : Refusal.BUDGET_EXCEEDED;
+        if (disclosureLimit != null && admission.isAdmitted()) {
+            boolean isDisclosure =
+                    isListed(policy.providers(), question) || (provesLink && isListed(policy.peers(), question));
+            limiter.countDisclosure(question.subject, isDisclosure, disclosureLimit, admission);
+        }
+        if (admission.isAdmitted()) {
+            admission.release = provesLink ? Release.SEED : settings.openPeerings() ? Release.SHARE : Release.NONE;
+            // Renewing a token for neighbors alone would identify them, and renewing it for all would extend a guess
+            // forever. So only a provider's token renews itself; that answer identifies the subject anyway.
+            admission.answerToken = usesAnswerToken && !isListed(policy.providers(), question)
+                    ? question.answerToken
+                    : tokens.createAnswerToken(state.tokenKey, question, provesLink, nowMillis);
+        }
     }
 
-    private static boolean isCommitted(Relation relation) {
-        return relation == Relation.PROVIDER || relation == Relation.PEER;
+    private static boolean isListed(int[] sortedAsns, Question question) {
+        return Arrays.binarySearch(sortedAsns, question.subject) >= 0;
+    }
+
+    private void chargeQuestion(Question question, BudgetState state, int publicThreshold, Admission admission) {
+        long subjectHash = state.hashSubject(admission.hash, question.subject);
+        limiter.chargeQuestion(question.querier, question.subject, subjectHash, admission);
+        if (publicThreshold > 0
+                && admission.isAdmitted()
+                && admission.checkpoint == null
+                && group.getQuerierCounters()
+                        .addQuerier(subjectHash ^ state.resetMillis, question.querier, publicThreshold)) {
+            limiter.recordEntry(
+                    EntryType.PUBLIC, question.subject, 0, group.getLedger().getTimeMillis());
+        }
     }
 
     private boolean hasLinkToken(Tokens tokens, BudgetState state, Question question) {
@@ -139,31 +135,47 @@ public final class Budget {
         return state.overlapEndMillis != 0 && group.getWallMillis() < state.overlapEndMillis;
     }
 
-    private @Nullable Admission refuse(Question question, AnswerWriter writer, Refusal refusal) {
-        refusedCount.increment();
-        writer.writeRefusal(question.id, refusal);
-        return null;
+    /** Sets the neighbors. One that {@code policy} no longer lists stays free for good. */
+    public void setPolicy(Policy policy) {
+        if (limiter.setNeighbors(policy.getNeighbors())) {
+            group.getLedger().commit();
+        }
     }
 
-    /** Sets the neighbors. One that {@code policy} no longer lists costs no budget for another window. */
-    public void setPolicy(Policy policy) {
-        limiter.setNeighbors(policy.getNeighbors());
+    /** Makes this host pay out the share of slot {@code hostSlot} among {@code hostCount} hosts of the network. */
+    public void setShare(int hostSlot, int hostCount) {
+        if (hostSlot < 0 || hostSlot >= hostCount) {
+            throw new IllegalArgumentException("hostSlot " + hostSlot + " is outside hostCount " + hostCount);
+        }
+        limiter.setShare(hostSlot, hostCount);
+    }
+
+    /** Adopts a state that is durable in the network's store. */
+    public synchronized void setState(BudgetState newState) {
+        settings = newState.settingsOverride == null ? configuredSettings : newState.settingsOverride;
+        int[] unmigratedBlocks = limiter.getUnmigratedBlocks();
+        state = unmigratedBlocks.length == 0 ? newState : newState.withBlocks(true, unmigratedBlocks);
+        limiter.configure(settings, newState.resetMillis);
+    }
+
+    public BudgetState getState() {
+        return state;
     }
 
     public BudgetReport createReport() {
-        return limiter.createReport(refusedCount.sum());
+        return limiter.createReport(state, refusedCount.sum());
     }
 
     /** Returns the current link token for {@code neighbor}, or 0 if the policy does not list it. */
     public long findLinkToken(int neighbor) {
-        return IntStream.of(limiter.getNeighbors()).anyMatch(asn -> asn == neighbor)
-                ? limiter.getState().createLinkTokens(asn, new int[] {neighbor})[0]
-                : 0;
+        return Arrays.binarySearch(limiter.getNeighbors(), neighbor) < 0
+                ? 0
+                : state.createLinkTokens(asn, new int[] {neighbor})[0];
     }
 
     /** Returns the current link token of each neighbor. */
     public LinkTokenList exportLinkTokens() {
-        BudgetState state = limiter.getState();
+        BudgetState state = this.state;
         int[] neighbors = limiter.getNeighbors();
         return LinkTokenList.of(
                 asn,
@@ -172,10 +184,10 @@ public final class Budget {
                 isInOverlap(state) ? state.overlapEndMillis : 0);
     }
 
-    /** Refills the limits and forgets guesses, disclosures and public subjects. Blocks and tokens stay. */
+    /** Refills the limits on every host, and forgets disclosures and public subjects. Free subjects and blocks stay. */
     public CompletableFuture<?> reset() {
-        limiter.reset();
-        return ledger.commit(System.nanoTime());
+        return updateState(stored -> stored.withReset(Math.max(group.getWallMillis(), limiter.getMinResetMillis())))
+                .thenCompose(ignored -> group.getLedger().commit());
     }
 
     /** Refuses every question of {@code querier}, with or without a token, or ends that. */
@@ -183,13 +195,37 @@ public final class Budget {
         if (querier == 0) {
             throw new BadInputException("querier AS0 is not a network");
         }
-        limiter.recordEntry(isBlocked ? EntryType.BLOCK : EntryType.UNBLOCK, 0, querier, 0);
-        return ledger.commit(System.nanoTime());
+        if (isBlocked && state.blockedQueriers.length >= MAX_BLOCKED_COUNT) {
+            throw new BadInputException("the limit of " + MAX_BLOCKED_COUNT + " blocked queriers is reached");
+        }
+        return migrateBlocks().thenCompose(ignored -> updateState(stored -> stored.withBlocks(isBlocked, querier)));
+    }
+
+    /** Moves the blocks of a version 1 ledger into the state, where every host of the network gets them. */
+    synchronized CompletableFuture<?> migrateBlocks() {
+        int[] queriers = limiter.getUnmigratedBlocks();
+        if (queriers.length > 0 && blockMigration.isDone()) {
+            blockMigration = updateState(stored -> stored.withBlocks(true, queriers))
+                    .thenCompose(ignored -> {
+                        Arrays.stream(queriers)
+                                .forEach(querier -> limiter.recordEntry(EntryType.UNBLOCK, 0, querier, 0));
+                        return group.getLedger().commit();
+                    });
+        }
+        return queriers.length > 0 || !blockMigration.isDone()
+                ? blockMigration
+                : CompletableFuture.completedFuture(null);
+    }
+
+    /** Adopts a current snapshot if the account is lost, and then any reset that the snapshot has not seen. */
+    synchronized void restoreAccount(List<LedgerEntry> snapshot) {
+        limiter.restoreAccount(snapshot);
+        setState(state);
     }
 
     /** Overrides the configured settings; null returns to them. */
     public CompletableFuture<?> setSettings(@Nullable BudgetSettings settings) {
-        return updateState(state -> state.withSettings(settings));
+        return updateState(stored -> stored.withSettings(settings));
     }
 
     /** Draws a new token key. Tokens under the key it replaces work for {@code overlap}; older ones end now. */
@@ -199,19 +235,11 @@ public final class Budget {
                     + MAX_OVERLAP.toDays() + " days");
         }
         return updateState(
-                state -> state.rotateTokenKey(overlap.isZero() ? 0 : group.getWallMillis() + overlap.toMillis()));
+                stored -> stored.rotateTokenKey(overlap.isZero() ? 0 : group.getWallMillis() + overlap.toMillis()));
     }
 
     private CompletableFuture<?> updateState(UnaryOperator<BudgetState> update) {
-        return group.runMaintenance(() -> {
-            BudgetState state = update.apply(limiter.getState());
-            try {
-                group.saveState(asn, state);
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-            limiter.configure(selectSettings(state), state);
-        });
+        return group.getStore().updateState(asn, update);
     }
 
     Limiter getLimiter() {

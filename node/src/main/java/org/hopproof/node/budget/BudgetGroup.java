@@ -1,7 +1,6 @@
 package org.hopproof.node.budget;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.netty.util.concurrent.FastThreadLocal;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.Closeable;
@@ -16,9 +15,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.function.LongFunction;
+import java.util.stream.Collectors;
 import org.hopproof.core.path.Asn;
 import org.hopproof.log.client.LogMirror;
+import org.hopproof.log.directory.Commands;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.net.Clock;
@@ -45,17 +49,31 @@ public final class BudgetGroup implements Closeable {
     private final Int2ObjectMap<Budget> budgets = new Int2ObjectOpenHashMap<>();
     private final ScheduledExecutorService maintenance =
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("budget-maintenance", true));
-    private final FastThreadLocal<Admission> admissions = new FastThreadLocal<>() {
-        @Override
-        protected Admission initialValue() {
-            return new Admission(ledger);
-        }
-    };
+    private final LedgerCheckpointer checkpointer;
+    private final QuerierCounters querierCounters;
 
-    private BudgetGroup(LedgerFiles files, Clock clock, long timeMillis, long checkpoint, BudgetStateStore store) {
+    /** The checkpoint that the log held for this host when the ledger was opened. */
+    private final long loggedCheckpoint;
+
+    private long countersClearedMillis;
+    private volatile long coarseWallMillis;
+
+    private BudgetGroup(
+            LedgerFiles files,
+            Clock clock,
+            Content content,
+            long loggedCheckpoint,
+            int networkCount,
+            BudgetStateStore store) {
         this.clock = clock;
         this.store = store;
-        ledger = new Ledger(files, clock, timeMillis, checkpoint, this::createSnapshotEntries);
+        this.loggedCheckpoint = loggedCheckpoint;
+        long checkpoint = Math.max(content.checkpoint(), loggedCheckpoint);
+        ledger = new Ledger(files, clock, content.timeMillis(), checkpoint, () -> createSnapshotEntries(asn -> true));
+        checkpointer = new LedgerCheckpointer(ledger, maintenance);
+        querierCounters = new QuerierCounters(networkCount);
+        countersClearedMillis = content.timeMillis();
+        coarseWallMillis = clock.getWallMillis();
     }
 
     /**
@@ -71,11 +89,10 @@ public final class BudgetGroup implements Closeable {
         if (content == null) {
             content = new Content(clock.getWallMillis(), 0, List.of());
         }
-        long checkpoint = Math.max(content.checkpoint(), loggedCheckpoint);
-        BudgetGroup group = new BudgetGroup(new LedgerFiles(directory), clock, content.timeMillis(), checkpoint, store);
+        BudgetGroup group =
+                new BudgetGroup(new LedgerFiles(directory), clock, content, loggedCheckpoint, specs.size(), store);
         try {
             group.createBudgets(specs, content, content.checkpoint() < loggedCheckpoint);
-            group.refreshLimits();
             group.ledger.start();
         } catch (IOException | RuntimeException e) {
             group.close();
@@ -83,6 +100,10 @@ public final class BudgetGroup implements Closeable {
         }
         group.maintenance.scheduleWithFixedDelay(
                 group::refreshLimits, REFRESH_INTERVAL_SECONDS, REFRESH_INTERVAL_SECONDS, TimeUnit.SECONDS);
+        if (content.checkpoint() > loggedCheckpoint) {
+            // The host stopped before the log had its last charge.
+            group.checkpointer.requestCheckpoint();
+        }
         return group;
     }
 
@@ -96,15 +117,16 @@ public final class BudgetGroup implements Closeable {
             boolean isIncomplete = isRolledBack || !accounts.containsKey(spec.asn());
             Account account = accounts.computeIfAbsent(spec.asn(), Account::new);
             if (isIncomplete && spec.hasCommitment()) {
-                account.apply(new LedgerEntry(EntryType.LOST, spec.asn(), 0, 0, 0));
+                account.apply(new LedgerEntry(EntryType.LOST, spec.asn(), 0, 0, clock.getWallMillis()));
             }
             lostCount += account.isLost ? 1 : 0;
-            budgets.put(spec.asn(), new Budget(spec, account, this, ledger));
+            budgets.put(
+                    spec.asn(), new Budget(spec, new Limiter(account, ledger, checkpointer, spec.settings()), this));
         }
         if (lostCount > 0) {
             LOGGER.warn(
                     "The budget ledger of {} of {} networks is missing, corrupt or rolled back. Each refuses questions"
-                            + " without a token until its operator runs 'hopproof budget reset'",
+                            + " without a token until another of its hosts restores it, or its operator runs 'hopproof budget reset'",
                     lostCount,
                     specs.size());
         }
@@ -113,9 +135,57 @@ public final class BudgetGroup implements Closeable {
     /** Keeps the checkpoint of {@code host} in the log current until this group is closed. */
     public void startCheckpoints(
             LogMirror mirror, Fingerprint host, Function<Directory, Optional<Signer>> signerSource) {
-        LedgerCheckpointer checkpointer = new LedgerCheckpointer(ledger, mirror, host, signerSource);
-        maintenance.scheduleWithFixedDelay(
-                checkpointer::appendIfDue, 0, LedgerCheckpointer.POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        startCheckpoints(checkpoint -> {
+            Directory directory = mirror.getView().directory();
+            Signer signer = signerSource
+                    .apply(directory)
+                    .orElseThrow(() -> new IllegalStateException("no network is bound to host " + host));
+            return mirror.getClient()
+                    .appendAll(List.of(
+                            Commands.checkpointLedger(directory, signer.asn(), signer.keys(), host, checkpoint)));
+        });
+    }
+
+    void startCheckpoints(LongFunction<CompletableFuture<?>> logAppender) {
+        checkpointer.start(logAppender);
+    }
+
+    /** Returns a number that changes whenever {@link #exportLedger} would, apart from the passing of time. */
+    public long getLedgerVersion() {
+        return ledger.getVersion();
+    }
+
+    /** Returns a copy of the accounts of the selected networks. It is secret: it lists former neighbors. */
+    public byte[] exportLedger(IntPredicate isSelected) {
+        // Read first, so that the entries include all that the checkpoint covers.
+        long checkpoint = ledger.getDurableCheckpoint();
+        return LedgerExport.encode(new Content(ledger.getTimeMillis(), checkpoint, createSnapshotEntries(isSelected)));
+    }
+
+    /** Adds the free subjects in the export of another host of the same networks, or in a backup. */
+    public CompletableFuture<?> mergeFreeSubjects(byte[] export) {
+        return importAccounts(
+                LedgerExport.decode(export, ledger.getTimeMillis()),
+                (budget, snapshot) -> budget.getLimiter().mergeFreeSubjects(snapshot));
+    }
+
+    /**
+     * Replaces each lost account with its copy in {@code export}, so that the host resumes with what it had spent. An
+     * export that is behind the checkpoint that the log held for this host is ignored.
+     */
+    public CompletableFuture<?> restoreLedger(byte[] export) {
+        Content content = LedgerExport.decode(export, ledger.getTimeMillis());
+        return content.checkpoint() < loggedCheckpoint
+                ? CompletableFuture.completedFuture(null)
+                : importAccounts(content, Budget::restoreAccount);
+    }
+
+    private CompletableFuture<?> importAccounts(Content content, BiConsumer<Budget, List<LedgerEntry>> importer) {
+        content.entries().stream()
+                .filter(entry -> budgets.containsKey(entry.network()))
+                .collect(Collectors.groupingBy(LedgerEntry::network))
+                .forEach((asn, snapshot) -> importer.accept(getBudget(asn), snapshot));
+        return ledger.commit();
     }
 
     public Budget getBudget(int asn) {
@@ -132,9 +202,8 @@ public final class BudgetGroup implements Closeable {
         for (Status status : Status.values()) {
             counts.put(status, 0);
         }
-        KeyedHash hash = new KeyedHash();
         for (Budget budget : budgets.values()) {
-            counts.merge(budget.getLimiter().getStatus(hash), 1, Integer::sum);
+            counts.merge(budget.getLimiter().getStatus(), 1, Integer::sum);
         }
         return counts;
     }
@@ -143,30 +212,43 @@ public final class BudgetGroup implements Closeable {
         return ledger;
     }
 
-    Admission getAdmission() {
-        return admissions.get();
+    BudgetStateStore getStore() {
+        return store;
+    }
+
+    QuerierCounters getQuerierCounters() {
+        return querierCounters;
     }
 
     long getWallMillis() {
         return clock.getWallMillis();
     }
 
-    CompletableFuture<?> runMaintenance(Runnable task) {
-        return CompletableFuture.runAsync(task, maintenance);
+    /** Returns the wall time of the last refresh, which is precise enough for the day of an answer token. */
+    long getCoarseWallMillis() {
+        return coarseWallMillis;
     }
 
-    void saveState(int asn, BudgetState state) throws IOException {
-        store.save(asn, state.encode());
+    synchronized void refreshLimits() {
+        coarseWallMillis = clock.getWallMillis();
+        if (ledger.getTimeMillis() - countersClearedMillis >= Account.WINDOW_MILLIS) {
+            countersClearedMillis = ledger.getTimeMillis();
+            querierCounters.clear();
+        }
+        querierCounters.evictIfFull();
+        for (Budget budget : budgets.values()) {
+            budget.getLimiter().refreshLimits();
+            budget.migrateBlocks();
+        }
     }
 
-    void refreshLimits() {
-        KeyedHash hash = new KeyedHash();
-        budgets.values().forEach(budget -> budget.getLimiter().refreshLimits(hash));
-    }
-
-    private List<LedgerEntry> createSnapshotEntries() {
+    private List<LedgerEntry> createSnapshotEntries(IntPredicate isSelected) {
         List<LedgerEntry> entries = new ArrayList<>();
-        budgets.values().forEach(budget -> budget.getLimiter().addSnapshotEntries(entries));
+        budgets.forEach((asn, budget) -> {
+            if (isSelected.test(asn)) {
+                budget.getLimiter().addSnapshotEntries(entries);
+            }
+        });
         return entries;
     }
 

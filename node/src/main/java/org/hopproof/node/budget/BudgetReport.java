@@ -6,8 +6,8 @@ import org.hopproof.core.Labels;
 /**
  * A budget's state, for its operator only: the counts tell customers from other networks. ASNs are unsigned.
  *
- * @param spentGuessCount guesses that are not yet refilled
- * @param effectiveGuessLimit the secretly drawn limit
+ * @param spentGuessCount this host's charges that are not yet refilled, times the guesses that a charge stands for
+ * @param effectiveGuessLimit this host's share of {@code guess_limit}, rounded to whole charges
  * @param hasSettingsOverride whether {@code settings} were set at run time and replace the configured ones
  * @param refusedCount questions refused by this budget since the host started
  */
@@ -30,13 +30,15 @@ public record BudgetReport(
         NEAR_LIMIT,
         EXHAUSTED,
         TOKENS_ONLY,
-        /** The ledger was lost or rolled back; refusing until the operator resets it. */
+        /** The ledger was lost or rolled back; refusing until it is restored or the operator resets it. */
         LEDGER_LOST,
         /** The ledger cannot be written; refusing until it can. */
-        LEDGER_FAILED
+        LEDGER_FAILED,
+        /** The log has not acknowledged a charge; refusing until it has. */
+        CHECKPOINT_OVERDUE
     }
 
-    /** The subjects that one querier introduced within the window. */
+    /** The subjects for which one querier was charged within the window. */
     public record Querier(long asn, boolean isExhausted, List<Long> subjects) {}
 
     public Status parseStatus() {

@@ -1,10 +1,14 @@
 package org.hopproof.node.budget;
 
-import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 
-/** Keeps each network's encoded {@link BudgetState} with its other secrets. Never called on an event loop. */
+/** Keeps each network's {@link BudgetState} with its other secrets. */
 @FunctionalInterface
 public interface BudgetStateStore {
-    /** Returns once {@code encodedState} is durable. */
-    void save(int asn, byte[] encodedState) throws IOException;
+    /**
+     * Applies {@code update} to the stored state of {@code asn} without blocking. The future completes once the result
+     * is durable and has been passed to {@link Budget#setState}.
+     */
+    CompletableFuture<?> updateState(int asn, UnaryOperator<BudgetState> update);
 }

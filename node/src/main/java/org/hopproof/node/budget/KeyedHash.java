@@ -14,7 +14,7 @@ final class KeyedHash {
     enum Purpose {
         LINK_TOKEN,
         ANSWER_TOKEN,
-        LIMIT
+        SUBJECT
     }
 
     private final Sha256 sha256 = new Sha256();

@@ -8,6 +8,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.hopproof.net.Clock;
@@ -23,20 +24,11 @@ import org.slf4j.LoggerFactory;
  * running host, so neither a clock step nor a restart refills a budget.
  */
 final class Ledger implements Closeable {
-    /**
-     * A commit starts no earlier than this after the arrival of the first question that waits for it. That hides the
-     * CPU time of charging a guess and of building an uncached proof.
-     */
-    private static final long COMMIT_DELAY_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
-
-    /** Under load, back-to-back commits would spend a core on the disk and on waking the event loops. */
-    private static final long MIN_COMMIT_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(1_500);
-
     private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long CLOCK_SAVE_INTERVAL_MILLIS = TimeUnit.MINUTES.toMillis(1);
     private static final Logger LOGGER = LoggerFactory.getLogger(Ledger.class);
 
-    private record Barrier(long arrivalNanos, boolean isCheckpoint, CompletableFuture<Long> future) {}
+    private record Barrier(boolean isCheckpoint, CompletableFuture<Long> future) {}
 
     private final LedgerFiles files;
     private final Clock clock;
@@ -46,12 +38,13 @@ final class Ledger implements Closeable {
     private final Queue<LedgerEntry> entries = new ConcurrentLinkedQueue<>();
     private final Queue<Barrier> barriers = new ConcurrentLinkedQueue<>();
     private final Thread thread = new Thread(this::runCommitLoop, "budget-ledger");
+    private final AtomicLong version = new AtomicLong();
     private long checkpoint;
     private long savedMillis;
     private volatile long timeMillis;
     private volatile boolean hasFailed;
     private volatile boolean isClosed;
-    private volatile boolean isCheckpointDue;
+    private volatile long durableCheckpoint;
 
     Ledger(
             LedgerFiles files,
@@ -63,6 +56,7 @@ final class Ledger implements Closeable {
         this.clock = clock;
         this.snapshotSource = snapshotSource;
         this.checkpoint = checkpoint;
+        durableCheckpoint = checkpoint;
         this.timeMillis = timeMillis;
         savedMillis = timeMillis;
         startMillis = timeMillis;
@@ -90,26 +84,31 @@ final class Ledger implements Closeable {
     /** Queues {@code entry} for the next commit, which follows within a second. */
     void append(LedgerEntry entry) {
         entries.add(entry);
+        version.incrementAndGet();
     }
 
     /** Completes, on the ledger's thread and in call order, once every entry appended so far is durable. */
-    CompletableFuture<?> commit(long arrivalNanos) {
-        return addBarrier(arrivalNanos, false);
+    CompletableFuture<?> commit() {
+        return addBarrier(false);
     }
 
-    /** Returns whether anything waited for a commit since the last checkpoint, be it charged or not. */
-    boolean isCheckpointDue() {
-        return isCheckpointDue;
+    /** Returns a number that rises with every entry and every checkpoint. */
+    long getVersion() {
+        return version.get();
+    }
+
+    long getDurableCheckpoint() {
+        return durableCheckpoint;
     }
 
     /** Returns a number that this ledger holds durably, and that exceeds that of any older copy of it. */
     CompletableFuture<Long> createCheckpoint() {
-        return addBarrier(System.nanoTime(), true);
+        return addBarrier(true);
     }
 
-    private CompletableFuture<Long> addBarrier(long arrivalNanos, boolean isCheckpoint) {
+    private CompletableFuture<Long> addBarrier(boolean isCheckpoint) {
         CompletableFuture<Long> future = new CompletableFuture<>();
-        barriers.add(new Barrier(arrivalNanos, isCheckpoint, future));
+        barriers.add(new Barrier(isCheckpoint, future));
         if (isClosed) {
             future.completeExceptionally(new IOException("the budget ledger is closed"));
         }
@@ -118,26 +117,13 @@ final class Ledger implements Closeable {
     }
 
     private void runCommitLoop() {
-        long commitNanos = System.nanoTime();
         while (!isClosed) {
             if (barriers.isEmpty()) {
                 LockSupport.parkNanos(IDLE_TIMEOUT_NANOS);
             }
-            Barrier first = barriers.peek();
-            if (first != null) {
-                waitUntil(first.arrivalNanos() + COMMIT_DELAY_NANOS);
-                waitUntil(commitNanos + MIN_COMMIT_INTERVAL_NANOS);
-                commitNanos = System.nanoTime();
-            }
             commitPending();
         }
         commitPending();
-    }
-
-    private static void waitUntil(long deadlineNanos) {
-        for (long remaining; (remaining = deadlineNanos - System.nanoTime()) > 0; ) {
-            LockSupport.parkNanos(remaining);
-        }
     }
 
     private void commitPending() {
@@ -146,17 +132,19 @@ final class Ledger implements Closeable {
         List<LedgerEntry> batch = drainQueue(entries);
         timeMillis = startMillis + TimeUnit.NANOSECONDS.toMillis(clock.getMonotonicNanos() - startNanos);
         boolean isCheckpoint = waiting.stream().anyMatch(Barrier::isCheckpoint);
-        boolean keepsHeader = isCheckpoint || timeMillis - savedMillis >= CLOCK_SAVE_INTERVAL_MILLIS;
-        if (waiting.isEmpty() && batch.isEmpty() && !keepsHeader && !hasFailed) {
+        boolean isClockDue = timeMillis - savedMillis >= CLOCK_SAVE_INTERVAL_MILLIS;
+        if (batch.isEmpty() && !isCheckpoint && !isClockDue && !hasFailed) {
+            waiting.forEach(barrier -> barrier.future().complete(checkpoint));
             return;
         }
         if (isCheckpoint) {
             checkpoint++;
         }
-        if (!waiting.isEmpty()) {
-            isCheckpointDue = !isCheckpoint;
+        IOException failure = writeBatch(batch);
+        if (failure == null && durableCheckpoint != checkpoint) {
+            durableCheckpoint = checkpoint;
+            version.incrementAndGet();
         }
-        IOException failure = writeBatch(batch, keepsHeader);
         for (Barrier barrier : waiting) {
             if (failure == null) {
                 barrier.future().complete(checkpoint);
@@ -166,13 +154,13 @@ final class Ledger implements Closeable {
         }
     }
 
-    private @Nullable IOException writeBatch(List<LedgerEntry> batch, boolean keepsHeader) {
+    private @Nullable IOException writeBatch(List<LedgerEntry> batch) {
         try {
             // After a failed fsync the journal's content is undefined, so only a snapshot restores the ledger.
             if (hasFailed || !files.hasCapacity(batch.size())) {
                 writeSnapshot();
             } else {
-                files.writeCommit(new Content(timeMillis, checkpoint, batch), keepsHeader);
+                files.writeCommit(new Content(timeMillis, checkpoint, batch));
             }
         } catch (IOException e) {
             if (!hasFailed) {
@@ -185,9 +173,7 @@ final class Ledger implements Closeable {
             LOGGER.info("The budget ledger is writable again");
             hasFailed = false;
         }
-        if (keepsHeader) {
-            savedMillis = timeMillis;
-        }
+        savedMillis = timeMillis;
         return null;
     }
 

@@ -1,68 +1,79 @@
 package org.hopproof.node.budget;
 
-import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
-import org.hopproof.log.client.LogMirror;
-import org.hopproof.log.directory.Commands;
-import org.hopproof.log.directory.Directory;
-import org.hopproof.net.Fingerprint;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Appends the ledger's checkpoint number to the log, so that the next start detects an older copy of the ledger. The
- * log is public, so a checkpoint follows any question that waited for the ledger, charged or not. One thread polls it.
+ * Makes the ledger durable and then appends its checkpoint number to the log, so that the next start detects any older
+ * copy of it. One append is in flight at a time, and serves all requests that preceded it. Thread-safe.
  */
 final class LedgerCheckpointer {
-    static final long POLL_INTERVAL_MILLIS = 100;
-    private static final long MIN_INTERVAL_MILLIS = 1000;
-
-    /** Keeps a federation of any size under 20 checkpoints a second, each of which every mirror must fetch. */
-    private static final long INTERVAL_MILLIS_PER_HOST = 50;
-
+    private static final long RETRY_DELAY_MILLIS = 200;
     private static final Logger LOGGER = LoggerFactory.getLogger(LedgerCheckpointer.class);
 
     private final Ledger ledger;
-    private final LogMirror mirror;
-    private final Fingerprint host;
-    private final Function<Directory, Optional<BudgetGroup.Signer>> signerSource;
-    private CompletableFuture<Void> lastAppend = CompletableFuture.completedFuture(null);
-    private long nextNanos = System.nanoTime();
+    private final ScheduledExecutorService executor;
+    private @Nullable LongFunction<CompletableFuture<?>> logAppender;
+    private @Nullable CompletableFuture<Void> nextCheckpoint;
+    private boolean isAppending;
 
-    LedgerCheckpointer(
-            Ledger ledger,
-            LogMirror mirror,
-            Fingerprint host,
-            Function<Directory, Optional<BudgetGroup.Signer>> signerSource) {
+    LedgerCheckpointer(Ledger ledger, ScheduledExecutorService executor) {
         this.ledger = ledger;
-        this.mirror = mirror;
-        this.host = host;
-        this.signerSource = signerSource;
+        this.executor = executor;
     }
 
-    void appendIfDue() {
-        boolean isDue = ledger.isCheckpointDue() || lastAppend.isCompletedExceptionally();
-        if (!isDue || !lastAppend.isDone() || System.nanoTime() - nextNanos < 0) {
-            return;
+    /** Starts appending through {@code appender}, which runs on the executor. */
+    synchronized void start(LongFunction<CompletableFuture<?>> appender) {
+        logAppender = appender;
+        startNextAppend();
+    }
+
+    /**
+     * Completes on the executor, in call order, once the log holds a checkpoint that covers every entry appended so far.
+     * It never fails: the append is repeated until it succeeds.
+     */
+    synchronized CompletableFuture<Void> requestCheckpoint() {
+        CompletableFuture<Void> requested = nextCheckpoint == null ? new CompletableFuture<>() : nextCheckpoint;
+        nextCheckpoint = requested;
+        startNextAppend();
+        return requested;
+    }
+
+    private void startNextAppend() {
+        if (!isAppending && nextCheckpoint != null && logAppender != null) {
+            isAppending = true;
+            appendCheckpoint(logAppender, nextCheckpoint);
+            nextCheckpoint = null;
         }
-        Directory directory = mirror.getView().directory();
-        long intervalMillis = Math.max(MIN_INTERVAL_MILLIS, INTERVAL_MILLIS_PER_HOST * directory.getHostCount());
-        nextNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(intervalMillis);
-        signerSource.apply(directory).ifPresent(signer -> lastAppend = appendCheckpoint(directory, signer));
     }
 
-    private CompletableFuture<Void> appendCheckpoint(Directory directory, BudgetGroup.Signer signer) {
-        return ledger.createCheckpoint()
-                .thenApplyAsync(checkpoint ->
-                        Commands.checkpointLedger(directory, signer.asn(), signer.keys(), host, checkpoint))
-                .thenCompose(command -> mirror.getClient().appendAll(List.of(command)))
-                .whenComplete((ignored, failure) -> {
-                    if (failure != null) {
-                        LOGGER.debug("The ledger checkpoint failed and will be retried: {}", failure.toString());
-                    }
-                });
+    private void appendCheckpoint(LongFunction<CompletableFuture<?>> appender, CompletableFuture<Void> result) {
+        ledger.createCheckpoint()
+                .thenComposeAsync(appender::apply, executor)
+                .whenCompleteAsync(
+                        (ignored, failure) -> {
+                            if (failure == null) {
+                                result.complete(null);
+                                finishAppend();
+                            } else {
+                                LOGGER.debug(
+                                        "The ledger checkpoint failed and will be retried: {}", failure.toString());
+                                executor.schedule(
+                                        () -> appendCheckpoint(appender, result),
+                                        RETRY_DELAY_MILLIS,
+                                        TimeUnit.MILLISECONDS);
+                            }
+                        },
+                        executor);
+    }
+
+    private synchronized void finishAppend() {
+        isAppending = false;
+        startNextAppend();
     }
 }

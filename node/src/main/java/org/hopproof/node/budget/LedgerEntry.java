@@ -11,18 +11,22 @@ record LedgerEntry(EntryType type, int network, int subject, int querier, long t
 
     /** Ordinals are stored values. */
     enum EntryType {
-        /** Forgets everything but blocks and former neighbors. Also the first entry of each network. */
+        /** Forgets all but the free subjects, at a wall time. Also the first entry of each network in a snapshot. */
         RESET,
-        /** Entries are missing, so the budget counts as spent until the next reset. */
+        /** Entries were found missing at a wall time, so the budget counts as spent until a reset or a restore. */
         LOST,
         /** The bucket of {@code querier} (0: the shared bucket) is refilled at {@code timeMillis}. */
         BUCKET,
+        /** {@code querier} was charged for {@code subject}, which is free from then on. */
         GUESS,
-        FORMER_NEIGHBOR,
+        FREE_SUBJECT,
         PUBLIC,
         DISCLOSURE,
+        /** Only in a ledger that was migrated from version 1. */
         BLOCK,
-        UNBLOCK
+        UNBLOCK,
+        /** Ends {@link #LOST}: the preceding entries are from a current copy, whose last reset is at this wall time. */
+        RESTORED
     }
 
     private static final EntryType[] TYPES = EntryType.values();
@@ -34,6 +38,13 @@ record LedgerEntry(EntryType type, int network, int subject, int querier, long t
             throw new IllegalArgumentException("unknown ledger entry type " + ordinal);
         }
         return new LedgerEntry(TYPES[ordinal], buffer.getInt(), buffer.getInt(), buffer.getInt(), buffer.getLong());
+    }
+
+    /** Adds {@code offsetMillis} to a time of the ledger's clock; a wall time stays. */
+    LedgerEntry shiftLedgerTime(long offsetMillis) {
+        return type == EntryType.BUCKET || type == EntryType.GUESS || type == EntryType.PUBLIC
+                ? new LedgerEntry(type, network, subject, querier, timeMillis + offsetMillis)
+                : this;
     }
 
     void write(ByteBuffer buffer) {

@@ -19,9 +19,8 @@ import org.jspecify.annotations.Nullable;
  * The ledger on disk: a snapshot, and a preallocated journal of the changes since. Not thread-safe.
  *
  * <p>Both consist of checksummed blocks with one layout. A journal block is one page, and carries the random id of its
- * snapshot, so a new snapshot invalidates the journal without erasing it. Every commit overwrites the page at the
- * tail and calls fdatasync, whether or not it has entries. Only a commit that must be recoverable advances the tail,
- * so a torn write never damages anything that was acknowledged, and commits without entries use no space.
+ * snapshot, so a new snapshot invalidates the journal without erasing it. A commit
+ * appends pages and calls fdatasync, so a torn write never damages anything that was acknowledged.
  */
 final class LedgerFiles implements Closeable {
     static final String SNAPSHOT_NAME = "ledger.snapshot";
@@ -30,7 +29,10 @@ final class LedgerFiles implements Closeable {
     static final int PAGE_COUNT = 1024;
 
     /** "HPL" and the format version. */
-    private static final int MAGIC = 0x48504C01;
+    private static final int MAGIC = 0x48504C02;
+
+    /** Version 1 has the same layout, and no time in its {@code PUBLIC} entries. */
+    private static final int VERSION_1_MAGIC = 0x48504C01;
 
     private static final int HEADER_LENGTH = 40;
     private static final int ENTRIES_PER_PAGE = (PAGE_LENGTH - HEADER_LENGTH) / LedgerEntry.LENGTH;
@@ -105,8 +107,8 @@ final class LedgerFiles implements Closeable {
         return Math.max(1, (entryCount + ENTRIES_PER_PAGE - 1) / ENTRIES_PER_PAGE);
     }
 
-    /** Writes and syncs. Without entries, {@code keepsHeader} decides whether the next commit may overwrite it. */
-    void writeCommit(Content content, boolean keepsHeader) throws IOException {
+    /** Writes and syncs. */
+    void writeCommit(Content content) throws IOException {
         List<LedgerEntry> entries = content.entries();
         int pageCount = countPages(entries.size());
         for (int index = 0; index < pageCount; index++) {
@@ -118,9 +120,7 @@ final class LedgerFiles implements Closeable {
             }
         }
         journal.force(false);
-        if (keepsHeader || !entries.isEmpty()) {
-            tailIndex += pageCount;
-        }
+        tailIndex += pageCount;
     }
 
     /** Replaces the whole ledger with {@code content}. After a failure, only another snapshot may follow. */
@@ -142,9 +142,11 @@ final class LedgerFiles implements Closeable {
     }
 
     private static @Nullable Block decodeBlock(ByteBuffer buffer) {
-        if (buffer.capacity() < HEADER_LENGTH
-                || buffer.getInt() != computeChecksum(buffer)
-                || buffer.getInt() != MAGIC) {
+        if (buffer.capacity() < HEADER_LENGTH || buffer.getInt() != computeChecksum(buffer)) {
+            return null;
+        }
+        int magic = buffer.getInt();
+        if (magic != MAGIC && magic != VERSION_1_MAGIC) {
             return null;
         }
         long snapshotId = buffer.getLong();
@@ -154,7 +156,9 @@ final class LedgerFiles implements Closeable {
         int entryCount = buffer.getInt();
         List<LedgerEntry> entries = new ArrayList<>();
         for (int index = 0; index < entryCount; index++) {
-            entries.add(LedgerEntry.read(buffer));
+            LedgerEntry entry = LedgerEntry.read(buffer);
+            boolean lacksTime = magic == VERSION_1_MAGIC && entry.type() == LedgerEntry.EntryType.PUBLIC;
+            entries.add(lacksTime ? entry.shiftLedgerTime(timeMillis) : entry);
         }
         return new Block(snapshotId, firstPageIndex, new Content(timeMillis, checkpoint, entries));
     }

@@ -1,15 +1,16 @@
 package org.hopproof.node.prover;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.function.IntFunction;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.hopproof.core.commitment.CommitmentTree;
 import org.hopproof.core.commitment.Leaves;
 import org.hopproof.core.commitment.OpeningVerifier;
 import org.hopproof.core.commitment.PeerClaims;
+import org.hopproof.core.crypto.ConstantTime;
 import org.hopproof.core.policy.Policy;
-import org.hopproof.core.policy.Relation;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.node.store.StoredCommitment;
 import org.jspecify.annotations.Nullable;
@@ -18,33 +19,33 @@ import org.jspecify.annotations.Nullable;
  * One epoch of one network: its policy, its tree, and a precomputed entry for each neighbor. Thread-safe; readers
  * take no lock, and writers copy the entry table.
  *
- * <p>An entry is one array: the relation, the peer claim, and the complete opening. Any other subject gets an entry
- * when the budget first admits a question about it, and keeps it in later epochs, so that repeating the question costs
- * the same for every subject.
+ * <p>An entry is one array: the peer claim and the complete opening. {@link #findEntry} shows by its timing whether the
+ * subject is a neighbor, so it is only for a querier that knows. {@link #computeEntry} does the same work for all.
  */
 public final class CommittedPolicy {
-    static final int CLAIM_OFFSET = 1;
-    static final int OPENING_OFFSET = CLAIM_OFFSET + PeerClaims.CLAIM_LENGTH;
+    static final int OPENING_OFFSET = PeerClaims.CLAIM_LENGTH;
 
-    /** Limit on the entries of subjects that are not neighbors. The default budget admits 32 in 30 days. */
-    private static final int MAX_EXTRA_ENTRY_COUNT = 1024;
-
-    private static final Relation[] RELATIONS = Relation.values();
+    /**
+     * All that depends on the agreement keys, replaced in one step for every relation.
+     *
+     * @param peerClaims the claim of each peer in the order of its leaf, followed by one unused claim
+     */
+    private record KeyedClaims(KeyDirectory directory, byte[] peerClaims) {}
 
     private final int epoch;
     private final int leafCount;
     private final CommitmentTree tree;
     private final byte[] root;
-    private final IntFunction<Relation> relations = this::getRelation;
+    private final byte[] decoyKey;
     private volatile Policy policy;
     private volatile KeyDirectory directory;
+    private volatile KeyedClaims keyedClaims;
     private volatile Int2ObjectOpenHashMap<byte[]> entries;
-    private NetworkKeys keys;
 
     /**
-     * Builds the tree. The providers and peers of {@code policy} must have indices below {@code leafCount}.
+     * Builds the tree. Neighbors that are unlisted, or whose index is not below {@code leafCount}, have no leaf.
      *
-     * @param previous an earlier epoch, whose subjects and pair secrets are carried over
+     * @param previous an earlier epoch, whose pair secrets are carried over
      */
     CommittedPolicy(
             Policy policy,
@@ -58,18 +59,7 @@ public final class CommittedPolicy {
         this.epoch = epoch;
         this.leafCount = leafCount;
         this.directory = directory;
-        this.keys = keys;
-        IntStream subjects = IntStream.of(policy.getNeighbors());
-        if (previous != null) {
-            subjects = IntStream.concat(
-                    subjects,
-                    previous.entries
-                            .keySet()
-                            .intStream()
-                            .filter(subject -> policy.getRelation(subject) == Relation.NONE)
-                            .limit(MAX_EXTRA_ENTRY_COUNT));
-        }
-        int[] indices = findIndices(subjects);
+        int[] indices = findIndices(IntStream.of(policy.getNeighbors()));
         int openingLength = OpeningVerifier.getOpeningLength(leafCount);
         byte[] openings = new byte[indices.length * openingLength];
         tree = CommitmentTree.build(
@@ -81,12 +71,15 @@ public final class CommittedPolicy {
                         findIndices(IntStream.of(policy.providers())),
                         findIndices(IntStream.of(policy.peers()))),
                 directory::getAsn,
-                new CommitmentTree.OpeningBuffer(indices, openings, 0, openingLength));
+                new CommitmentTree.OpeningBuffer(indices, openings, 0, openingLength),
+                directory.getSubtreeHeight());
         root = tree.getRoot();
+        decoyKey = tree.getDecoyKey();
+        keyedClaims = deriveClaims(directory, keys, previous);
         Int2ObjectOpenHashMap<byte[]> table = new Int2ObjectOpenHashMap<>(indices.length);
         for (int i = 0; i < indices.length; i++) {
             int subject = directory.getAsn(indices[i]);
-            table.put(subject, createEntry(subject, openings, i * openingLength, previous));
+            table.put(subject, createEntry(keyedClaims, subject, openings, i * openingLength));
         }
         entries = table;
     }
@@ -131,14 +124,8 @@ public final class CommittedPolicy {
         return tree.findPeerKey(subjectIndex);
     }
 
-    /** Maps a subject to {@code PROVIDER}, {@code PEER} or, for customers too, {@code NONE}. */
-    IntFunction<Relation> getRelations() {
-        return relations;
-    }
-
-    private Relation getRelation(int subject) {
-        byte[] entry = findEntry(subject);
-        return entry == null ? Relation.NONE : RELATIONS[entry[0]];
+    boolean isProvider(int subject) {
+        return Arrays.binarySearch(policy.providers(), subject) >= 0;
     }
 
     /**
@@ -159,31 +146,18 @@ public final class CommittedPolicy {
         return new StoredCommitment(policy, epoch, leafCount, tree.getLeaves().seed(), root);
     }
 
-    /** Returns the entry of a subject that has a leaf, and computes it if necessary. Not for event loops. */
-    synchronized byte[] computeEntry(int subject) {
-        byte[] entry = findEntry(subject);
-        if (entry == null) {
-            entry = createEntry(subject, createOpening(directory.findIndex(subject)), 0, null);
-            Int2ObjectOpenHashMap<byte[]> table = entries.clone();
-            if (table.size()
-                    >= policy.providers().length
-                            + policy.peers().length
-                            + policy.customers().length
-                            + MAX_EXTRA_ENTRY_COUNT) {
-                table.keySet().removeIf((int other) -> policy.getRelation(other) == Relation.NONE);
-            }
-            table.put(subject, entry);
-            entries = table;
-        }
-        return entry;
+    /** Recomputes the entry of a subject that has a leaf. */
+    byte[] computeEntry(int subject) {
+        KeyedClaims claims = keyedClaims;
+        KeyDirectory known = claims.directory();
+        return createEntry(claims, subject, tree.createOpening(known.findIndex(subject), known::getAsn), 0);
     }
 
     /** Adopts a policy that differs only in its customers. */
     synchronized void replaceCustomers(Policy newPolicy) {
         Int2ObjectOpenHashMap<byte[]> table = entries.clone();
         for (int index : findIndices(IntStream.of(newPolicy.customers()))) {
-            table.computeIfAbsent(
-                    directory.getAsn(index), (int subject) -> createEntry(subject, createOpening(index), 0, null));
+            table.computeIfAbsent(directory.getAsn(index), this::computeEntry);
         }
         entries = table;
         policy = newPolicy;
@@ -195,59 +169,64 @@ public final class CommittedPolicy {
             return;
         }
         KeyDirectory oldDirectory = directory;
-        keys = newKeys;
+        KeyedClaims claims = deriveClaims(newDirectory, newKeys, this);
         Int2ObjectOpenHashMap<byte[]> table = entries.clone();
         table.int2ObjectEntrySet().forEach(row -> {
             if (!hasSameKeys(row.getIntKey(), oldDirectory, newDirectory)) {
-                byte[] entry = row.getValue().clone();
-                System.arraycopy(
-                        deriveSecret(row.getIntKey(), newDirectory), 0, entry, CLAIM_OFFSET, PeerClaims.SECRET_LENGTH);
-                row.setValue(entry);
+                row.setValue(createEntry(claims, row.getIntKey(), row.getValue(), OPENING_OFFSET));
             }
         });
+        keyedClaims = claims;
         entries = table;
         directory = newDirectory;
     }
 
-    private byte[] createEntry(int subject, byte[] openings, int openingOffset, @Nullable CommittedPolicy previous) {
+    /** Writes the decoy claim, and overwrites it without a branch if the subject is a peer. */
+    private byte[] createEntry(KeyedClaims claims, int subject, byte[] openings, int openingOffset) {
         int openingLength = OpeningVerifier.getOpeningLength(leafCount);
         byte[] entry = new byte[OPENING_OFFSET + openingLength];
         System.arraycopy(openings, openingOffset, entry, OPENING_OFFSET, openingLength);
-        Relation relation = policy.getRelation(subject);
-        entry[0] = (byte) (relation == Relation.CUSTOMER ? Relation.NONE : relation).ordinal();
-
-        byte[] peerKey = tree.findPeerKey(directory.findIndex(subject));
-        byte[] secret = peerKey == null || previous == null ? null : previous.findPairSecret(subject, directory);
-        System.arraycopy(
-                secret == null ? deriveSecret(subject, directory) : secret,
-                0,
+        System.arraycopy(deriveDecoySecret(subject, claims.directory()), 0, entry, 0, PeerClaims.SECRET_LENGTH);
+        int[] peerIndices = tree.getLeaves().peerIndices();
+        int index = claims.directory().findIndex(subject);
+        int position = ConstantTime.findLowerBound(peerIndices, index);
+        ConstantTime.copyMasked(
+                ConstantTime.getMatchMask(peerIndices, position, index),
+                claims.peerClaims(),
+                position * PeerClaims.CLAIM_LENGTH,
                 entry,
-                CLAIM_OFFSET,
-                PeerClaims.SECRET_LENGTH);
-        if (peerKey != null) {
-            System.arraycopy(peerKey, 0, entry, CLAIM_OFFSET + PeerClaims.SECRET_LENGTH, PeerClaims.KEY_LENGTH);
-        }
+                0,
+                PeerClaims.CLAIM_LENGTH);
         return entry;
     }
 
-    private byte[] deriveSecret(int subject, KeyDirectory keyDirectory) {
-        byte[] subjectKey = keyDirectory.getAgreementKey(subject);
-        return hasPairSecret(subject, keyDirectory)
-                ? keys.computeSharedSecret(subjectKey)
-                : PeerClaims.deriveDecoySecret(
-                        tree.getDecoyKey(), keyDirectory.getAgreementKey(policy.asn()), subjectKey);
+    private KeyedClaims deriveClaims(KeyDirectory keyDirectory, NetworkKeys keys, @Nullable CommittedPolicy previous) {
+        int[] peerIndices = tree.getLeaves().peerIndices();
+        ByteBuffer claims = ByteBuffer.allocate((peerIndices.length + 1) * PeerClaims.CLAIM_LENGTH);
+        for (int index : peerIndices) {
+            int peer = keyDirectory.getAsn(index);
+            byte[] publicKey = keyDirectory.getAgreementKey(peer);
+            byte[] secret = publicKey.length == 0
+                    ? deriveDecoySecret(peer, keyDirectory)
+                    : previous == null ? null : previous.findPairSecret(index, keyDirectory);
+            claims.put(secret == null ? keys.computeSharedSecret(publicKey) : secret);
+            claims.put(Objects.requireNonNull(tree.findPeerKey(index)));
+        }
+        return new KeyedClaims(keyDirectory, claims.array());
     }
 
-    /** Returns this epoch's X25519 secret for {@code subject}, if it is valid under {@code keyDirectory}. */
-    private byte @Nullable [] findPairSecret(int subject, KeyDirectory keyDirectory) {
-        byte[] entry = findEntry(subject);
-        return entry != null && hasPairSecret(subject, directory) && hasSameKeys(subject, directory, keyDirectory)
-                ? Arrays.copyOfRange(entry, CLAIM_OFFSET, CLAIM_OFFSET + PeerClaims.SECRET_LENGTH)
+    private byte[] deriveDecoySecret(int subject, KeyDirectory keyDirectory) {
+        return PeerClaims.deriveDecoySecret(
+                decoyKey, keyDirectory.getAgreementKey(policy.asn()), keyDirectory.getAgreementKey(subject));
+    }
+
+    /** Returns this epoch's secret for the peer at {@code index}, if it is valid under {@code keyDirectory}. */
+    private byte @Nullable [] findPairSecret(int index, KeyDirectory keyDirectory) {
+        KeyedClaims claims = keyedClaims;
+        int offset = Arrays.binarySearch(tree.getLeaves().peerIndices(), index) * PeerClaims.CLAIM_LENGTH;
+        return offset >= 0 && hasSameKeys(keyDirectory.getAsn(index), claims.directory(), keyDirectory)
+                ? Arrays.copyOfRange(claims.peerClaims(), offset, offset + PeerClaims.SECRET_LENGTH)
                 : null;
-    }
-
-    private boolean hasPairSecret(int subject, KeyDirectory keyDirectory) {
-        return policy.getRelation(subject) == Relation.PEER && keyDirectory.getAgreementKey(subject).length > 0;
     }
 
     private boolean hasSameKeys(int subject, KeyDirectory first, KeyDirectory second) {

@@ -59,7 +59,7 @@ final class Committer {
         this.clock = clock;
         provers.forEach(prover -> networks.put(prover.getAsn(), new NetworkState(prover)));
         directory = Directory.createEmpty(mirror.getClient().getFederation());
-        keyDirectory = new KeyDirectory(directory);
+        keyDirectory = new KeyDirectory(directory, provers.size());
     }
 
     void addRequest(PolicyRequest request) {

@@ -2,6 +2,7 @@ package org.hopproof.node.prover;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import org.hopproof.core.commitment.CommitmentTree;
 import org.hopproof.log.directory.Directory;
 
 /**
@@ -9,10 +10,15 @@ import org.hopproof.log.directory.Directory;
  * only when that part changes, so the provers of a host share one snapshot. Immutable.
  */
 final class KeyDirectory {
+    /** A host of more networks stores a ninth as much of each tree, and recomputes nine times as much for an opening. */
+    private static final int MAX_SMALL_SUBTREE_NETWORK_COUNT = 512;
+
     private final Directory directory;
+    private final int hostedNetworkCount;
     private final BitSet members = new BitSet();
 
-    KeyDirectory(Directory directory) {
+    KeyDirectory(Directory directory, int hostedNetworkCount) {
+        this.hostedNetworkCount = hostedNetworkCount;
         this.directory = directory;
         for (int index = 0; index < directory.getSize(); index++) {
             members.set(index, directory.isMember(index));
@@ -25,7 +31,13 @@ final class KeyDirectory {
         for (int index = 0; isSame && index < newer.getSize(); index++) {
             isSame = Arrays.equals(newer.getAgreementKey(index), directory.getAgreementKey(index));
         }
-        return isSame ? this : new KeyDirectory(newer);
+        return isSame ? this : new KeyDirectory(newer, hostedNetworkCount);
+    }
+
+    int getSubtreeHeight() {
+        return hostedNetworkCount <= MAX_SMALL_SUBTREE_NETWORK_COUNT
+                ? CommitmentTree.SMALL_SUBTREE_HEIGHT
+                : CommitmentTree.LARGE_SUBTREE_HEIGHT;
     }
 
     int getSize() {

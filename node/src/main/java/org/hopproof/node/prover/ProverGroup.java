@@ -4,10 +4,12 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +19,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.hopproof.core.path.Asn;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.log.client.LogMirror;
@@ -25,6 +28,7 @@ import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.net.Clock;
+import org.hopproof.node.budget.Budget;
 import org.hopproof.node.budget.BudgetGroup;
 import org.hopproof.node.budget.BudgetSettings;
 import org.hopproof.node.budget.BudgetSpec;
@@ -207,7 +211,7 @@ public final class ProverGroup implements QuestionHandler, Closeable {
                             prover.getAsn(),
                             budgetSettings,
                             BudgetState.decode(prover.getNetwork().budgetState()),
-                            index >= 0 && directory.getLastEpoch(index) > 0);
+                            index >= 0 && directory.getEpoch(index) > 0);
                 })
                 .toList();
         int hostIndex = directory.findHostIndex(host.fingerprint());
@@ -216,10 +220,25 @@ public final class ProverGroup implements QuestionHandler, Closeable {
                 clock,
                 specs,
                 hostIndex < 0 ? 0 : directory.getLedgerSequence(hostIndex),
-                store::saveBudgetState);
+                this::updateBudgetState);
         budgets = group;
         provers.forEach(prover -> prover.setBudget(group.getBudget(prover.getAsn())));
         group.startCheckpoints(mirror, host.fingerprint(), this::findCheckpointSigner);
+    }
+
+    private CompletableFuture<?> updateBudgetState(int asn, UnaryOperator<BudgetState> update) {
+        return CompletableFuture.runAsync(() -> {
+            Budget budget = Objects.requireNonNull(budgets).getBudget(asn);
+            synchronized (budget) {
+                BudgetState state = update.apply(budget.getState());
+                try {
+                    store.saveBudgetState(asn, state.encode());
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+                budget.setState(state);
+            }
+        });
     }
 
     private Optional<BudgetGroup.Signer> findCheckpointSigner(Directory directory) {
@@ -321,7 +340,6 @@ public final class ProverGroup implements QuestionHandler, Closeable {
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
-        responder.close();
         try (lock;
                 store) {
             BudgetGroup opened = budgets;

@@ -1,51 +1,36 @@
 package org.hopproof.node.prover;
 
-import io.netty.channel.EventLoop;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import org.hopproof.core.commitment.OpeningVerifier;
 import org.hopproof.core.commitment.PeerClaims;
+import org.hopproof.core.commitment.PeerClaims.Release;
 import org.hopproof.node.budget.Admission;
 import org.hopproof.node.transport.AnswerWriter;
 import org.hopproof.node.transport.Question;
 import org.hopproof.node.transport.Refusal;
 
 /**
- * The answer path. It runs on all event loops at once, and takes no lock and allocates nothing for a subject that has
- * an entry. Any other subject's entry is computed on a worker thread while the budget holds the answer back.
+ * The answer path, which runs on all event loops at once. A question with a link token, or about a provider, is answered
+ * from a stored entry with no lock and no allocation. Every other entry is recomputed in the {@link OpeningQueue}, also
+ * if it is stored, so that the reply's latency does not tell a neighbor from any other network.
  */
-final class Responder implements AutoCloseable {
-    private static final int MAX_QUEUED_COUNT = 65_536;
-    private static final byte[] ZERO_FIELDS = new byte[PeerClaims.FIELDS_LENGTH];
+final class Responder {
+    private static final byte[] PROVIDER_FIELDS = new byte[PeerClaims.FIELDS_LENGTH];
 
-    private static final class Scratch {
+    private static final class ThreadState {
+        final Admission admission = new Admission();
+        final OpeningQueue queue = new OpeningQueue();
         final PeerClaims claims = new PeerClaims();
         final byte[] fields = new byte[PeerClaims.FIELDS_LENGTH];
     }
 
-    private static final FastThreadLocal<Scratch> SCRATCH = new FastThreadLocal<>() {
+    private final FastThreadLocal<ThreadState> threadStates = new FastThreadLocal<>() {
         @Override
-        protected Scratch initialValue() {
-            return new Scratch();
+        protected ThreadState initialValue() {
+            return new ThreadState();
         }
     };
-
-    private final ThreadPoolExecutor worker = new ThreadPoolExecutor(
-            1,
-            1,
-            0,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(MAX_QUEUED_COUNT),
-            new DefaultThreadFactory("opening-worker", true));
-
-    Responder() {
-        worker.prestartAllCoreThreads();
-    }
 
     void answerQuestion(Prover prover, Question question, AnswerWriter writer) {
         CommittedPolicy committed = prover.findCommitted(question.proverEpoch);
@@ -53,103 +38,70 @@ final class Responder implements AutoCloseable {
             writer.writeRefusal(question.id, Refusal.UNAVAILABLE);
             return;
         }
-        Admission admission = prover.getBudget().admit(question, committed.getRelations(), writer);
-        if (admission == null) {
+        ThreadState state = threadStates.get();
+        Admission admission = state.admission;
+        boolean isQueueFull = state.queue.isFull(question.querier);
+        prover.getBudget().admit(question, committed.policy(), isQueueFull, admission);
+        if (admission.refusal != null) {
+            writer.writeRefusal(question.id, admission.refusal);
             return;
         }
-        byte[] entry = committed.findEntry(question.subject);
-        if (entry == null) {
-            admission.replaceWriter(new ComputingWriter(
-                    submitComputation(committed, question.subject), question.copy(), admission.getRelease(), writer));
-            admission.writeAnswer(ZERO_FIELDS, ZERO_FIELDS, 0, 0);
+        boolean mayUseStoredEntry = admission.checkpoint == null
+                && (admission.release == Release.SEED || committed.isProvider(question.subject));
+        byte[] entry = mayUseStoredEntry ? committed.findEntry(question.subject) : null;
+        if (entry != null) {
+            writeAnswer(state, question, entry, admission.release, admission.answerToken, writer);
+        } else if (isQueueFull) {
+            writer.writeRefusal(question.id, Refusal.OVERLOADED);
         } else {
-            admission.writeAnswer(
-                    computePeerFields(question, entry, admission.getRelease()),
+            enqueueQuestion(state, prover, committed, question.copy(), writer);
+        }
+    }
+
+    private void enqueueQuestion(
+            ThreadState state, Prover prover, CommittedPolicy committed, Question question, AnswerWriter writer) {
+        CompletableFuture<?> checkpoint = state.admission.checkpoint;
+        boolean isPostponed = state.admission.isPostponed;
+        Release release = state.admission.release;
+        long answerToken = state.admission.answerToken;
+        state.queue.submitTask(writer.getEventLoop(), question.querier, checkpoint, () -> {
+            if (checkpoint != null && checkpoint.isCompletedExceptionally()) {
+                writer.writeRefusal(question.id, Refusal.UNAVAILABLE);
+            } else if (isPostponed) {
+                answerQuestion(prover, question, writer);
+            } else {
+                writeAnswer(state, question, committed.computeEntry(question.subject), release, answerToken, writer);
+            }
+        });
+    }
+
+    private static void writeAnswer(
+            ThreadState state,
+            Question question,
+            byte[] entry,
+            Release release,
+            long answerToken,
+            AnswerWriter writer) {
+        byte[] fields = PROVIDER_FIELDS;
+        if (!OpeningVerifier.isProvider(entry, CommittedPolicy.OPENING_OFFSET)) {
+            fields = state.fields;
+            state.claims.writePeerFields(
                     entry,
-                    CommittedPolicy.OPENING_OFFSET,
-                    entry.length - CommittedPolicy.OPENING_OFFSET);
+                    0,
+                    question.querier,
+                    question.prover,
+                    question.proverEpoch,
+                    question.subject,
+                    question.subjectEpoch,
+                    release,
+                    fields);
         }
-    }
-
-    /** Returns this thread's buffer. A provider answer has no peer claim, so its fields are zero. */
-    private static byte[] computePeerFields(Question question, byte[] entry, PeerClaims.Release release) {
-        if (OpeningVerifier.isProvider(entry, CommittedPolicy.OPENING_OFFSET)) {
-            return ZERO_FIELDS;
-        }
-        Scratch scratch = SCRATCH.get();
-        scratch.claims.writePeerFields(
+        writer.writeAnswer(
+                question.id,
+                answerToken,
+                fields,
                 entry,
-                CommittedPolicy.CLAIM_OFFSET,
-                question.querier,
-                question.prover,
-                question.proverEpoch,
-                question.subject,
-                question.subjectEpoch,
-                release,
-                scratch.fields);
-        return scratch.fields;
-    }
-
-    private CompletableFuture<byte[]> submitComputation(CommittedPolicy committed, int subject) {
-        try {
-            return CompletableFuture.supplyAsync(() -> committed.computeEntry(subject), worker);
-        } catch (RejectedExecutionException e) {
-            return CompletableFuture.failedFuture(e);
-        }
-    }
-
-    /** Replaces the empty answer that the budget releases with the computed one. */
-    private static final class ComputingWriter implements AnswerWriter {
-        private final CompletableFuture<byte[]> computation;
-        private final Question question;
-        private final PeerClaims.Release release;
-        private final AnswerWriter target;
-
-        ComputingWriter(
-                CompletableFuture<byte[]> computation,
-                Question question,
-                PeerClaims.Release release,
-                AnswerWriter target) {
-            this.release = release;
-            this.computation = computation;
-            this.question = question;
-            this.target = target;
-        }
-
-        @Override
-        public EventLoop getEventLoop() {
-            return target.getEventLoop();
-        }
-
-        @Override
-        public void writeAnswer(
-                int questionId, long answerToken, byte[] peerFields, byte[] opening, int offset, int length) {
-            // A finished computation is written in place, so that the order of replies does not identify it.
-            computation.whenCompleteAsync(
-                    (entry, failure) -> {
-                        if (failure != null) {
-                            target.writeRefusal(questionId, Refusal.OVERLOADED);
-                        } else {
-                            target.writeAnswer(
-                                    questionId,
-                                    answerToken,
-                                    computePeerFields(question, entry, release),
-                                    entry,
-                                    CommittedPolicy.OPENING_OFFSET,
-                                    entry.length - CommittedPolicy.OPENING_OFFSET);
-                        }
-                    },
-                    computation.isDone() ? Runnable::run : getEventLoop());
-        }
-
-        @Override
-        public void writeRefusal(int questionId, Refusal refusal) {
-            target.writeRefusal(questionId, refusal);
-        }
-    }
-
-    @Override
-    public void close() {
-        worker.shutdown();
+                CommittedPolicy.OPENING_OFFSET,
+                entry.length - CommittedPolicy.OPENING_OFFSET);
     }
 }

@@ -1,33 +1,51 @@
 package org.hopproof.node.budget;
 
-import io.netty.channel.DefaultEventLoop;
-import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.hopproof.core.commitment.PeerClaims.Release;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.net.Clock;
-import org.hopproof.node.transport.AnswerWriter;
+import org.hopproof.node.Polling;
 import org.hopproof.node.transport.Question;
 import org.hopproof.node.transport.Refusal;
 
-/** One network's budget on a real ledger, with clocks that the test steps. */
+/** One network's budget on a real ledger, with clocks that the test steps and a log that holds one checkpoint. */
 final class BudgetFixture implements AutoCloseable, Clock {
     static final int NETWORK = 64500;
     static final int PROVIDER = 1;
     static final int PEER = 11;
     static final int CUSTOMER = 21;
     static final int QUERIER = 500;
-    static final int FIRST_NON_NEIGHBOR = 100_000;
-    static final Policy POLICY = new Policy(NETWORK, new int[] {1, 2, 3}, new int[] {11, 12, 13}, new int[] {21, 22});
+    static final int CHARGE_LIMIT = 8;
+    static final BudgetState INITIAL_STATE = BudgetState.derive(new byte[] {1});
 
-    /** {@code isDeferred}: the reply was not written during the call. */
-    record Reply(Refusal refusal, long answerToken, boolean isDeferred) {
+    /** Non-neighbors that cost a charge. {@link #spendBudget} takes others. */
+    static final int[] CHARGEABLE =
+            IntStream.range(1000, 2000).filter(INITIAL_STATE::isChargeable).toArray();
+
+    static final int FREE_NON_NEIGHBOR = IntStream.range(1000, 2000)
+            .filter(asn -> !INITIAL_STATE.isChargeable(asn))
+            .findFirst()
+            .orElseThrow();
+
+    /** A customer that only the policy makes free. */
+    static final int CHARGEABLE_CUSTOMER = IntStream.range(30, 100)
+            .filter(INITIAL_STATE::isChargeable)
+            .findFirst()
+            .orElseThrow();
+
+    static final Policy POLICY =
+            new Policy(NETWORK, new int[] {1, 2, 3}, new int[] {11, 12, 13}, new int[] {CUSTOMER, CHARGEABLE_CUSTOMER});
+
+    record Reply(Refusal refusal, long answerToken, Release release, boolean awaitedCheckpoint) {
         boolean isAnswered() {
             return refusal == null;
         }
@@ -36,14 +54,13 @@ final class BudgetFixture implements AutoCloseable, Clock {
     final Path directory;
     final AtomicLong monotonicNanos = new AtomicLong();
     final AtomicLong wallMillis = new AtomicLong(1_800_000_000_000L);
-    final List<EventLoop> eventLoops = IntStream.range(0, 4)
-            .<EventLoop>mapToObj(i -> new DefaultEventLoop())
-            .toList();
+    final AtomicLong loggedCheckpoint = new AtomicLong();
+    volatile boolean isLogAvailable = true;
+    volatile byte[] savedState = INITIAL_STATE.encode();
     BudgetGroup group;
     Budget budget;
-    volatile byte[] savedState = BudgetState.derive(new byte[] {1}).encode();
+    private final AtomicInteger nextNonNeighbor = new AtomicInteger(100_000);
     private BudgetSettings settings = BudgetSettings.DEFAULT;
-    private int nextNonNeighbor = FIRST_NON_NEIGHBOR;
 
     BudgetFixture(Path directory) {
         this.directory = directory;
@@ -51,25 +68,34 @@ final class BudgetFixture implements AutoCloseable, Clock {
 
     void start(BudgetSettings newSettings) throws IOException {
         settings = newSettings;
-        open(false, 0);
+        open(false);
     }
 
-    void restart(long loggedCheckpoint) throws IOException {
-        group.close();
-        open(true, loggedCheckpoint);
+    void restart() throws IOException {
+        close();
+        open(true);
     }
 
-    private void open(boolean hasCommitment, long loggedCheckpoint) throws IOException {
+    private void open(boolean hasCommitment) throws IOException {
         BudgetSpec spec = new BudgetSpec(NETWORK, settings, BudgetState.decode(savedState), hasCommitment);
-        group = BudgetGroup.open(directory, this, List.of(spec), loggedCheckpoint, (asn, state) -> savedState = state);
+        group = BudgetGroup.open(directory, this, List.of(spec), loggedCheckpoint.get(), this::updateState);
         budget = group.getBudget(NETWORK);
         budget.setPolicy(POLICY);
+        group.startCheckpoints(checkpoint -> isLogAvailable
+                ? CompletableFuture.completedFuture(loggedCheckpoint.accumulateAndGet(checkpoint, Math::max))
+                : CompletableFuture.failedFuture(new IOException("the log is unavailable")));
+    }
+
+    private CompletableFuture<?> updateState(int asn, UnaryOperator<BudgetState> update) {
+        savedState = update.apply(BudgetState.decode(savedState)).encode();
+        budget.setState(BudgetState.decode(savedState));
+        return CompletableFuture.completedFuture(null);
     }
 
     void advanceTime(Duration duration) {
         monotonicNanos.addAndGet(duration.toNanos());
         wallMillis.addAndGet(duration.toMillis());
-        group.getLedger().commit(System.nanoTime()).join();
+        group.getLedger().commit().join();
         group.refreshLimits();
     }
 
@@ -77,64 +103,68 @@ final class BudgetFixture implements AutoCloseable, Clock {
         return BudgetState.decode(savedState).createLinkTokens(NETWORK, new int[] {neighbor})[0];
     }
 
-    /** Asks about new non-neighbors, each from a new querier, until one is refused. Returns the answered count. */
+    BudgetReport.Status getStatus() {
+        return budget.createReport().parseStatus();
+    }
+
+    int getSpentChargeCount() {
+        return budget.createReport().spentGuessCount() / BudgetSettings.GUESSES_PER_CHARGE;
+    }
+
+    /** Asks about new non-neighbors, each from a new querier, until one is refused. Returns the charged answers. */
     int spendBudget() {
-        int answeredCount = 0;
-        while (ask(nextNonNeighbor, nextNonNeighbor++).isAnswered()) {
-            answeredCount++;
+        for (int chargeCount = 0; ; ) {
+            int asn = nextNonNeighbor.getAndIncrement();
+            if (!ask(asn, asn).isAnswered()) {
+                return chargeCount;
+            }
+            chargeCount += INITIAL_STATE.isChargeable(asn) ? 1 : 0;
         }
-        return answeredCount;
     }
 
     Reply ask(int querier, int subject) {
         return ask(querier, subject, 0, 0);
     }
 
-    Reply ask(int querier, int subject, long linkToken, long answerToken) {
-        return send(eventLoops.get(0), querier, subject, linkToken, answerToken).join();
+    Reply askWithLinkToken(int querier, int subject) {
+        return ask(querier, subject, getLinkToken(subject), 0);
     }
 
-    CompletableFuture<Reply> send(EventLoop eventLoop, int querier, int subject, long linkToken, long answerToken) {
+    Reply ask(int querier, int subject, long linkToken, long answerToken) {
+        Question question = createQuestion(querier, subject);
+        question.setLinkToken(linkToken);
+        question.answerToken = answerToken;
+        return sendQuestion(question, false);
+    }
+
+    static Question createQuestion(int querier, int subject) {
         Question question = new Question();
         question.prover = NETWORK;
         question.querier = querier;
         question.subject = subject;
-        question.setLinkToken(linkToken);
-        question.answerToken = answerToken;
-        ReplyWriter writer = new ReplyWriter(eventLoop);
-        eventLoop.execute(() -> {
-            Admission admission = budget.admit(question, POLICY::getRelation, writer);
-            if (admission != null) {
-                admission.writeAnswer(new byte[33], new byte[64], 0, 64);
-            }
-            writer.hasReturned = true;
-        });
-        return writer.reply.orTimeout(120, TimeUnit.SECONDS);
+        return question;
     }
 
-    private static final class ReplyWriter implements AnswerWriter {
-        final CompletableFuture<Reply> reply = new CompletableFuture<>();
-        final EventLoop eventLoop;
-        boolean hasReturned;
-
-        ReplyWriter(EventLoop eventLoop) {
-            this.eventLoop = eventLoop;
-        }
-
-        @Override
-        public EventLoop getEventLoop() {
-            return eventLoop;
-        }
-
-        @Override
-        public void writeAnswer(int id, long answerToken, byte[] peerFields, byte[] opening, int offset, int length) {
-            reply.complete(new Reply(null, answerToken, hasReturned));
-        }
-
-        @Override
-        public void writeRefusal(int id, Refusal refusal) {
-            reply.complete(new Reply(refusal, 0, hasReturned));
-        }
+    /** Waits for a checkpoint that the admission names. One that a slow disk made overdue is not a failure here. */
+    Reply sendQuestion(Question question, boolean isOverloaded) {
+        Admission admission = new Admission();
+        do {
+            budget.admit(question, POLICY, isOverloaded, admission);
+            if (admission.refusal != null) {
+                return new Reply(admission.refusal, 0, null, false);
+            }
+            try {
+                if (admission.checkpoint != null) {
+                    admission.checkpoint.join();
+                }
+            } catch (CompletionException e) {
+                if (!isLogAvailable) {
+                    return new Reply(Refusal.UNAVAILABLE, 0, null, true);
+                }
+                Polling.waitUntil(() -> getStatus() != BudgetReport.Status.CHECKPOINT_OVERDUE);
+            }
+        } while (admission.isPostponed);
+        return new Reply(null, admission.answerToken, admission.release, admission.checkpoint != null);
     }
 
     @Override
@@ -149,7 +179,8 @@ final class BudgetFixture implements AutoCloseable, Clock {
 
     @Override
     public void close() throws IOException {
-        group.close();
-        eventLoops.forEach(eventLoop -> eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS));
+        if (group != null) {
+            group.close();
+        }
     }
 }

@@ -2,171 +2,176 @@ package org.hopproof.node.budget;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.hopproof.node.budget.BudgetFixture.CHARGEABLE;
+import static org.hopproof.node.budget.BudgetFixture.CHARGEABLE_CUSTOMER;
+import static org.hopproof.node.budget.BudgetFixture.CHARGE_LIMIT;
 import static org.hopproof.node.budget.BudgetFixture.CUSTOMER;
-import static org.hopproof.node.budget.BudgetFixture.FIRST_NON_NEIGHBOR;
+import static org.hopproof.node.budget.BudgetFixture.FREE_NON_NEIGHBOR;
+import static org.hopproof.node.budget.BudgetFixture.INITIAL_STATE;
 import static org.hopproof.node.budget.BudgetFixture.NETWORK;
 import static org.hopproof.node.budget.BudgetFixture.PEER;
 import static org.hopproof.node.budget.BudgetFixture.PROVIDER;
 import static org.hopproof.node.budget.BudgetFixture.QUERIER;
 
-import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.hopproof.core.commitment.PeerClaims.Release;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.net.Json;
-import org.hopproof.node.budget.BudgetFixture.Reply;
 import org.hopproof.node.budget.BudgetReport.Status;
+import org.hopproof.node.transport.Question;
 import org.hopproof.node.transport.Refusal;
 import org.junit.jupiter.api.Test;
 
 class BudgetTest extends BudgetTestBase {
+    private static final int[] EVERY_RELATION = {PROVIDER, PEER, CHARGEABLE_CUSTOMER, FREE_NON_NEIGHBOR, CHARGEABLE[0]};
+
     @Test
-    void neighborsCostNothing() throws IOException {
+    void neighborsAndFreeNonNeighborsTouchNeitherLimitNorLedger() throws IOException {
         fixture.start(BudgetSettings.DEFAULT);
-        for (int querier = 1; querier <= 20; querier++) {
-            for (int neighbor : BudgetFixture.POLICY.getNeighbors()) {
-                assertThat(fixture.ask(querier, neighbor).isAnswered()).isTrue();
-            }
-        }
-        assertThat(fixture.budget.createReport().spentGuessCount()).isZero();
+        long version = fixture.group.getLedgerVersion();
+        IntStream.concat(
+                        IntStream.of(BudgetFixture.POLICY.getNeighbors()),
+                        IntStream.range(1000, 2000).filter(asn -> !INITIAL_STATE.isChargeable(asn)))
+                .forEach(subject -> assertThat(fixture.ask(QUERIER, subject))
+                        .matches(reply -> reply.isAnswered() && !reply.awaitedCheckpoint()));
+        assertThat(fixture.getSpentChargeCount()).isZero();
+        assertThat(fixture.group.getLedgerVersion()).isEqualTo(version);
+    }
+
+    @Test
+    void eachNetworkChargesItsOwnPermanentQuarter() {
+        BudgetState other = BudgetState.derive(new byte[] {2});
+        BudgetState changed =
+                BudgetState.decode(INITIAL_STATE.closeAll().withReset(5).encode());
+        int[] chargeable =
+                IntStream.range(1, 40_000).filter(INITIAL_STATE::isChargeable).toArray();
+        assertThat(chargeable.length).isBetween(9_700, 10_300);
+        assertThat(IntStream.of(chargeable).filter(other::isChargeable).count()).isBetween(2_300L, 2_700L);
+        assertThat(IntStream.range(1, 40_000).filter(changed::isChargeable).toArray())
+                .isEqualTo(chargeable);
     }
 
     @Test
     void spentBudgetRefusesEveryRelationAlike() throws IOException {
         fixture.start(BudgetSettings.DEFAULT);
-        assertThat(fixture.spendBudget()).isBetween(16, 32);
-        for (int subject : new int[] {PROVIDER, PEER, CUSTOMER, FIRST_NON_NEIGHBOR, 999}) {
-            assertThat(fixture.ask(QUERIER, subject)).isEqualTo(new Reply(Refusal.BUDGET_EXCEEDED, 0, false));
+        assertThat(fixture.spendBudget()).isEqualTo(CHARGE_LIMIT);
+        for (int subject : EVERY_RELATION) {
+            assertThat(fixture.ask(QUERIER, subject).refusal()).isEqualTo(Refusal.BUDGET_EXCEEDED);
         }
-        assertThat(fixture.budget.createReport().parseStatus()).isEqualTo(Status.EXHAUSTED);
+        assertThat(fixture.getStatus()).isEqualTo(Status.EXHAUSTED);
+        assertThat(fixture.askWithLinkToken(QUERIER, PEER).release()).isEqualTo(Release.SEED);
     }
 
     @Test
-    void burstOnSeveralEventLoopsDoesNotOvershoot() throws IOException {
-        fixture.start(BudgetSettings.DEFAULT);
-        for (int round = 0; round < 20; round++) {
-            List<CompletableFuture<Reply>> replies = IntStream.range(1000, 3000)
-                    .mapToObj(asn -> fixture.send(fixture.eventLoops.get(asn % 4), asn, asn, 0, 0))
-                    .toList();
-            assertThat(replies.stream().filter(reply -> reply.join().isAnswered()))
-                    .hasSize(fixture.budget.createReport().effectiveGuessLimit());
-            fixture.budget.reset().join();
-        }
-    }
-
-    @Test
-    void effectiveLimitCoversHalfToAllOfTheSetting() throws IOException {
-        fixture.start(BudgetSettings.DEFAULT);
-        BudgetState state = BudgetState.decode(fixture.savedState);
-        KeyedHash hash = new KeyedHash();
-        assertThat(IntStream.range(0, 1000)
-                        .map(time -> state.drawLimit(hash, 32, 0, time))
-                        .distinct()
-                        .sorted())
-                .isEqualTo(IntStream.rangeClosed(16, 32).boxed().toList());
-        assertThat(state.drawLimit(hash, 1, 0, 0)).isEqualTo(1);
+    void concurrentQueriersGetExactlyTheChargeLimit() throws IOException {
+        fixture.start(new BudgetSettings(256, 16, 1000, null));
+        List<CompletableFuture<Integer>> counts = IntStream.range(0, 8)
+                .mapToObj(
+                        index -> CompletableFuture.supplyAsync(fixture::spendBudget, task -> new Thread(task).start()))
+                .toList();
+        assertThat(counts.stream().mapToInt(CompletableFuture::join).sum()).isEqualTo(64);
     }
 
     @Test
     void oneQuerierClosesOnlyItsOwnLimit() throws IOException {
         fixture.start(BudgetSettings.DEFAULT);
-        long answeredCount = IntStream.range(1000, 1040)
-                .filter(subject -> fixture.ask(QUERIER, subject).isAnswered())
-                .count();
-        assertThat(answeredCount).isBetween(4L, 8L);
+        assertThat(IntStream.of(CHARGEABLE)
+                        .filter(subject -> fixture.ask(QUERIER, subject).isAnswered()))
+                .hasSize(4);
         assertThat(fixture.ask(QUERIER, PROVIDER).isAnswered()).isFalse();
         assertThat(fixture.ask(QUERIER + 1, PROVIDER).isAnswered()).isTrue();
-        assertThat(fixture.budget.createReport().queriers()).singleElement().satisfies(querier -> {
-            assertThat(querier.asn()).isEqualTo(QUERIER);
-            assertThat(querier.isExhausted()).isTrue();
-            assertThat(querier.subjects()).hasSize((int) answeredCount);
-        });
+        assertThat(fixture.budget.createReport().queriers())
+                .containsExactly(new BudgetReport.Querier(
+                        QUERIER,
+                        true,
+                        IntStream.of(CHARGEABLE).limit(4).asLongStream().boxed().toList()));
     }
 
     @Test
-    void repeatedGuessIsChargedOnce() throws IOException {
-        fixture.start(BudgetSettings.DEFAULT);
-        IntStream.range(1, 50).forEach(querier -> fixture.ask(querier, 999));
-        assertThat(fixture.budget.createReport().spentGuessCount()).isEqualTo(1);
+    void twoSubjectsExhaustNoQuerierLimit() throws IOException {
+        fixture.start(new BudgetSettings(32, 1, 1000, null));
+        fixture.ask(QUERIER, CHARGEABLE[0]);
+        fixture.ask(QUERIER, CHARGEABLE[1]);
+        assertThat(fixture.ask(QUERIER, PROVIDER).isAnswered()).isTrue();
     }
 
     @Test
-    void notProviderAnswersAllWaitForTheLedger() throws IOException {
+    void paidSubjectStaysFreeAcrossResetsRestartsAndWindows() throws IOException {
         fixture.start(BudgetSettings.DEFAULT);
-        for (int subject : new int[] {PEER, CUSTOMER, 999, 999}) {
-            assertThat(fixture.ask(QUERIER, subject).isDeferred()).isTrue();
-        }
-        assertThat(fixture.ask(QUERIER, PROVIDER).isDeferred()).isFalse();
-        assertThat(fixture.ask(QUERIER, PEER, fixture.getLinkToken(PEER), 0).isDeferred())
-                .isFalse();
+        IntStream.range(1, 50).forEach(querier -> fixture.ask(querier, CHARGEABLE[0]));
+        assertThat(fixture.getSpentChargeCount()).isEqualTo(1);
+        fixture.budget.reset().join();
+        fixture.advanceTime(Duration.ofDays(400));
+        fixture.restart();
+        fixture.restart();
+        assertThat(fixture.ask(QUERIER, CHARGEABLE[0]).isAnswered()).isTrue();
+        assertThat(fixture.getSpentChargeCount()).isZero();
+    }
+
+    @Test
+    void formerNeighborStaysFree() throws IOException {
+        fixture.start(BudgetSettings.DEFAULT);
+        fixture.budget.setPolicy(new Policy(NETWORK, new int[0], new int[] {CHARGEABLE[0]}, new int[0]));
+        fixture.budget.setPolicy(BudgetFixture.POLICY);
+        fixture.budget.reset().join();
+        fixture.advanceTime(Duration.ofDays(400));
+        fixture.restart();
+        assertThat(fixture.ask(QUERIER, CHARGEABLE[0]).isAnswered()).isTrue();
+        assertThat(fixture.getSpentChargeCount()).isZero();
     }
 
     @Test
     void budgetRefillsEvenlyAndIgnoresTheWallClock() throws IOException {
         fixture.start(BudgetSettings.DEFAULT);
-        int limit = fixture.spendBudget();
+        fixture.spendBudget();
         fixture.wallMillis.addAndGet(Duration.ofDays(400).toMillis());
-        fixture.advanceTime(Duration.ofHours(22));
-        fixture.restart(0);
+        fixture.advanceTime(Duration.ofHours(89));
+        fixture.restart();
         assertThat(fixture.spendBudget()).isZero();
         fixture.advanceTime(Duration.ofHours(1));
         assertThat(fixture.spendBudget()).isEqualTo(1);
         fixture.advanceTime(Duration.ofDays(100));
-        assertThat(fixture.spendBudget()).isEqualTo(limit);
-    }
-
-    @Test
-    void restartDuringContinuousGuessingRefillsNothing() throws IOException {
-        fixture.start(BudgetSettings.DEFAULT);
-        for (int step = 0; step < 8; step++) {
-            fixture.advanceTime(Duration.ofDays(10));
-            fixture.spendBudget();
-        }
-        fixture.restart(0);
+        assertThat(fixture.spendBudget()).isEqualTo(CHARGE_LIMIT);
+        fixture.restart();
         assertThat(fixture.spendBudget()).isZero();
     }
 
     @Test
-    void formerNeighborIsFreeForOneWindow() throws IOException {
-        fixture.start(BudgetSettings.DEFAULT);
-        fixture.budget.setPolicy(new Policy(NETWORK, new int[0], new int[0], new int[0]));
-        fixture.ask(QUERIER, CUSTOMER);
-        assertThat(fixture.budget.createReport().spentGuessCount()).isZero();
-        fixture.advanceTime(BudgetSettings.WINDOW);
-        fixture.ask(QUERIER, CUSTOMER);
-        assertThat(fixture.budget.createReport().spentGuessCount()).isEqualTo(1);
-    }
-
-    @Test
-    void publicSubjectsStayOpenWhetherNeighborOrNot() throws IOException {
-        fixture.start(new BudgetSettings(32, 8, 10, null));
-        for (int querier = 1; querier <= 12; querier++) {
-            fixture.ask(querier, CUSTOMER);
-            fixture.ask(querier, 999);
-            fixture.ask(querier % 9 + 1, PEER);
+    void publicSubjectsAreCountedAndExpiredAlikeForEveryRelation() throws IOException {
+        fixture.start(new BudgetSettings(32, 16, 10, null));
+        for (int querier = 1; querier <= 13; querier++) {
+            for (int subject : EVERY_RELATION) {
+                fixture.ask(querier, subject);
+            }
+            fixture.ask(querier % 9 + 1, CUSTOMER);
         }
+        fixture.advanceTime(Duration.ofDays(29));
         fixture.spendBudget();
-        fixture.restart(0);
-        assertThat(fixture.ask(QUERIER, CUSTOMER).isAnswered()).isTrue();
-        assertThat(fixture.ask(QUERIER, 999).isAnswered()).isTrue();
-        assertThat(fixture.ask(QUERIER, PEER).isAnswered()).isFalse();
+        fixture.restart();
+        assertThat(IntStream.of(EVERY_RELATION))
+                .allMatch(subject -> fixture.ask(QUERIER, subject).release() == Release.NONE);
+        assertThat(fixture.ask(QUERIER, CUSTOMER).isAnswered()).isFalse();
+        fixture.advanceTime(Duration.ofDays(1));
+        assertThat(IntStream.of(EVERY_RELATION))
+                .noneMatch(subject -> fixture.ask(QUERIER, subject).isAnswered());
     }
 
     @Test
-    void querierCountNeverReachesTheThresholdEarly() throws IOException {
-        fixture.start(BudgetSettings.DEFAULT);
+    void querierCountNeverReachesTheThresholdEarly() {
         Random random = new Random(1);
-        QuerierCounters counters = new QuerierCounters(200);
+        QuerierCounters counters = new QuerierCounters(1);
         for (int index = 0; index < 200; index++) {
+            long key = random.nextLong();
             int querierCount = 0;
             for (boolean isPublic = false; !isPublic; querierCount++) {
                 int querier = random.nextInt();
                 for (int repeat = 0; repeat < 3; repeat++) {
-                    isPublic |= counters.addQuerier(index, querier, 1000);
+                    isPublic |= counters.addQuerier(key, querier, 1000);
                 }
             }
             assertThat(querierCount).isBetween(1000, 1300);
@@ -174,36 +179,41 @@ class BudgetTest extends BudgetTestBase {
     }
 
     @Test
-    void tokensOnlyHasNoExemption() throws IOException {
-        fixture.start(new BudgetSettings(32, 8, 1, null));
-        fixture.ask(QUERIER, PROVIDER);
-        fixture.budget.setSettings(new BudgetSettings(0, 8, 1, null)).join();
-        fixture.restart(0);
-        assertThat(fixture.ask(QUERIER, PROVIDER).isAnswered()).isFalse();
-        assertThat(fixture.ask(QUERIER, PROVIDER, fixture.getLinkToken(PROVIDER), 0)
-                        .isAnswered())
-                .isTrue();
+    void fullCountersEvictTheLowCountsAndKeepAHighOne() {
+        QuerierCounters counters = new QuerierCounters(1);
+        IntStream.rangeClosed(1, 2).forEach(querier -> counters.addQuerier(0, querier, 3));
+        IntStream.rangeClosed(1, 300_000).forEach(key -> counters.addQuerier(key, 1, 3));
+        assertThat(counters.addQuerier(-1, 1, 1)).isFalse();
+        counters.evictIfFull();
+        assertThat(counters.addQuerier(-1, 1, 1)).isTrue();
+        assertThat(counters.addQuerier(0, 3, 3)).isTrue();
+    }
+
+    @Test
+    void guessLimitOfZeroAnswersOnlyLinkTokens() throws IOException {
+        fixture.start(new BudgetSettings(32, 16, 1, null));
+        long answerToken = fixture.ask(QUERIER, PROVIDER).answerToken();
+        fixture.budget.setSettings(new BudgetSettings(0, 16, 1, null)).join();
+        fixture.restart();
+        assertThat(fixture.ask(QUERIER, PROVIDER, 0, answerToken).isAnswered()).isFalse();
+        assertThat(fixture.askWithLinkToken(QUERIER, PROVIDER).isAnswered()).isTrue();
         fixture.budget.setSettings(null).join();
         assertThat(fixture.ask(QUERIER, PEER).isAnswered()).isTrue();
     }
 
     @Test
     void disclosureLimitHoldsWithTokensAndAcrossRestarts() throws IOException {
-        fixture.start(new BudgetSettings(32, 8, 1000, 2));
-        for (int subject : new int[] {CUSTOMER, PROVIDER, PEER}) {
-            assertThat(fixture.ask(QUERIER, subject, fixture.getLinkToken(subject), 0))
-                    .matches(reply -> reply.isAnswered() && reply.isDeferred());
-        }
-        fixture.restart(0);
-        for (int subject : new int[] {2, 12, CUSTOMER, 999}) {
-            assertThat(fixture.ask(QUERIER, subject, fixture.getLinkToken(subject), 0)
-                            .isAnswered())
-                    .isFalse();
-            assertThat(fixture.ask(subject, subject).isAnswered()).isFalse();
-        }
-        assertThat(fixture.budget.createReport().spentGuessCount()).isEqualTo(4);
+        fixture.start(new BudgetSettings(32, 16, 1000, 2));
+        assertThat(fixture.ask(QUERIER, 12).awaitedCheckpoint()).isFalse();
+        assertThat(IntStream.of(CUSTOMER, PROVIDER, PEER))
+                .allMatch(subject -> fixture.askWithLinkToken(QUERIER, subject).isAnswered());
+        fixture.restart();
+        assertThat(IntStream.of(2, 12, CUSTOMER))
+                .noneMatch(subject -> fixture.askWithLinkToken(QUERIER, subject).isAnswered());
+        assertThat(IntStream.of(2, PEER, CUSTOMER, FREE_NON_NEIGHBOR))
+                .noneMatch(subject -> fixture.ask(QUERIER, subject).isAnswered());
         assertThat(fixture.ask(QUERIER, PROVIDER).isAnswered()).isTrue();
-        assertThat(fixture.ask(QUERIER, PEER).isAnswered()).isTrue();
+        assertThat(fixture.askWithLinkToken(QUERIER, PEER).isAnswered()).isTrue();
     }
 
     @Test
@@ -211,37 +221,39 @@ class BudgetTest extends BudgetTestBase {
         fixture.start(BudgetSettings.DEFAULT);
         fixture.budget.setBlocked(-5, true).join();
         fixture.budget.reset().join();
-        fixture.restart(0);
-        assertThat(fixture.ask(-5, PEER, fixture.getLinkToken(PEER), 0).isAnswered())
-                .isFalse();
+        fixture.restart();
+        assertThat(fixture.askWithLinkToken(-5, PEER).isAnswered()).isFalse();
         assertThat(fixture.budget.createReport().blockedQueriers()).containsExactly(4_294_967_291L);
         fixture.budget.setBlocked(-5, false).join();
-        fixture.restart(0);
+        fixture.restart();
         assertThat(fixture.ask(-5, PEER).isAnswered()).isTrue();
     }
 
     @Test
-    void fullQueueRefusesProvidersToo() throws Exception {
+    void overloadAndARequiredTokenRefuseEveryRelationWithoutACharge() throws IOException {
         fixture.start(BudgetSettings.DEFAULT);
-        EventLoop eventLoop = fixture.eventLoops.get(0);
-        CompletableFuture<Void> allQueued = new CompletableFuture<>();
-        eventLoop.execute(allQueued::join);
-        List<CompletableFuture<Reply>> deferred = IntStream.range(0, Admission.MAX_DEFERRED_COUNT)
-                .mapToObj(index -> fixture.send(eventLoop, QUERIER, CUSTOMER, 0, 0))
-                .toList();
-        List<CompletableFuture<Reply>> excess = IntStream.of(PROVIDER, PEER, CUSTOMER, 999)
-                .mapToObj(subject -> fixture.send(eventLoop, QUERIER, subject, 0, 0))
-                .toList();
-        allQueued.complete(null);
-        assertThat(excess).allMatch(reply -> reply.join().refusal() == Refusal.OVERLOADED);
-        assertThat(deferred).allMatch(reply -> reply.join().isAnswered());
+        for (int subject : EVERY_RELATION) {
+            Question question = BudgetFixture.createQuestion(QUERIER, subject);
+            assertThat(fixture.sendQuestion(question, true).refusal()).isEqualTo(Refusal.OVERLOADED);
+            question.requiresToken = true;
+            question.setLinkToken(7);
+            assertThat(fixture.sendQuestion(question, false).refusal()).isEqualTo(Refusal.BUDGET_EXCEEDED);
+            question.setLinkToken(fixture.getLinkToken(subject));
+            assertThat(fixture.sendQuestion(question, true).isAnswered()).isTrue();
+        }
+        assertThat(fixture.getSpentChargeCount()).isZero();
     }
 
     @Test
     void settingsTableFillsInDefaultsAndNamesBadValues() throws IOException {
-        fixture.start(Json.TOML.readValue("guess_limit = 0", BudgetSettings.class));
-        assertThat(fixture.budget.createReport().settings()).isEqualTo(new BudgetSettings(0, 8, 1000, null));
+        assertThat(Json.TOML.readValue("guess_limit = 0", BudgetSettings.class))
+                .isEqualTo(new BudgetSettings(0, 16, 1000, null));
+        assertThat(Json.TOML
+                        .readValue("open_peerings = true", BudgetSettings.class)
+                        .openPeerings())
+                .isTrue();
         assertThatThrownBy(() -> Json.TOML.readValue("disclosure_limit = -1", BudgetSettings.class))
                 .hasMessageContaining("disclosure_limit -1");
+        assertThatThrownBy(() -> new BudgetSettings(1, 1, 1, 1, true)).hasMessageContaining("open_peerings");
     }
 }

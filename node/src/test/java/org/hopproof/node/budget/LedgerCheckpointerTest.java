@@ -2,7 +2,7 @@ package org.hopproof.node.budget;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.node.Polling.waitUntil;
-import static org.hopproof.node.budget.BudgetFixture.CUSTOMER;
+import static org.hopproof.node.budget.BudgetFixture.CHARGEABLE;
 import static org.hopproof.node.budget.BudgetFixture.NETWORK;
 import static org.hopproof.node.budget.BudgetFixture.QUERIER;
 
@@ -43,13 +43,14 @@ class LedgerCheckpointerTest {
                     mirror, host.fingerprint(), view -> Optional.of(new BudgetGroup.Signer(NETWORK, keys)));
 
             log.setAvailable(false);
-            fixture.ask(QUERIER, CUSTOMER);
-            waitUntil(TIMEOUT, () -> !fixture.group.getLedger().isCheckpointDue());
+            fixture.isLogAvailable = false;
+            assertThat(fixture.ask(QUERIER, CHARGEABLE[0]).isAnswered()).isFalse();
             assertThat(log.getDirectory().getLedgerSequence(0)).isZero();
             log.setAvailable(true);
             waitUntil(TIMEOUT, () -> log.getDirectory().getLedgerSequence(0) > 0);
 
-            fixture.restart(log.getDirectory().getLedgerSequence(0));
+            fixture.loggedCheckpoint.set(log.getDirectory().getLedgerSequence(0));
+            fixture.restart();
             assertThat(fixture.budget.createReport().parseStatus()).isEqualTo(Status.OPEN);
         }
     }

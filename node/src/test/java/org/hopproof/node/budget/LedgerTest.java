@@ -2,7 +2,11 @@ package org.hopproof.node.budget;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.hopproof.node.Polling.waitUntil;
+import static org.hopproof.node.budget.BudgetFixture.CHARGEABLE;
+import static org.hopproof.node.budget.BudgetFixture.CHARGE_LIMIT;
 import static org.hopproof.node.budget.BudgetFixture.CUSTOMER;
+import static org.hopproof.node.budget.BudgetFixture.FREE_NON_NEIGHBOR;
 import static org.hopproof.node.budget.BudgetFixture.PEER;
 import static org.hopproof.node.budget.BudgetFixture.PROVIDER;
 import static org.hopproof.node.budget.BudgetFixture.QUERIER;
@@ -16,6 +20,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.hopproof.node.budget.BudgetReport.Status;
 import org.hopproof.node.budget.LedgerEntry.EntryType;
 import org.hopproof.node.budget.LedgerFiles.Content;
@@ -37,81 +42,106 @@ class LedgerTest extends BudgetTestBase {
         Files.write(journal, bytes);
     }
 
-    private void assertSpentUntilReset(long loggedCheckpoint) throws IOException {
+    private void assertSpentUntilReset() throws IOException {
         for (int restartCount = 0; restartCount < 2; restartCount++) {
-            fixture.restart(loggedCheckpoint);
+            fixture.restart();
             fixture.advanceTime(Duration.ofDays(100));
-            assertThat(fixture.budget.createReport().parseStatus()).isEqualTo(Status.LEDGER_LOST);
+            assertThat(fixture.getStatus()).isEqualTo(Status.LEDGER_LOST);
             assertThat(fixture.ask(QUERIER, PROVIDER).isAnswered()).isFalse();
-            assertThat(fixture.ask(QUERIER, PEER, fixture.getLinkToken(PEER), 0).isAnswered())
-                    .isTrue();
+            assertThat(fixture.askWithLinkToken(QUERIER, PEER).isAnswered()).isTrue();
         }
         fixture.budget.reset().join();
-        fixture.restart(loggedCheckpoint);
-        assertThat(fixture.spendBudget()).isBetween(16, 32);
+        fixture.restart();
+        assertThat(fixture.spendBudget()).isEqualTo(CHARGE_LIMIT);
     }
 
     @Test
-    void guessIsOnDiskBeforeItsAnswer() throws IOException {
+    void chargeIsOnDiskAndInTheLogBeforeItsAnswer() throws IOException {
         fixture.start(BudgetSettings.DEFAULT);
-        for (int subject = 1000; subject < 1010; subject++) {
-            fixture.ask(subject, subject);
+        for (int index = 0; index < CHARGE_LIMIT; index++) {
+            fixture.ask(CHARGEABLE[index], CHARGEABLE[index]);
+            assertThat(fixture.loggedCheckpoint).hasValue(index + 1);
             assertThat(LedgerFiles.recoverContent(fixture.directory).entries())
                     .extracting(LedgerEntry::subject)
-                    .contains(subject);
+                    .contains(CHARGEABLE[index]);
         }
+    }
+
+    @Test
+    void overdueCheckpointRefusesEveryQuestionWithoutATokenUntilTheLogReturns() throws IOException {
+        fixture.start(BudgetSettings.DEFAULT);
+        fixture.isLogAvailable = false;
+        Admission admission = new Admission();
+        fixture.budget.admit(
+                BudgetFixture.createQuestion(QUERIER, CHARGEABLE[0]), BudgetFixture.POLICY, false, admission);
+        for (int subject : new int[] {PROVIDER, PEER, FREE_NON_NEIGHBOR, CHARGEABLE[0], CHARGEABLE[1]}) {
+            assertThat(fixture.ask(QUERIER + 1, subject).refusal()).isEqualTo(Refusal.UNAVAILABLE);
+        }
+        assertThat(admission.checkpoint).isCompletedExceptionally();
+        assertThat(fixture.getStatus()).isEqualTo(Status.CHECKPOINT_OVERDUE);
+        assertThat(fixture.askWithLinkToken(QUERIER, PEER).isAnswered()).isTrue();
+
+        fixture.isLogAvailable = true;
+        waitUntil(() -> fixture.getStatus() == Status.OPEN);
+        assertThat(fixture.ask(QUERIER, CHARGEABLE[0]).isAnswered()).isTrue();
+        assertThat(fixture.getSpentChargeCount()).isEqualTo(1);
+    }
+
+    @Test
+    void restartOnACopyDuringALogOutageRefillsNoAnsweredCharge(@TempDir Path backup) throws IOException {
+        fixture.start(BudgetSettings.DEFAULT);
+        copyLedger(fixture.directory, backup);
+        fixture.isLogAvailable = false;
+        int chargeCount = fixture.spendBudget();
+        fixture.close();
+        copyLedger(backup, fixture.directory);
+        fixture.isLogAvailable = true;
+        fixture.restart();
+        assertThat(chargeCount + fixture.spendBudget()).isEqualTo(CHARGE_LIMIT);
     }
 
     @Test
     void tornLastPageLosesNothingAndLocksNothing() throws IOException {
         fixture.start(BudgetSettings.DEFAULT);
-        fixture.ask(QUERIER, 999);
-        long checkpoint = fixture.group.getLedger().createCheckpoint().join();
-        fixture.ask(QUERIER, CUSTOMER);
-        corruptPage(2);
-        fixture.restart(checkpoint);
-        assertThat(fixture.budget.createReport().parseStatus()).isEqualTo(Status.OPEN);
-        assertThat(fixture.budget.createReport().spentGuessCount()).isEqualTo(1);
+        fixture.ask(QUERIER, CHARGEABLE[0]);
+        fixture.advanceTime(Duration.ofMinutes(2));
+        fixture.close();
+        byte[] journal = Files.readAllBytes(fixture.directory.resolve(LedgerFiles.JOURNAL_NAME));
+        corruptPage(IntStream.range(0, journal.length)
+                        .filter(offset -> journal[offset] != 0)
+                        .max()
+                        .orElseThrow()
+                / LedgerFiles.PAGE_LENGTH);
+        fixture.restart();
+        assertThat(fixture.getStatus()).isEqualTo(Status.OPEN);
+        assertThat(fixture.getSpentChargeCount()).isEqualTo(1);
     }
 
     @Test
     void corruptAcknowledgedPageCountsAsSpent() throws IOException {
         fixture.start(BudgetSettings.DEFAULT);
-        fixture.ask(QUERIER, 998);
-        fixture.ask(QUERIER, 999);
+        fixture.ask(QUERIER, CHARGEABLE[0]);
+        fixture.ask(QUERIER, CHARGEABLE[1]);
         corruptPage(0);
-        assertSpentUntilReset(0);
+        assertSpentUntilReset();
     }
 
     @Test
     void missingJournalCountsAsSpent() throws IOException {
         fixture.start(BudgetSettings.DEFAULT);
         Files.delete(fixture.directory.resolve(LedgerFiles.JOURNAL_NAME));
-        assertSpentUntilReset(0);
+        assertSpentUntilReset();
     }
 
     @Test
-    void rolledBackLedgerCountsAsSpent(@TempDir Path backup) throws IOException {
+    void rolledBackLedgerCountsAsSpentEvenIfItMissedAnEarlierReset(@TempDir Path backup) throws IOException {
         fixture.start(BudgetSettings.DEFAULT);
         copyLedger(fixture.directory, backup);
-        fixture.spendBudget();
-        long checkpoint = fixture.group.getLedger().createCheckpoint().join();
-        fixture.group.close();
+        fixture.budget.reset().join();
+        fixture.ask(QUERIER, CHARGEABLE[0]);
+        fixture.close();
         copyLedger(backup, fixture.directory);
-        assertSpentUntilReset(checkpoint);
-    }
-
-    @Test
-    void checkpointIsDueWhetherOrNotAQuestionWasCharged() throws IOException {
-        fixture.start(BudgetSettings.DEFAULT);
-        Ledger ledger = fixture.group.getLedger();
-        long previous = 0;
-        for (int subject : new int[] {CUSTOMER, 999, PEER}) {
-            assertThat(ledger.isCheckpointDue()).isFalse();
-            fixture.ask(QUERIER, subject);
-            assertThat(ledger.isCheckpointDue()).isTrue();
-            assertThat(ledger.createCheckpoint().join()).isEqualTo(++previous);
-        }
+        assertSpentUntilReset();
     }
 
     @Test
@@ -126,7 +156,7 @@ class LedgerTest extends BudgetTestBase {
             if (index % 50_000 == 0) {
                 fixture.group
                         .getLedger()
-                        .commit(System.nanoTime())
+                        .commit()
                         .exceptionally(failure -> null)
                         .join();
             }
@@ -134,17 +164,15 @@ class LedgerTest extends BudgetTestBase {
         for (int subject : new int[] {PROVIDER, PEER, CUSTOMER, 999}) {
             assertThat(fixture.ask(QUERIER, subject).refusal()).isEqualTo(Refusal.UNAVAILABLE);
         }
-        assertThatThrownBy(() -> fixture.budget.setBlocked(9, true).join()).hasCauseInstanceOf(IOException.class);
+        assertThatThrownBy(() -> fixture.budget.reset().join()).hasCauseInstanceOf(IOException.class);
         assertThat(fixture.budget.createReport().parseStatus()).isEqualTo(Status.LEDGER_FAILED);
 
         Files.delete(obstacle);
         Files.delete(snapshot);
         fixture.advanceTime(Duration.ZERO);
         int limit = fixture.spendBudget();
-        fixture.restart(0);
-        assertThat(fixture.budget.createReport().spentGuessCount())
-                .isEqualTo(limit)
-                .isPositive();
+        fixture.restart();
+        assertThat(fixture.getSpentChargeCount()).isEqualTo(limit).isPositive();
         assertThat(Files.size(snapshot)).isLessThan(LedgerFiles.PAGE_LENGTH);
     }
 
@@ -158,7 +186,7 @@ class LedgerTest extends BudgetTestBase {
     }
 
     @Test
-    void mutatedFilesGiveEveryAcknowledgedEntryOrNone(@TempDir Path copy) throws IOException {
+    void mutatedFilesGiveEveryAcknowledgedEntryOrAreDetected(@TempDir Path copy) throws IOException {
         fixture.start(BudgetSettings.DEFAULT);
         int pageCount = fixture.spendBudget();
         fixture.advanceTime(Duration.ZERO);
@@ -172,7 +200,10 @@ class LedgerTest extends BudgetTestBase {
             int offset = random.nextInt(Math.min(bytes.length, 2 * pageCount * LedgerFiles.PAGE_LENGTH));
             bytes[offset] ^= (byte) (1 + random.nextInt(255));
             Files.write(file, round % 7 == 0 ? Arrays.copyOf(bytes, offset) : bytes);
-            assertThat(LedgerFiles.recoverContent(copy)).isIn(expected, null);
+            Content recovered = LedgerFiles.recoverContent(copy);
+            if (recovered != null && recovered.checkpoint() >= fixture.loggedCheckpoint.get()) {
+                assertThat(recovered).isEqualTo(expected);
+            }
         }
     }
 }

@@ -34,7 +34,7 @@ class TokensTest extends BudgetTestBase {
         fixture.start(BudgetSettings.DEFAULT);
         long token = fixture.ask(QUERIER, PEER).answerToken();
         fixture.spendBudget();
-        fixture.restart(0);
+        fixture.restart();
         assertThat(fixture.ask(QUERIER, PEER, 0, token).isAnswered()).isTrue();
         assertThat(fixture.ask(QUERIER + 1, PEER, 0, token).isAnswered()).isFalse();
         assertThat(fixture.ask(QUERIER, PROVIDER, 0, token).isAnswered()).isFalse();
@@ -51,9 +51,9 @@ class TokensTest extends BudgetTestBase {
         long[] tokens = IntStream.of(subjects)
                 .mapToLong(subject -> fixture.ask(QUERIER, subject).answerToken())
                 .toArray();
-        fixture.budget.setSettings(new BudgetSettings(0, 8, 1000, null)).join();
         for (int day = 1; day <= 30; day++) {
             fixture.advanceTime(Duration.ofDays(1));
+            fixture.spendBudget();
             for (int index = 0; index < subjects.length; index++) {
                 Reply reply = fixture.ask(QUERIER, subjects[index], 0, tokens[index]);
                 assertThat(reply.isAnswered()).isEqualTo(day < 30 || subjects[index] == PROVIDER);
@@ -67,7 +67,7 @@ class TokensTest extends BudgetTestBase {
         fixture.start(new BudgetSettings(0, 8, 1000, null));
         long oldToken = fixture.getLinkToken(PEER);
         fixture.budget.rotateTokenKey(Duration.ofHours(2)).join();
-        fixture.restart(0);
+        fixture.restart();
         fixture.advanceTime(Duration.ofHours(1));
         assertThat(fixture.ask(QUERIER, PEER, oldToken, 0).isAnswered()).isTrue();
         fixture.advanceTime(Duration.ofHours(1));
@@ -82,10 +82,12 @@ class TokensTest extends BudgetTestBase {
         fixture.budget.setSettings(new BudgetSettings(1, 2, 3, 4)).join();
         Random random = new Random(2);
         for (int round = 0; round < 2000; round++) {
-            byte[] mutated = Arrays.copyOf(fixture.savedState, 100 + random.nextInt(22));
+            byte[] mutated = Arrays.copyOf(fixture.savedState, 110 + random.nextInt(30));
             mutated[random.nextInt(mutated.length)] = (byte) random.nextInt();
             try {
-                assertThat(BudgetState.decode(mutated).encode()).isEqualTo(mutated);
+                assertThat(BudgetState.decode(mutated).encode())
+                        .startsWith(2)
+                        .containsSequence(Arrays.copyOfRange(mutated, 1, 105));
             } catch (BadInputException e) {
                 assertThat(e).hasMessageMatching(".*(budget state|outside the range).*");
             }

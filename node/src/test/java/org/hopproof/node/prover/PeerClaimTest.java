@@ -15,6 +15,7 @@ import org.hopproof.core.commitment.PeerClaimOpener;
 import org.hopproof.core.commitment.PeerClaims;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.log.directory.NetworkKeys;
+import org.hopproof.node.budget.BudgetSettings;
 import org.hopproof.node.budget.BudgetState;
 import org.hopproof.node.prover.ProverFixture.Reply;
 import org.hopproof.node.prover.ProverFixture.TestHost;
@@ -101,6 +102,23 @@ class PeerClaimTest extends ProverTestBase {
         assertThat(openClaims(repeatWithTokens(host, first, token, 7), second)).isEqualTo(BOTH_ARE_PEERS);
         assertThat(openClaims(repeatWithTokens(host, first, 5, 6, 7, token), second))
                 .isEqualTo(BOTH_ARE_PEERS);
+    }
+
+    @Test
+    void opensWithoutATokenOnlyIfBothEndsSetOpenPeerings() throws IOException {
+        TestHost host = fixture.startHost(withPeers(1, 2), withPeers(2, 1));
+        BudgetSettings open = BudgetSettings.of(null, null, null, null, true);
+        host.getProver(1).getBudget().setSettings(open).join();
+        Reply share = host.ask(1, 2);
+        Reply withheld = host.ask(2, 1);
+        assertThat(openClaims(share, withheld)).isEqualTo(PeerClaimOpener.WITHHELD);
+        share.peerFields()[0] = (byte) PeerClaims.Release.SEED.ordinal();
+        assertThat(openClaims(share, withheld)).isZero();
+        assertThat(openClaims(host.ask(1, 2), repeatWithLinkToken(host, withheld)))
+                .isEqualTo(BOTH_ARE_PEERS);
+
+        host.getProver(2).getBudget().setSettings(open).join();
+        assertThat(openClaims(host.ask(1, 2), host.ask(2, 1))).isEqualTo(BOTH_ARE_PEERS);
     }
 
     @Test

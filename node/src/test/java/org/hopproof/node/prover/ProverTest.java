@@ -17,7 +17,6 @@ import java.util.stream.IntStream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.log.directory.Commands;
-import org.hopproof.node.prover.ProverFixture.Reply;
 import org.hopproof.node.prover.ProverFixture.TestHost;
 import org.hopproof.node.prover.ProverStatus.State;
 import org.hopproof.node.store.Access;
@@ -102,25 +101,22 @@ class ProverTest extends ProverTestBase {
     }
 
     @Test
-    void keepsTheEntryOfAFormerNeighborAndOfAnAdmittedGuess() throws IOException {
-        TestHost host = fixture.startHost(withProviders(1, 2));
-        Reply computed = host.ask(1, 400);
-        Reply cached = host.ask(1, 400);
-        assertThat(cached.opening()).isEqualTo(computed.opening());
-        assertThat(cached.peerFields()).isEqualTo(computed.peerFields());
-
-        host.getProver(1).setPolicy(withProviders(1, 3)).join();
-        assertThat(host.getProver(1).findCommitted(2).findEntry(2)).isNotNull();
-        assertThat(host.getProver(1).findCommitted(2).findEntry(400)).isNotNull();
+    void recomputesTheStoredEntryOfEveryRelationAndStoresNoOther() throws IOException {
+        TestHost host = fixture.startHost(new Policy(1, asns(2), asns(3, 599), asns(4)), withProviders(3));
+        CommittedPolicy committed = host.getProver(1).getCurrent();
+        for (int subject : asns(2, 3, 4, 599)) {
+            assertThat(committed.computeEntry(subject)).isEqualTo(committed.findEntry(subject));
+        }
+        assertThat(fixture.verifyReply(host.ask(1, 400))).isFalse();
+        assertThat(committed.findEntry(400)).isNull();
     }
 
     @Test
-    void computesNothingForAQuestionThatTheBudgetRefuses() throws IOException {
+    void refusesProvidersAndNonNeighborsAlikeOnceTheQuerierIsAtItsLimit() throws IOException {
         TestHost host = fixture.startHost(withProviders(1, 2));
-        IntStream.range(100, 110).forEach(subject -> host.ask(1, subject));
+        IntStream.range(100, 300).forEach(subject -> host.ask(1, subject));
         assertThat(host.ask(1, 2).refusal()).isEqualTo(Refusal.BUDGET_EXCEEDED);
-        assertThat(host.ask(1, 200).refusal()).isEqualTo(Refusal.BUDGET_EXCEEDED);
-        assertThat(host.getProver(1).findCommitted(1).findEntry(200)).isNull();
+        assertThat(host.ask(1, 400).refusal()).isEqualTo(Refusal.BUDGET_EXCEEDED);
     }
 
     @Test

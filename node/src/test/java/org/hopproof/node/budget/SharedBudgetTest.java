@@ -1,0 +1,129 @@
+package org.hopproof.node.budget;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.hopproof.node.budget.BudgetFixture.CHARGEABLE;
+import static org.hopproof.node.budget.BudgetFixture.CHARGE_LIMIT;
+import static org.hopproof.node.budget.BudgetFixture.PROVIDER;
+import static org.hopproof.node.budget.BudgetFixture.QUERIER;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.hopproof.core.BadInputException;
+import org.hopproof.node.transport.Refusal;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Two hosts of one network. */
+class SharedBudgetTest extends BudgetTestBase {
+    private BudgetFixture standby;
+
+    @BeforeEach
+    void startHosts(@TempDir Path directory) throws IOException {
+        standby = new BudgetFixture(directory);
+        standby.monotonicNanos.set(123_456_789);
+        standby.wallMillis.addAndGet(-Duration.ofDays(50).toMillis());
+        standby.start(BudgetSettings.DEFAULT);
+        standby.wallMillis.set(fixture.wallMillis.get());
+        standby.group.refreshLimits();
+        fixture.start(BudgetSettings.DEFAULT);
+        fixture.budget.setShare(0, 2);
+        standby.budget.setShare(1, 2);
+    }
+
+    @AfterEach
+    void closeStandby() throws IOException {
+        standby.close();
+    }
+
+    private static byte[] exportLedger(BudgetFixture host) {
+        return host.group.exportLedger(asn -> true);
+    }
+
+    private void restartStandbyOnAnEmptyDisk() throws IOException {
+        standby.close();
+        Files.delete(standby.directory.resolve(LedgerFiles.SNAPSHOT_NAME));
+        standby.restart();
+        standby.budget.setShare(1, 2);
+    }
+
+    @Test
+    void sharesAddUpToTheChargeLimit() {
+        assertThat(IntStream.range(0, 3).map(slot -> {
+                    fixture.budget.reset().join();
+                    fixture.budget.setShare(slot, 3);
+                    return fixture.spendBudget();
+                }))
+                .containsExactly(3, 3, 2);
+    }
+
+    @Test
+    void subjectsAndAnswerTokensOfOneHostAreFreeOnTheOther() {
+        long answerToken = fixture.ask(QUERIER, CHARGEABLE[0]).answerToken();
+        standby.group.mergeFreeSubjects(exportLedger(fixture)).join();
+        long version = standby.group.getLedgerVersion();
+        standby.group.mergeFreeSubjects(exportLedger(fixture)).join();
+        assertThat(standby.ask(QUERIER + 1, CHARGEABLE[0]).isAnswered()).isTrue();
+        assertThat(standby.group.getLedgerVersion()).isEqualTo(version);
+        assertThat(standby.budget.createReport().queriers())
+                .isEqualTo(fixture.budget.createReport().queriers());
+        assertThat(standby.spendBudget()).isEqualTo(CHARGE_LIMIT / 2);
+        assertThat(standby.ask(QUERIER, CHARGEABLE[0], 0, answerToken).isAnswered())
+                .isTrue();
+    }
+
+    @Test
+    void emptyDiskResumesOnlyFromACurrentCopyAndRefillsNothing() throws IOException {
+        standby.ask(QUERIER, CHARGEABLE[0]);
+        byte[] staleCopy = exportLedger(standby);
+        standby.ask(QUERIER, CHARGEABLE[1]);
+        byte[] currentCopy = exportLedger(standby);
+        standby.wallMillis.addAndGet(Duration.ofDays(20).toMillis());
+        restartStandbyOnAnEmptyDisk();
+
+        standby.group.restoreLedger(staleCopy).join();
+        standby.group.restoreLedger(exportLedger(standby)).join();
+        assertThat(standby.ask(QUERIER, PROVIDER).refusal()).isEqualTo(Refusal.UNAVAILABLE);
+        standby.group.restoreLedger(currentCopy).join();
+        standby.restart();
+        standby.budget.setShare(1, 2);
+        assertThat(standby.ask(QUERIER, CHARGEABLE[0]).isAnswered()).isTrue();
+        assertThat(standby.spendBudget()).isEqualTo(CHARGE_LIMIT / 2 - 2);
+    }
+
+    @Test
+    void newStandbyStartsWithTheSpentFractionOfItsPartner() throws IOException {
+        fixture.budget.setShare(0, 1);
+        IntStream.range(0, 4).forEach(index -> fixture.ask(QUERIER, CHARGEABLE[index]));
+        fixture.budget.setShare(0, 2);
+        restartStandbyOnAnEmptyDisk();
+        standby.group.restoreLedger(exportLedger(fixture)).join();
+        assertThat(fixture.spendBudget() + standby.spendBudget()).isEqualTo(CHARGE_LIMIT - 4);
+    }
+
+    @Test
+    void resetReachesTheOtherHostThroughTheState() {
+        standby.spendBudget();
+        fixture.budget.reset().join();
+        standby.budget.setState(fixture.budget.getState());
+        assertThat(standby.spendBudget()).isEqualTo(CHARGE_LIMIT / 2);
+        standby.budget.setState(fixture.budget.getState());
+        assertThat(standby.spendBudget()).isZero();
+    }
+
+    @Test
+    void truncatedExportIsRejected() {
+        fixture.ask(QUERIER, CHARGEABLE[0]);
+        byte[] export = exportLedger(fixture);
+        for (int length = 0; length < export.length; length++) {
+            byte[] truncated = Arrays.copyOf(export, length);
+            assertThatThrownBy(() -> standby.group.restoreLedger(truncated)).isInstanceOf(BadInputException.class);
+        }
+    }
+}
