@@ -44,7 +44,10 @@ public class TreeBenchmark extends Microbenchmark {
         output = new byte[OpeningVerifier.getOpeningLength(leafCount)];
         openings = new byte[SUBJECT_COUNT * output.length];
         tree = CommitmentTree.build(
-                leaves, ASN_BY_INDEX, new CommitmentTree.OpeningBuffer(subjects, openings, 0, output.length), CommitmentTree.LARGE_SUBTREE_HEIGHT);
+                leaves,
+                ASN_BY_INDEX,
+                new CommitmentTree.OpeningBuffer(subjects, openings, 0, output.length),
+                CommitmentTree.LARGE_SUBTREE_HEIGHT);
         root = tree.getRoot();
     }
 
