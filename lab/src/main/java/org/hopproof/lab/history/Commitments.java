@@ -163,6 +163,18 @@ final class Commitments implements PolicyHistory {
 
     /** Returns the verdicts of {@code route} under all policies that may have been current between the two times. */
     Set<Verdict> findVerdicts(Route route, int fromMillis, int toMillis) {
+        Set<Verdict> verdicts = EnumSet.noneOf(Verdict.class);
+        listOracles(route, fromMillis, toMillis).forEach(oracle -> verdicts.add(oracle.getExpectedVerdict(route.verifier, route.update)));
+        return verdicts;
+    }
+
+    /** Returns whether any policies that may have been current between the two times give this {@code leak_proven}. */
+    boolean allowsLeakProven(Route route, boolean isLeakProven, int fromMillis, int toMillis) {
+        return listOracles(route, fromMillis, toMillis).stream()
+                .anyMatch(oracle -> oracle.isLeakExpected(route.verifier, route.update) == isLeakProven);
+    }
+
+    private List<Oracle> listOracles(Route route, int fromMillis, int toMillis) {
         List<Oracle> oracles = List.of(initialOracle);
         for (int asn : route.getNetworks().toArray()) {
             Network network = networks.get(asn);
@@ -174,9 +186,7 @@ final class Commitments implements PolicyHistory {
                         .toList();
             }
         }
-        Set<Verdict> verdicts = EnumSet.noneOf(Verdict.class);
-        oracles.forEach(oracle -> verdicts.add(oracle.getExpectedVerdict(route.verifier, route.update)));
-        return verdicts;
+        return oracles;
     }
 
     private static List<Policy> findPolicies(Network network, int fromMillis, int toMillis) {

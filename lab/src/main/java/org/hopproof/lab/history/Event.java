@@ -11,6 +11,8 @@ import java.util.List;
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
 @JsonSubTypes({
     @JsonSubTypes.Type(value = Event.Start.class, name = "start"),
+    @JsonSubTypes.Type(value = Event.Standby.class, name = "standby"),
+    @JsonSubTypes.Type(value = Event.ChargeableSubjects.class, name = "chargeable_subjects"),
     @JsonSubTypes.Type(value = Event.Fault.class, name = "fault"),
     @JsonSubTypes.Type(value = Event.Commit.class, name = "commit"),
     @JsonSubTypes.Type(value = Event.LogRead.class, name = "log_read"),
@@ -21,8 +23,14 @@ import java.util.List;
 })
 public sealed interface Event {
     /** The first line. At time 0, every member has committed its policy in the topology file as epoch 1. */
-    record Start(int version, long seed, int hostCount, int replicaCount, int guessLimit, int querierGuessLimit)
+    record Start(int version, long seed, int hostCount, int replicaCount, int chargeLimit, int querierChargeLimit)
             implements Event {}
+
+    /** The networks of which {@code process} is a standby. A network's first host follows from the topology. */
+    record Standby(String process, long[] asns) implements Event {}
+
+    /** The subjects that cost {@code asn} a charge, unless they are its neighbors or were paid for before. */
+    record ChargeableSubjects(long asn, long[] subjects) implements Event {}
 
     /**
      * @param process a process name, or {@code *} for several log replicas

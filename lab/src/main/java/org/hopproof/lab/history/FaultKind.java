@@ -17,7 +17,28 @@ public enum FaultKind {
     LOG_PARTITION,
     LYING_PROVER,
     FLOOD,
-    LOG_OUTAGE;
+    LOG_OUTAGE,
+    MAJORITY_RESTART,
+    RELAY_KILL,
+    RELAY_PAUSE,
+    RELAY_PARTITION;
+
+    /** Returns whether a step of this kind fails several log replicas. */
+    public boolean isLogFault() {
+        return this == LOG_OUTAGE || this == MAJORITY_RESTART;
+    }
+
+    public boolean isRelayFault() {
+        return this == RELAY_KILL || this == RELAY_PAUSE || this == RELAY_PARTITION;
+    }
+
+    /** Returns whether a host with this fault is silent, so that the standbys of its networks must take its load. */
+    public boolean causesFailover() {
+        return switch (this) {
+            case KILL, PAUSE, LONG_PAUSE, PARTITION, OLD_DISK, EMPTY_DISK -> true;
+            default -> false;
+        };
+    }
 
     @JsonValue
     @Override

@@ -19,60 +19,62 @@ public final class FaultTimeline {
     /** Verdicts must go on for this long without a log: the 25 s rule, less the age of the last sync. */
     private static final int LOG_OUTAGE_TOLERANCE_MILLIS = 20_000;
 
+    /** With standbys, the routers of a failed host must have verdicts again within this time. */
+    private static final int FAILOVER_MILLIS = 1_000;
+
     private static final long ALL_HOSTS = -1;
     private static final long COMPUTED_FLAG = Long.MIN_VALUE;
 
-    /** Routes that need a host of {@code hostMask} are excused from {@code startMillis} until {@code endMillis}. */
-    private record Exemption(FaultKind kind, long hostMask, int startMillis, int endMillis) {}
+    private enum Scope {
+        /** Every route that needs one of the hosts. */
+        NETWORKS,
+        /** The routes of the verifiers on those hosts. */
+        VERIFIERS,
+        /** Only the results that routers hold from those verifiers. */
+        WATCHED_ROUTES
+    }
+
+    /** The routes in {@code scope} of {@code hostMask} are excused from {@code startMillis} until {@code endMillis}. */
+    private record Exemption(FaultKind kind, Scope scope, long hostMask, int startMillis, int endMillis) {}
 
     /** A time span whose misses are counted together. */
     record Span(String name, int startMillis) {}
 
-    private final Topology topology;
-    private final int hostCount;
+    private final Placement placement;
     private final List<Exemption> exemptions = new ArrayList<>();
     private final List<Span> spans = new ArrayList<>(List.of(new Span("before the first fault", 0)));
 
-    FaultTimeline(History history) {
-        topology = history.topology();
-        hostCount = history.getStart().hostCount();
-        if (hostCount > MAX_HOST_COUNT) {
-            throw new BadInputException("host_count " + hostCount + " exceeds " + MAX_HOST_COUNT);
-        }
+    FaultTimeline(History history, Placement placement) {
+        this.placement = placement;
         List<Event.Fault> faults = new ArrayList<>(history.getEvents(Event.Fault.class));
         faults.sort(Comparator.comparingInt(Event.Fault::startMillis));
         for (Event.Fault fault : faults) {
-            long hostMask = getHostMask(fault.process());
+            long hostMask = placement.getHostMask(fault.process());
             boolean isOutage = fault.process().equals(Lab.ANY_PROCESS);
-            if (hostMask == 0 && !isOutage) {
+            if (hostMask == 0 && !isOutage && !fault.kind().isRelayFault()) {
                 continue;
             }
             int endMillis = findReadyMillis(fault, faults) + RECOVERY_MILLIS;
             if (isOutage) {
                 if (fault.readyMillis() - fault.startMillis() > LOG_OUTAGE_TOLERANCE_MILLIS) {
                     exemptions.add(new Exemption(
-                            fault.kind(), ALL_HOSTS, fault.startMillis() + LOG_OUTAGE_TOLERANCE_MILLIS, endMillis));
+                            fault.kind(), Scope.NETWORKS, ALL_HOSTS, fault.startMillis() + LOG_OUTAGE_TOLERANCE_MILLIS, endMillis));
                 }
-            } else if (fault.kind() != FaultKind.FLOOD) {
-                exemptions.add(new Exemption(fault.kind(), hostMask, fault.startMillis(), endMillis));
+            } else if (placement.hasStandbys() && fault.kind().causesFailover()) {
+                int startMillis = fault.startMillis();
+                exemptions.add(new Exemption(fault.kind(), Scope.VERIFIERS, hostMask, startMillis, startMillis + FAILOVER_MILLIS));
+                exemptions.add(new Exemption(fault.kind(), Scope.WATCHED_ROUTES, hostMask, startMillis, endMillis));
+            } else if (hostMask != 0 && fault.kind() != FaultKind.FLOOD) {
+                exemptions.add(new Exemption(fault.kind(), Scope.NETWORKS, hostMask, fault.startMillis(), endMillis));
             }
             addSpans(fault.kind() + " of " + (isOutage ? "the log" : fault.process()), fault.startMillis(), endMillis);
         }
     }
 
-    private long getHostMask(String process) {
-        for (int index = 0; index < hostCount; index++) {
-            if (ProcessKind.HOST.formatName(index).equals(process)) {
-                return 1L << index;
-            }
-        }
-        return 0;
-    }
-
     /** A host needs a sync to recover, so it waits for the replica faults that are in force when it is ready. */
     private int findReadyMillis(Event.Fault fault, List<Event.Fault> faults) {
         return faults.stream()
-                .filter(other -> getHostMask(other.process()) == 0 && other.startMillis() <= fault.readyMillis())
+                .filter(other -> placement.getHostMask(other.process()) == 0 && other.startMillis() <= fault.readyMillis())
                 .mapToInt(Event.Fault::readyMillis)
                 .reduce(fault.readyMillis(), Math::max);
     }
@@ -95,13 +97,24 @@ public final class FaultTimeline {
 
     /** Returns whether a host that {@code route} needs was failed or recovering at any time between the two. */
     boolean isExcused(Route route, int fromMillis, int toMillis) {
+        return hasExemption(route, false, fromMillis, toMillis);
+    }
+
+    /** Like {@link #isExcused}, for a watched route: it stays on the host where it was announced. */
+    boolean isWatchExcused(Route route, int fromMillis, int toMillis) {
+        return hasExemption(route, true, fromMillis, toMillis);
+    }
+
+    private boolean hasExemption(Route route, boolean isWatched, int fromMillis, int toMillis) {
         if (route.hostMask == 0) {
             route.hostMask = route.getNetworks()
-                    .mapToLong(this::getNetworkMask)
+                    .mapToLong(placement::getNetworkMask)
                     .reduce(COMPUTED_FLAG, (first, second) -> first | second);
         }
         for (Exemption exemption : exemptions) {
-            if (matches(exemption, route.hostMask, fromMillis, toMillis)) {
+            if (matches(exemption, route.hostMask, fromMillis, toMillis)
+                    && (isWatched || exemption.scope != Scope.WATCHED_ROUTES)
+                    && (exemption.scope == Scope.NETWORKS || (exemption.hostMask & placement.getNetworkMask(route.verifier)) != 0)) {
                 return true;
             }
         }
@@ -112,17 +125,12 @@ public final class FaultTimeline {
     boolean isPaused(int verifier, int timeMillis) {
         return exemptions.stream()
                 .anyMatch(exemption -> (exemption.kind == FaultKind.PAUSE || exemption.kind == FaultKind.LONG_PAUSE)
-                        && matches(exemption, getNetworkMask(verifier), timeMillis, timeMillis));
+                        && matches(exemption, placement.getNetworkMask(verifier), timeMillis, timeMillis));
     }
 
     private static boolean matches(Exemption exemption, long hostMask, int fromMillis, int toMillis) {
         return toMillis >= exemption.startMillis
                 && fromMillis < exemption.endMillis
                 && (exemption.hostMask & hostMask) != 0;
-    }
-
-    private long getNetworkMask(int asn) {
-        int hostIndex = topology.getHostIndex(asn, hostCount);
-        return hostIndex < 0 ? 0 : 1L << hostIndex;
     }
 }

@@ -19,7 +19,7 @@ import org.hopproof.net.Json;
 
 /** A saved record of one run. The routers' results stay on disk, and {@link ResultReader} streams them. Immutable. */
 record History(Path directory, Topology topology, List<Event> events) {
-    static final int FORMAT_VERSION = 1;
+    static final int FORMAT_VERSION = 2;
     static final String TOPOLOGY_FILE_NAME = "topology.jsonl";
     static final String EVENT_FILE_NAME = "events.jsonl";
     static final String RESULT_FILE_NAME = "results.gz";

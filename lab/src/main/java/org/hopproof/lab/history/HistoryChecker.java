@@ -27,8 +27,9 @@ public final class HistoryChecker {
                 .forEach(failure -> violations.addViolation(failure.promise(), failure.timeMillis(), failure::message));
         Commitments commitments = new Commitments(history, violations);
         LogChecker.checkReads(history, commitments, violations);
-        BudgetChecker.checkQuestions(history, commitments, violations);
-        FaultTimeline timeline = new FaultTimeline(history);
+        Placement placement = new Placement(history);
+        BudgetChecker.checkQuestions(history, commitments, placement, violations);
+        FaultTimeline timeline = new FaultTimeline(history, placement);
         safety = new SafetyChecker(history, commitments, violations);
         progress = new ProgressChecker(history, timeline, commitments);
         watches = new WatchChecker(commitments, timeline, checksDeadlines, violations);
@@ -84,7 +85,9 @@ public final class HistoryChecker {
 
     private static String describeFault(Event.Fault fault) {
         boolean isHost = fault.process().startsWith(Labels.format(ProcessKind.HOST));
-        return Labels.format(isHost ? ProcessKind.HOST : ProcessKind.LOG) + " " + fault.kind();
+        return fault.kind().isRelayFault()
+                ? fault.kind().toString()
+                : Labels.format(isHost ? ProcessKind.HOST : ProcessKind.LOG) + " " + fault.kind();
     }
 
     private Map<String, Long> countResults() {

@@ -41,8 +41,8 @@ public final class HistoryWriter {
                 seed,
                 hostCount,
                 replicaCount,
-                budget.guessLimit(),
-                budget.querierGuessLimit()));
+                budget.computeChargeLimit(),
+                budget.computeQuerierChargeLimit()));
     }
 
     /** @throws BadInputException if a history in {@code directory} would overwrite a file */

@@ -13,7 +13,7 @@ import org.hopproof.core.verdict.Verdict;
 /**
  * Checks progress. In each span of the {@link FaultTimeline}, 99.9% of the updates that no fault excuses must be
  * decided within the deadline. Whatever the latency, some second after the last fault must have no undecided update. A
- * path that the policies themselves leave Unknown counts as decided when the result gives that reason. Not thread-safe.
+ * path that the policies themselves leave Unknown counts as decided when the result gives that reason, and has {@code leak_proven} if they prove a leak. Not thread-safe.
  */
 public final class ProgressChecker {
     static final int DEADLINE_MILLIS = 200;
@@ -71,7 +71,7 @@ public final class ProgressChecker {
 
     /** Returns whether {@code reason} follows from the policies and not from a fault. */
     public static boolean isPolicyReason(Reason reason) {
-        return reason == Reason.PEERING_UNCONFIRMED || reason == Reason.ROLE_CONFLICT || reason == Reason.NO_COMMITMENT;
+        return reason == Reason.PEERING_UNCONFIRMED || reason == Reason.ROLE_CONFLICT || reason == Reason.NO_COMMITMENT || reason == Reason.NEIGHBOR_UNLISTED;
     }
 
     /** Returns whether the latest result of {@code route} is all that a healthy federation can give. */
@@ -83,7 +83,10 @@ public final class ProgressChecker {
             route.isDecidable =
                     !commitments.findVerdicts(route, 0, Integer.MAX_VALUE).contains(Verdict.UNKNOWN);
         }
-        return !route.isDecidable;
+        if (route.isAlwaysLeak == null) {
+            route.isAlwaysLeak = !commitments.allowsLeakProven(route, false, 0, Integer.MAX_VALUE);
+        }
+        return !route.isDecidable && (route.isLeakProven || !route.isAlwaysLeak);
     }
 
     void countResult(Route route, int sentMillis, int receivedMillis) {

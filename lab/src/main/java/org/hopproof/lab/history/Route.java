@@ -20,6 +20,7 @@ final class Route {
     boolean hasResult;
     Verdict verdict = Verdict.REFUSED;
     Reason reason = Reason.NONE;
+    boolean isLeakProven;
 
     /** What is wrong with the latest result whenever it is received, or null. */
     @Nullable
@@ -38,6 +39,10 @@ final class Route {
     /** Whether the path has a decided verdict under every policy of the run; null until it is computed. */
     @Nullable
     Boolean isDecidable;
+
+    /** Whether the path is a provable leak under every policy of the run; null until it is computed. */
+    @Nullable
+    Boolean isAlwaysLeak;
 
     Route(int verifier) {
         this.verifier = verifier;
@@ -59,6 +64,7 @@ final class Route {
     String describeResult() {
         return "verifier " + Asn.format(verifier) + ", role " + Labels.format(update.role) + ", path "
                 + IntStream.of(update.path).mapToObj(Integer::toUnsignedString).collect(Collectors.joining(" "))
-                + ", " + Labels.format(verdict) + (reason == Reason.NONE ? "" : " (" + Labels.format(reason) + ")");
+                + ", " + Labels.format(verdict) + (reason == Reason.NONE ? "" : " (" + Labels.format(reason) + ")")
+ + (isLeakProven && verdict != Verdict.INVALID ? " with leak_proven" : "");
     }
 }

@@ -43,6 +43,7 @@ final class SafetyChecker {
     private void judgeResult(Route route, int receivedMillis, Result result) {
         route.verdict = result.verdict;
         route.reason = result.reason;
+        route.isLeakProven = result.leakProven;
         route.error = null;
         route.errorPromise = Promise.P2;
         route.supersededMillis = Commitments.NEVER;

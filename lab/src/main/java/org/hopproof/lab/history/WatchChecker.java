@@ -6,7 +6,7 @@ import org.hopproof.core.verdict.Verdict;
 
 /**
  * Checks the verdict that a router holds for a watched route, once a second for as long as no other replaces it. A
- * decided one must be right under policies of the last 30 s (P4), and one that a fault caused must end with the fault.
+ * decided one, and {@code leak_proven} with any verdict, must be right under policies of the last 30 s (P4), and one that a fault caused must end with the fault.
  * A route has no verdict while its session is down, and a paused host cannot push. Not thread-safe.
  */
 final class WatchChecker {
@@ -15,7 +15,7 @@ final class WatchChecker {
     /** A node evaluates an undecided route every second. */
     private static final int RETRY_MILLIS = 2_000;
 
-    private record HeldVerdict(Verdict verdict, boolean isSettled, String description, int sinceMillis) {}
+    private record HeldVerdict(Verdict verdict, boolean isLeakProven, boolean isSettled, String description, int sinceMillis) {}
 
     private final Commitments commitments;
     private final FaultTimeline timeline;
@@ -33,7 +33,7 @@ final class WatchChecker {
     /** Replaces the held verdict of {@code route} with its latest result. */
     void replaceVerdict(Route route, boolean isSettled, int receivedMillis) {
         HeldVerdict previous = heldVerdicts.put(
-                route, new HeldVerdict(route.verdict, isSettled, route.describeResult(), receivedMillis));
+                route, new HeldVerdict(route.verdict, route.isLeakProven, isSettled, route.describeResult(), receivedMillis));
         if (previous != null) {
             checkInterval(route, previous, receivedMillis);
         }
@@ -52,23 +52,18 @@ final class WatchChecker {
                 time < endMillis;
                 time += SAMPLE_INTERVAL_MILLIS) {
             int nowMillis = (int) time;
-            if (held.isSettled
-                    && (held.verdict.isDecided() || !timeline.isExcused(route, nowMillis - RETRY_MILLIS, nowMillis))
-                    && !timeline.isPaused(route.verifier, nowMillis)
-                    && !commitments
-                            .findVerdicts(route, nowMillis - SafetyChecker.MAX_STALE_MILLIS, nowMillis)
-                            .contains(held.verdict)) {
+            if (!timeline.isPaused(route.verifier, nowMillis) && isStale(route, held, nowMillis)) {
                 violations.addViolation(
                         Promise.P4,
                         nowMillis,
                         () -> held.description
-                                + ": the watched route keeps a verdict that no policy of the last 30 s gives");
+                                + ": the watched route keeps a result that no policy of the last 30 s gives");
                 return;
             }
             if (checksDeadlines
                     && !held.isSettled
                     && nowMillis - held.sinceMillis >= RETRY_MILLIS
-                    && !timeline.isExcused(route, nowMillis, nowMillis)) {
+                    && !timeline.isWatchExcused(route, nowMillis, nowMillis)) {
                 violations.addViolation(
                         Promise.PROGRESS,
                         nowMillis,
@@ -77,5 +72,18 @@ final class WatchChecker {
                 return;
             }
         }
+    }
+
+    /** A fault may withhold a decision or a proof, but never keeps one alive. */
+    private boolean isStale(Route route, HeldVerdict held, int nowMillis) {
+        int fromMillis = nowMillis - SafetyChecker.MAX_STALE_MILLIS;
+        boolean isComplete = held.isSettled
+                && (held.verdict.isDecided() || !timeline.isWatchExcused(route, nowMillis - RETRY_MILLIS, nowMillis));
+        if (isComplete && !commitments.findVerdicts(route, fromMillis, nowMillis).contains(held.verdict)) {
+            return true;
+        }
+        return held.verdict == Verdict.UNKNOWN
+                && (isComplete || held.isLeakProven)
+                && !commitments.allowsLeakProven(route, held.isLeakProven, fromMillis, nowMillis);
     }
 }

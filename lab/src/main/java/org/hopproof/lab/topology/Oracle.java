@@ -81,6 +81,24 @@ public final class Oracle {
         });
     }
 
+    /** Returns whether {@code verifier} must report {@code leakProven} when every committed network answers. */
+    public boolean isLeakExpected(int verifier, Update update) {
+        int[] path = reversePath(update);
+        if (isMalformed(verifier, update, path)) {
+            return false;
+        }
+        int states = ASCENDING;
+        for (int hop = 0; hop < path.length - 1; hop++) {
+            states = advanceStates(states, mayListProvider(path[hop], path[hop + 1]), true, mayListProvider(path[hop + 1], path[hop]));
+        }
+        return !isAccepted(states, mayDescend(update.role, policies.apply(verifier), path[path.length - 1]));
+    }
+
+    private boolean mayListProvider(int asn, int subject) {
+        Policy policy = policies.apply(asn);
+        return policy == null || getTrueAnswer(policy, subject) == Answer.PROVIDER;
+    }
+
     /**
      * Judges a result against the policies of the epochs that it cites, whether or not they are current. Each citation
      * must be true in its epoch, a network must be cited in one epoch only, and a decided verdict and {@code leakProven}

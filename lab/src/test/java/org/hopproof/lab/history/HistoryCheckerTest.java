@@ -1,5 +1,7 @@
 package org.hopproof.lab.history;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -75,7 +77,8 @@ class HistoryCheckerTest {
                 update.addAsn(1);
             }
         };
-        history = new HistoryWriter(directory, TOPOLOGY, updates, 0, 4, 1, new BudgetSettings(4, 2, 0, null));
+        history = new HistoryWriter(directory, TOPOLOGY, updates, 0, 4, 1, new BudgetSettings(16, 12, 0, null));
+        history.writeEvent(new Event.ChargeableSubjects(1, LongStream.concat(LongStream.of(2), LongStream.range(100, 200)).toArray()));
         List<Event.Root> roots = LongStream.rangeClosed(1, 4)
                 .mapToObj(asn -> new Event.Root(asn, 1, "root-1"))
                 .toList();
@@ -172,13 +175,101 @@ class HistoryCheckerTest {
     }
 
     @Test
-    void guessesOverTheLimitBreakP5() throws IOException {
+    void chargesOverTheLimitBreakP5() throws IOException {
         addResult(1_000, createValid(1));
         for (int querier = 10; querier < 15; querier++) {
             addQuestions(querier, 1_000, new long[] {100 + querier}, NONE);
         }
 
         assertThat(findViolations()).containsExactly(Promise.P5);
+    }
+
+    @Test
+    void chargesOverTheQuerierLimitBreakP5() throws IOException {
+        addResult(1_000, createValid(1));
+        addQuestions(4, 1_000, new long[] {100, 101, 102, 103}, NONE);
+
+        assertThat(findViolations()).containsExactly(Promise.P5);
+    }
+
+    @Test
+    void neighborsUnchargeableSubjectsAndThosePaidBeforeAResetAreFree() throws IOException {
+        addResult(1_000, createValid(1));
+        addQuestions(4, 1_000, new long[] {2, 200, 201, 100, 101, 102}, NONE);
+        history.writeEvent(new Event.BudgetReset(1, 1_500, 1_510));
+        addQuestions(4, 2_000, new long[] {2, 202, 100, 101, 102, 103, 104, 105}, NONE);
+
+        assertThat(findViolations()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"104, false", "105, true"})
+    void hostsOfOneNetworkShareItsLimit(int subjectEnd, boolean isViolation) throws IOException {
+        addStandbys();
+        addResult(1_000, createValid(1));
+        addQuestions(4, 1_000, new long[] {100, 101}, new long[] {102});
+        addQuestions(4, 2_000, LongStream.range(102, subjectEnd).toArray(), NONE);
+
+        assertThat(findViolations()).isEqualTo(isViolation ? Set.of(Promise.P5) : Set.of());
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "KILL, host-0, 1500, true",
+        "KILL, host-2, 1999, false",
+        "KILL, host-2, 2000, true",
+        "DELAY, host-0, 5000, false",
+        "RELAY_KILL, relay-0, 1000, true"
+    })
+    void standbysAndRelaysLeaveOnlyTheFailoverOfARouterExcused(FaultKind kind, String process, int sentMillis, boolean isViolation)
+            throws IOException {
+        addStandbys();
+        history.writeEvent(new Event.Fault(kind, process, 1_000, 10_000));
+        addResult(sentMillis, createUnknown(Reason.UNREACHABLE));
+        addResult(16_000, createValid(1));
+
+        assertThat(findViolations()).isEqualTo(isViolation ? Set.of(Promise.PROGRESS) : Set.of());
+    }
+
+    @Test
+    void invalidWithoutLeakProvenBreaksP1() throws IOException {
+        addCommit(500, 2);
+        Result result = createInvalid(2);
+        result.leakProven = false;
+        addResult(1_000, result);
+
+        assertThat(findViolations()).containsExactly(Promise.P1);
+    }
+
+    @Test
+    void leakProvenOnAValleyFreePathBreaksP1() throws IOException {
+        addResult(1_000, createValid(1));
+        Result result = createValid(1);
+        result.verdict = Verdict.UNKNOWN;
+        result.reason = Reason.TIMEOUT;
+        result.leakProven = true;
+        history.writeEvent(new Event.Fault(FaultKind.KILL, "host-0", 2_000, 3_000));
+        addResult(2_000, result);
+        addResult(9_000, createValid(1));
+
+        assertThat(findViolations()).containsExactly(Promise.P1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"35000, false", "37000, true"})
+    void watchedLeakProvenMustEndWithin30SecondsOfAChangeDespiteAFault(int retractionMillis, boolean isViolation) throws IOException {
+        addCommit(500, 2);
+        history.writeEvent(new Event.Fault(FaultKind.PARTITION, "host-1", 900, 60_000));
+        Result result = createInvalid(2);
+        result.verdict = Verdict.UNKNOWN;
+        result.reason = Reason.UNREACHABLE;
+        result.setHop(0, HopType.UNPROVEN, Answer.NOT_PROVIDER, 2, Answer.NONE, 0);
+        history.getResults().writeResult(ResultKind.ANNOUNCE, 0, 1_000, 1, result);
+        addCommit(5_000, 3, 2);
+        history.getResults().writeResult(ResultKind.PUSH, 0, retractionMillis, 0, createValid(3));
+        addResult(70_000, createValid(3));
+
+        assertThat(findViolations()).isEqualTo(isViolation ? Set.of(Promise.P4) : Set.of());
     }
 
     @Test
@@ -312,6 +403,11 @@ class HistoryCheckerTest {
 
     private static Result createUnknown(Reason reason) {
         return createResult(Verdict.UNKNOWN, reason, 1);
+    }
+
+    /** Makes host-3 the standby of the route's networks. */
+    private void addStandbys() {
+        history.writeEvent(new Event.Standby("host-3", new long[] {1, 2, 3}));
     }
 
     private void addResult(int sentMillis, Result result) {

@@ -1,5 +1,8 @@
 package org.hopproof.lab.history.run;
 
+import org.hopproof.core.path.Asn;
+import java.util.stream.IntStream;
+import org.hopproof.node.budget.BudgetState;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Files;
@@ -105,6 +108,7 @@ public final class FaultBench implements FaultPlayer.HostActions {
     private void runClients(RouterLoad load) throws IOException, InterruptedException {
         FaultPlayer player = new FaultPlayer(lab, parameters.lab.replicaCount, this, history, parameters.lab.progress);
         player.copyDisks();
+        population.getTargets().forEach(target -> recordChargeableSubjects(target.asn()));
         load.startLoad();
         operators.startChanges(population.changing(), new SplittableRandom(parameters.seed + 2));
         coalition.startProbes(population.getTargets());
@@ -124,6 +128,12 @@ public final class FaultBench implements FaultPlayer.HostActions {
                     Promise.PROGRESS, history.getNowMillis(), "the run ended early: " + e.getMessage()));
         }
         load.stopLoad();
+    }
+
+    private void recordChargeableSubjects(int asn) {
+        BudgetState state = BudgetState.derive(lab.getHost(asn).deriveKeys(asn).toBytes());
+        long[] subjects = IntStream.of(population.topology().getAsns()).filter(state::isChargeable).mapToLong(Asn::toLong).toArray();
+        history.writeEvent(new Event.ChargeableSubjects(Asn.toLong(asn), subjects));
     }
 
     private void waitForRecovery(RouterLoad load) throws IOException, InterruptedException {

@@ -1,5 +1,6 @@
 package org.hopproof.lab.history.run;
 
+import java.util.Collections;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -74,7 +75,7 @@ final class FaultPlayer {
 
     /** Returns when every fault of {@code step} is undone and every process is ready. */
     void playStep(Step step) throws IOException, InterruptedException {
-        String process = step.fault().kind() == FaultKind.LOG_OUTAGE
+        String process = step.fault().kind().isLogFault()
                 ? Lab.ANY_PROCESS
                 : ProcessKind.HOST.formatName(step.hostIndex());
         try (Tasks tasks = new Tasks("fault")) {
@@ -164,9 +165,16 @@ final class FaultPlayer {
                 for (String replica : killed) {
                     lab.kill(replica);
                 }
+                if (random.nextBoolean()) {
+                    for (String replica : killed) {
+                        simulateReboot(replica);
+                    }
+                }
                 Thread.sleep(durationMillis);
                 restartProcesses(killed);
             }
+            case MAJORITY_RESTART -> restartMajority(durationMillis, random);
+            case RELAY_KILL, RELAY_PAUSE, RELAY_PARTITION -> throw new UnsupportedOperationException();
         }
     }
 
@@ -178,6 +186,9 @@ final class FaultPlayer {
         Path dataDirectory = lab.getDataDirectory(process);
         if (fault.kind() == FaultKind.KILL) {
             copyDisk(process);
+            if (replicas.contains(process) && random.nextBoolean()) {
+                simulateReboot(process);
+            }
         } else {
             FileTrees.delete(dataDirectory);
             DurableFiles.createSecretDirectory(dataDirectory);
@@ -190,6 +201,25 @@ final class FaultPlayer {
         if (fault.kind() != FaultKind.KILL && !replicas.contains(process)) {
             actions.restorePolicies(getHost(process));
         }
+    }
+
+    /** The log must resume on a bare majority, some of which has just restarted. */
+    private void restartMajority(int durationMillis, SplittableRandom random) throws IOException, InterruptedException {
+        List<String> order = new ArrayList<>(replicas);
+        Collections.rotate(order, random.nextInt(order.size()));
+        int minorityCount = order.size() / 2;
+        List<String> killed = order.subList(0, random.nextInt(minorityCount, order.size()) + 1);
+        for (String replica : killed) {
+            lab.kill(replica);
+        }
+        restartProcesses(killed.subList(minorityCount, killed.size()));
+        Thread.sleep(durationMillis);
+        restartProcesses(killed.subList(0, minorityCount));
+    }
+
+    /** Deletes what a stopped replica keeps for one boot, so that it cannot tell whether its disk is current. */
+    private void simulateReboot(String replica) throws IOException {
+        FileTrees.delete(lab.getDataDirectory(replica).resolveSibling("run"));
     }
 
     private void startChange(String process) {

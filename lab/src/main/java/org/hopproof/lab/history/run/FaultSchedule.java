@@ -33,7 +33,7 @@ final class FaultSchedule {
     record Fault(FaultKind kind, int durationMillis, long seed) {}
 
     /**
-     * A fault of one host or of the whole log, with the faults that run at the same time.
+     * A fault of one host, of one relay or of the whole log, with the faults that run at the same time.
      *
      * @param hostFaults further faults of the same host
      * @param replicaSequences each is played in order until the step's fault ends, on one replica at a time
@@ -63,7 +63,7 @@ final class FaultSchedule {
         List<List<Fault>> sequences = new ArrayList<>();
         // A quarter of the short steps have a healthy log, so that no replica fault postpones their recovery limit.
         if (parameters.hasReplicaFaults
-                && kind != FaultKind.LOG_OUTAGE
+                && !kind.isLogFault()
                 && (LONG_KINDS.contains(kind) || random.nextInt(4) > 0)) {
             for (int index = 0; index < parameters.lab.replicaCount / 2; index++) {
                 sequences.add(
