@@ -1,6 +1,5 @@
 package org.hopproof.lab.history;
 
-import org.hopproof.core.BadInputException;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import org.hopproof.core.BadInputException;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.core.policy.Relation;
 
@@ -38,7 +38,8 @@ final class BudgetChecker {
     /** Subjects that may have been paid for in an earlier period. They stay free. */
     private final LongSet paidSubjects = new LongOpenHashSet();
 
-    private BudgetChecker(Event.Start start, Policy policy, long[] chargeableSubjects, int hostCount, Violations violations) {
+    private BudgetChecker(
+            Event.Start start, Policy policy, long[] chargeableSubjects, int hostCount, Violations violations) {
         this.start = start;
         this.policy = policy;
         this.chargeableSubjects = new LongOpenHashSet(chargeableSubjects);
@@ -50,18 +51,23 @@ final class BudgetChecker {
         Map<Long, List<Event.BudgetReset>> resets = history.getEvents(Event.BudgetReset.class).stream()
                 .collect(Collectors.groupingBy(Event.BudgetReset::asn));
         Map<Long, long[]> chargeable = new HashMap<>();
-        history.getEvents(Event.ChargeableSubjects.class).forEach(event -> chargeable.put(event.asn(), event.subjects()));
+        history.getEvents(Event.ChargeableSubjects.class)
+                .forEach(event -> chargeable.put(event.asn(), event.subjects()));
         history.getEvents(Event.Questions.class).stream()
                 .collect(Collectors.groupingBy(Event.Questions::prover))
                 .forEach((prover, batches) -> {
                     Policy policy = commitments.findPolicy(prover.intValue(), 1);
                     long[] subjects = chargeable.get(prover);
                     if (policy == null || subjects == null) {
-                        throw new BadInputException("a questions event names AS" + prover + ", which has no policy or no chargeable_subjects event");
+                        throw new BadInputException("a questions event names AS" + prover
+                                + ", which has no policy or no chargeable_subjects event");
                     }
                     int hostCount = Long.bitCount(placement.getNetworkMask(policy.asn()));
                     new BudgetChecker(history.getStart(), policy, subjects, hostCount, violations)
-                            .checkPeriods(batches, resets.getOrDefault(prover, List.of()), history.getEnd().timeMillis());
+                            .checkPeriods(
+                                    batches,
+                                    resets.getOrDefault(prover, List.of()),
+                                    history.getEnd().timeMillis());
                 });
     }
 
@@ -75,9 +81,11 @@ final class BudgetChecker {
                     .sorted(Comparator.comparingInt(Event.Questions::sentMillis))
                     .forEach(batch -> {
                         // A batch that overlaps a reset may have been charged on either side of it.
-                        boolean isAmbiguous = hostCount == 1 && opening != null && batch.sentMillis() <= opening.receivedMillis();
+                        boolean isAmbiguous =
+                                hostCount == 1 && opening != null && batch.sentMillis() <= opening.receivedMillis();
                         streamAdmitted(batch).forEach(subject -> {
-                            queriersBySubject.mergeLong(subject, batch.querier(), (first, second) -> first == second ? first : SHARED);
+                            queriersBySubject.mergeLong(
+                                    subject, batch.querier(), (first, second) -> first == second ? first : SHARED);
                             if (isAmbiguous) {
                                 paidSubjects.add(subject);
                             }
@@ -126,7 +134,9 @@ final class BudgetChecker {
         long limit = (long) periodCount * start.chargeLimit();
         if (chargedSubjects.size() > limit) {
             violations.addViolation(
-                    Promise.P5, endMillis, () -> name + " paid out " + chargedSubjects.size() + " charges; its limit is " + limit);
+                    Promise.P5,
+                    endMillis,
+                    () -> name + " paid out " + chargedSubjects.size() + " charges; its limit is " + limit);
         }
         long querierLimit = (long) periodCount * hostCount * start.querierChargeLimit();
         chargedSubjects
@@ -138,7 +148,8 @@ final class BudgetChecker {
                         violations.addViolation(
                                 Promise.P5,
                                 endMillis,
-                                () -> name + " paid out " + count + " charges to AS" + querier + "; its limit is " + querierLimit);
+                                () -> name + " paid out " + count + " charges to AS" + querier + "; its limit is "
+                                        + querierLimit);
                     }
                 });
     }

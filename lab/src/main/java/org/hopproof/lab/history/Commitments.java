@@ -164,7 +164,8 @@ final class Commitments implements PolicyHistory {
     /** Returns the verdicts of {@code route} under all policies that may have been current between the two times. */
     Set<Verdict> findVerdicts(Route route, int fromMillis, int toMillis) {
         Set<Verdict> verdicts = EnumSet.noneOf(Verdict.class);
-        listOracles(route, fromMillis, toMillis).forEach(oracle -> verdicts.add(oracle.getExpectedVerdict(route.verifier, route.update)));
+        listOracles(route, fromMillis, toMillis)
+                .forEach(oracle -> verdicts.add(oracle.getExpectedVerdict(route.verifier, route.update)));
         return verdicts;
     }
 

@@ -3,10 +3,7 @@ package org.hopproof.lab.history;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import org.hopproof.core.BadInputException;
 import org.hopproof.lab.cluster.Lab;
-import org.hopproof.lab.cluster.ProcessKind;
-import org.hopproof.lab.topology.Topology;
 
 /** Says which routes the faults of a history excuse from progress, and when. Not thread-safe. */
 public final class FaultTimeline {
@@ -58,11 +55,16 @@ public final class FaultTimeline {
             if (isOutage) {
                 if (fault.readyMillis() - fault.startMillis() > LOG_OUTAGE_TOLERANCE_MILLIS) {
                     exemptions.add(new Exemption(
-                            fault.kind(), Scope.NETWORKS, ALL_HOSTS, fault.startMillis() + LOG_OUTAGE_TOLERANCE_MILLIS, endMillis));
+                            fault.kind(),
+                            Scope.NETWORKS,
+                            ALL_HOSTS,
+                            fault.startMillis() + LOG_OUTAGE_TOLERANCE_MILLIS,
+                            endMillis));
                 }
             } else if (placement.hasStandbys() && fault.kind().causesFailover()) {
                 int startMillis = fault.startMillis();
-                exemptions.add(new Exemption(fault.kind(), Scope.VERIFIERS, hostMask, startMillis, startMillis + FAILOVER_MILLIS));
+                exemptions.add(new Exemption(
+                        fault.kind(), Scope.VERIFIERS, hostMask, startMillis, startMillis + FAILOVER_MILLIS));
                 exemptions.add(new Exemption(fault.kind(), Scope.WATCHED_ROUTES, hostMask, startMillis, endMillis));
             } else if (hostMask != 0 && fault.kind() != FaultKind.FLOOD) {
                 exemptions.add(new Exemption(fault.kind(), Scope.NETWORKS, hostMask, fault.startMillis(), endMillis));
@@ -74,7 +76,8 @@ public final class FaultTimeline {
     /** A host needs a sync to recover, so it waits for the replica faults that are in force when it is ready. */
     private int findReadyMillis(Event.Fault fault, List<Event.Fault> faults) {
         return faults.stream()
-                .filter(other -> placement.getHostMask(other.process()) == 0 && other.startMillis() <= fault.readyMillis())
+                .filter(other ->
+                        placement.getHostMask(other.process()) == 0 && other.startMillis() <= fault.readyMillis())
                 .mapToInt(Event.Fault::readyMillis)
                 .reduce(fault.readyMillis(), Math::max);
     }
@@ -114,7 +117,8 @@ public final class FaultTimeline {
         for (Exemption exemption : exemptions) {
             if (matches(exemption, route.hostMask, fromMillis, toMillis)
                     && (isWatched || exemption.scope != Scope.WATCHED_ROUTES)
-                    && (exemption.scope == Scope.NETWORKS || (exemption.hostMask & placement.getNetworkMask(route.verifier)) != 0)) {
+                    && (exemption.scope == Scope.NETWORKS
+                            || (exemption.hostMask & placement.getNetworkMask(route.verifier)) != 0)) {
                 return true;
             }
         }

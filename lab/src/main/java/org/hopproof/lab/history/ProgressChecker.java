@@ -71,7 +71,10 @@ public final class ProgressChecker {
 
     /** Returns whether {@code reason} follows from the policies and not from a fault. */
     public static boolean isPolicyReason(Reason reason) {
-        return reason == Reason.PEERING_UNCONFIRMED || reason == Reason.ROLE_CONFLICT || reason == Reason.NO_COMMITMENT || reason == Reason.NEIGHBOR_UNLISTED;
+        return reason == Reason.PEERING_UNCONFIRMED
+                || reason == Reason.ROLE_CONFLICT
+                || reason == Reason.NO_COMMITMENT
+                || reason == Reason.NEIGHBOR_UNLISTED;
     }
 
     /** Returns whether the latest result of {@code route} is all that a healthy federation can give. */

@@ -65,6 +65,6 @@ final class Route {
         return "verifier " + Asn.format(verifier) + ", role " + Labels.format(update.role) + ", path "
                 + IntStream.of(update.path).mapToObj(Integer::toUnsignedString).collect(Collectors.joining(" "))
                 + ", " + Labels.format(verdict) + (reason == Reason.NONE ? "" : " (" + Labels.format(reason) + ")")
- + (isLeakProven && verdict != Verdict.INVALID ? " with leak_proven" : "");
+                + (isLeakProven && verdict != Verdict.INVALID ? " with leak_proven" : "");
     }
 }

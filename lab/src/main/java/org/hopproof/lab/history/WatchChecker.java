@@ -15,7 +15,8 @@ final class WatchChecker {
     /** A node evaluates an undecided route every second. */
     private static final int RETRY_MILLIS = 2_000;
 
-    private record HeldVerdict(Verdict verdict, boolean isLeakProven, boolean isSettled, String description, int sinceMillis) {}
+    private record HeldVerdict(
+            Verdict verdict, boolean isLeakProven, boolean isSettled, String description, int sinceMillis) {}
 
     private final Commitments commitments;
     private final FaultTimeline timeline;
@@ -33,7 +34,8 @@ final class WatchChecker {
     /** Replaces the held verdict of {@code route} with its latest result. */
     void replaceVerdict(Route route, boolean isSettled, int receivedMillis) {
         HeldVerdict previous = heldVerdicts.put(
-                route, new HeldVerdict(route.verdict, route.isLeakProven, isSettled, route.describeResult(), receivedMillis));
+                route,
+                new HeldVerdict(route.verdict, route.isLeakProven, isSettled, route.describeResult(), receivedMillis));
         if (previous != null) {
             checkInterval(route, previous, receivedMillis);
         }
@@ -79,7 +81,8 @@ final class WatchChecker {
         int fromMillis = nowMillis - SafetyChecker.MAX_STALE_MILLIS;
         boolean isComplete = held.isSettled
                 && (held.verdict.isDecided() || !timeline.isWatchExcused(route, nowMillis - RETRY_MILLIS, nowMillis));
-        if (isComplete && !commitments.findVerdicts(route, fromMillis, nowMillis).contains(held.verdict)) {
+        if (isComplete
+                && !commitments.findVerdicts(route, fromMillis, nowMillis).contains(held.verdict)) {
             return true;
         }
         return held.verdict == Verdict.UNKNOWN

@@ -89,7 +89,8 @@ public final class Oracle {
         }
         int states = ASCENDING;
         for (int hop = 0; hop < path.length - 1; hop++) {
-            states = advanceStates(states, mayListProvider(path[hop], path[hop + 1]), true, mayListProvider(path[hop + 1], path[hop]));
+            states = advanceStates(
+                    states, mayListProvider(path[hop], path[hop + 1]), true, mayListProvider(path[hop + 1], path[hop]));
         }
         return !isAccepted(states, mayDescend(update.role, policies.apply(verifier), path[path.length - 1]));
     }

@@ -1,7 +1,5 @@
 package org.hopproof.lab.history;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -32,6 +30,8 @@ import org.hopproof.node.budget.BudgetSettings;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Synthetic histories of one route: AS1, its provider AS2, and AS2's provider AS3, which verifies. AS n is on host n - 1. */
 class HistoryCheckerTest {
@@ -78,7 +78,9 @@ class HistoryCheckerTest {
             }
         };
         history = new HistoryWriter(directory, TOPOLOGY, updates, 0, 4, 1, new BudgetSettings(16, 12, 0, null));
-        history.writeEvent(new Event.ChargeableSubjects(1, LongStream.concat(LongStream.of(2), LongStream.range(100, 200)).toArray()));
+        history.writeEvent(new Event.ChargeableSubjects(
+                1,
+                LongStream.concat(LongStream.of(2), LongStream.range(100, 200)).toArray()));
         List<Event.Root> roots = LongStream.rangeClosed(1, 4)
                 .mapToObj(asn -> new Event.Root(asn, 1, "root-1"))
                 .toList();
@@ -221,8 +223,8 @@ class HistoryCheckerTest {
         "DELAY, host-0, 5000, false",
         "RELAY_KILL, relay-0, 1000, true"
     })
-    void standbysAndRelaysLeaveOnlyTheFailoverOfARouterExcused(FaultKind kind, String process, int sentMillis, boolean isViolation)
-            throws IOException {
+    void standbysAndRelaysLeaveOnlyTheFailoverOfARouterExcused(
+            FaultKind kind, String process, int sentMillis, boolean isViolation) throws IOException {
         addStandbys();
         history.writeEvent(new Event.Fault(kind, process, 1_000, 10_000));
         addResult(sentMillis, createUnknown(Reason.UNREACHABLE));
@@ -257,7 +259,8 @@ class HistoryCheckerTest {
 
     @ParameterizedTest
     @CsvSource({"35000, false", "37000, true"})
-    void watchedLeakProvenMustEndWithin30SecondsOfAChangeDespiteAFault(int retractionMillis, boolean isViolation) throws IOException {
+    void watchedLeakProvenMustEndWithin30SecondsOfAChangeDespiteAFault(int retractionMillis, boolean isViolation)
+            throws IOException {
         addCommit(500, 2);
         history.writeEvent(new Event.Fault(FaultKind.PARTITION, "host-1", 900, 60_000));
         Result result = createInvalid(2);

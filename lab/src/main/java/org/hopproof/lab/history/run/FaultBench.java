@@ -1,8 +1,5 @@
 package org.hopproof.lab.history.run;
 
-import org.hopproof.core.path.Asn;
-import java.util.stream.IntStream;
-import org.hopproof.node.budget.BudgetState;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Files;
@@ -11,6 +8,8 @@ import java.nio.file.StandardCopyOption;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.hopproof.core.path.Asn;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.lab.cluster.HostSpec;
@@ -26,6 +25,7 @@ import org.hopproof.lab.topology.UpdatePlan;
 import org.hopproof.lab.workload.LinkTokenWorkload;
 import org.hopproof.lab.workload.Workload;
 import org.hopproof.node.budget.BudgetSettings;
+import org.hopproof.node.budget.BudgetState;
 
 /** Runs routers, operators, log readers and a coalition against a new lab under faults, and records their history. */
 public final class FaultBench implements FaultPlayer.HostActions {
@@ -132,7 +132,10 @@ public final class FaultBench implements FaultPlayer.HostActions {
 
     private void recordChargeableSubjects(int asn) {
         BudgetState state = BudgetState.derive(lab.getHost(asn).deriveKeys(asn).toBytes());
-        long[] subjects = IntStream.of(population.topology().getAsns()).filter(state::isChargeable).mapToLong(Asn::toLong).toArray();
+        long[] subjects = IntStream.of(population.topology().getAsns())
+                .filter(state::isChargeable)
+                .mapToLong(Asn::toLong)
+                .toArray();
         history.writeEvent(new Event.ChargeableSubjects(Asn.toLong(asn), subjects));
     }
 

@@ -18,7 +18,9 @@ public final class FaultParameters {
     public int rate = 60_000;
 
     /** Each round has one step for each of these, in a seeded order. */
-    public List<FaultKind> kinds = java.util.stream.Stream.of(FaultKind.values()).filter(kind -> !kind.isRelayFault()).toList();
+    public List<FaultKind> kinds = java.util.stream.Stream.of(FaultKind.values())
+            .filter(kind -> !kind.isRelayFault())
+            .toList();
 
     public int roundCount = 1;
 

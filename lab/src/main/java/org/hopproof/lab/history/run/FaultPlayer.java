@@ -1,11 +1,11 @@
 package org.hopproof.lab.history.run;
 
-import java.util.Collections;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -75,9 +75,8 @@ final class FaultPlayer {
 
     /** Returns when every fault of {@code step} is undone and every process is ready. */
     void playStep(Step step) throws IOException, InterruptedException {
-        String process = step.fault().kind().isLogFault()
-                ? Lab.ANY_PROCESS
-                : ProcessKind.HOST.formatName(step.hostIndex());
+        String process =
+                step.fault().kind().isLogFault() ? Lab.ANY_PROCESS : ProcessKind.HOST.formatName(step.hostIndex());
         try (Tasks tasks = new Tasks("fault")) {
             for (Fault fault : step.hostFaults()) {
                 tasks.startTask(() -> {

@@ -62,9 +62,7 @@ final class FaultSchedule {
                 : List.of();
         List<List<Fault>> sequences = new ArrayList<>();
         // A quarter of the short steps have a healthy log, so that no replica fault postpones their recovery limit.
-        if (parameters.hasReplicaFaults
-                && !kind.isLogFault()
-                && (LONG_KINDS.contains(kind) || random.nextInt(4) > 0)) {
+        if (parameters.hasReplicaFaults && !kind.isLogFault() && (LONG_KINDS.contains(kind) || random.nextInt(4) > 0)) {
             for (int index = 0; index < parameters.lab.replicaCount / 2; index++) {
                 sequences.add(
                         index == 0 && kind == FaultKind.LONG_PAUSE
