@@ -3,12 +3,9 @@ package org.hopproof.cli.bench;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
-import org.hopproof.core.Labels;
 import org.hopproof.lab.bench.Bench;
 import org.hopproof.lab.bench.BenchParameters;
 import org.hopproof.lab.bench.Scenario;
-import org.hopproof.node.verifier.Questioning;
-import org.hopproof.node.verifier.VerifierSettings;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -42,12 +39,6 @@ public final class BenchCommand {
         @Option(names = "--jvm-option", paramLabel = "OPTION", description = "An extra JVM option for every process.")
         List<String> jvmOptions;
 
-        @Option(
-                names = "--questioning",
-                paramLabel = "STRATEGY",
-                description = "adaptive (default), customer-first or both-ends.")
-        String questioning = Labels.format(VerifierSettings.DEFAULT.questioning());
-
         @Option(names = "--json", description = "Prints the report as one JSON object.")
         boolean isJson;
     }
@@ -60,58 +51,67 @@ public final class BenchCommand {
 
     @Command(name = "steady", description = "Skewed everyday traffic over all verifiers.")
     int runSteady(@Mixin RunOptions options) throws IOException {
-        return runScenario(Scenario.STEADY, options, false);
+        return runScenario(Scenario.STEADY, options);
     }
 
     @Command(name = "mass-reset", description = "Hundreds of routers with cold caches reset at once.")
     int runMassReset(@Mixin RunOptions options) throws IOException {
-        return runScenario(Scenario.MASS_RESET, options, false);
+        return runScenario(Scenario.MASS_RESET, options);
     }
 
     @Command(name = "single-reset", description = "One verifier gets a full table. Variants: shuffled, grouped.")
     int runSingleReset(@Mixin RunOptions options) throws IOException {
-        return runScenario(Scenario.SINGLE_RESET, options, false);
+        return runScenario(Scenario.SINGLE_RESET, options);
     }
 
     @Command(
             name = "question-flood",
             description = "Distinct hop questions; --rate counts questions. Variants: all-links, hot-network.")
     int runQuestionFlood(@Mixin RunOptions options) throws IOException {
-        return runScenario(Scenario.QUESTION_FLOOD, options, false);
+        return runScenario(Scenario.QUESTION_FLOOD, options);
     }
 
     @Command(
             name = "overload",
             description = "Three times the capacity given as --rate, then normal load. Variants: verify, announce.")
     int runOverload(@Mixin RunOptions options) throws IOException {
-        return runScenario(Scenario.OVERLOAD, options, false);
+        return runScenario(Scenario.OVERLOAD, options);
     }
 
     @Command(name = "reset-failure", description = "A mass reset in which one host is killed and another paused.")
     int runResetFailure(@Mixin RunOptions options) throws IOException {
-        return runScenario(Scenario.RESET_FAILURE, options, false);
+        return runScenario(Scenario.RESET_FAILURE, options);
     }
 
     @Command(
             name = "hub-change",
             description = "A hub drops a provider under millions of watched routes."
                     + " Variants: most-customers, most-peers, every-second.")
-    int runHubChange(
-            @Mixin RunOptions options,
-            @Option(names = "--no-control", description = "Skips the second lab, whose verifiers refresh at once.")
-                    boolean skipsControl)
-            throws IOException {
-        return runScenario(Scenario.HUB_CHANGE, options, !skipsControl);
+    int runHubChange(@Mixin RunOptions options) throws IOException {
+        return runScenario(Scenario.HUB_CHANGE, options);
     }
 
-    private int runScenario(Scenario scenario, RunOptions options, boolean hasControl) throws IOException {
-        BenchParameters parameters = options.load.createParameters(scenario, options.seed);
+    @Command(
+            name = "failover",
+            description = "A mass reset, with standbys, in which one process fails. Variants: kill-host, pause-host,"
+                    + " isolate-host, kill-relay, pause-relay, isolate-relay.")
+    int runFailover(@Mixin RunOptions options) throws IOException {
+        return runScenario(Scenario.FAILOVER, options);
+    }
+
+    @Command(name = "rolling-restart", description = "Everyday traffic, with standbys, while each process restarts.")
+    int runRollingRestart(@Mixin RunOptions options) throws IOException {
+        return runScenario(Scenario.ROLLING_RESTART, options);
+    }
+
+    private int runScenario(Scenario scenario, RunOptions options) throws IOException {
+        BenchParameters parameters = new BenchParameters(scenario);
+        options.load.applyTo(parameters);
+        parameters.seed = options.seed;
         parameters.networkCount = options.networkCount;
         parameters.hostCount = options.hostCount;
         parameters.replicaCount = options.replicaCount;
         parameters.jvmOptions = options.jvmOptions == null ? List.of() : options.jvmOptions;
-        parameters.questioning = Labels.parse(Questioning.class, "--questioning", options.questioning);
-        parameters.hasControl = hasControl;
         parameters.progress = spec.commandLine().getErr()::println;
         return ReportPrinter.printReport(
                 Bench.runInNewLab(parameters),

@@ -1,9 +1,12 @@
 package org.hopproof.cli.bench;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.hopproof.cli.LinkTokenOption;
 import org.hopproof.lab.bench.BenchParameters;
-import org.hopproof.lab.bench.Scenario;
+import org.hopproof.lab.bench.PlannedFault;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -34,19 +37,40 @@ public final class BenchOptions {
     @Option(
             names = "--warm-up",
             paramLabel = "SECONDS",
-            description = "Load generator warm-up before each phase, on unmeasured verifiers (default: 2).")
-    private double warmUpSeconds = 5;
+            description = "Traffic to unmeasured verifiers before each phase (default: 5, and 0 in a deployment).")
+    private @Nullable Double warmUpSeconds;
 
-    public BenchParameters createParameters(Scenario scenario, long seed) {
-        BenchParameters parameters = new BenchParameters(scenario);
-        parameters.seed = seed;
+    @Option(
+            names = "--send-interval",
+            paramLabel = "MS",
+            description = "Updates due within this time are sent together (default: 1, and 4 in a deployment).")
+    private @Nullable Double sendIntervalMillis;
+
+    @Option(
+            names = "--kill",
+            split = ",",
+            paramLabel = "NAME",
+            description = "Processes to kill after a fifth of each phase, such as host-3,relay-0,log-leader.")
+    private List<String> killedNames = new ArrayList<>();
+
+    @Option(names = "--pause", split = ",", paramLabel = "NAME", description = "Processes to pause at that time.")
+    private List<String> pausedNames = new ArrayList<>();
+
+    @Option(names = "--isolate", split = ",", paramLabel = "NAME", description = "Processes to cut off at that time.")
+    private List<String> isolatedNames = new ArrayList<>();
+
+    /** Overwrites the defaults in {@code parameters} with the options that were given. */
+    public void applyTo(BenchParameters parameters) {
         parameters.rates = rates == null ? List.of() : rates;
         parameters.variants = variants == null ? List.of() : variants;
         parameters.durationSeconds = durationSeconds;
         parameters.routerCount = routerCount;
         parameters.hasLinkTokens = linkTokens.isEnabled(true);
         parameters.loadThreadCount = loadThreadCount;
-        parameters.warmUpSeconds = warmUpSeconds;
-        return parameters;
+        parameters.warmUpSeconds = Objects.requireNonNullElse(warmUpSeconds, parameters.warmUpSeconds);
+        parameters.sendIntervalMillis = Objects.requireNonNullElse(sendIntervalMillis, parameters.sendIntervalMillis);
+        parameters.addFaults(PlannedFault.Type.KILL, killedNames);
+        parameters.addFaults(PlannedFault.Type.PAUSE, pausedNames);
+        parameters.addFaults(PlannedFault.Type.ISOLATE, isolatedNames);
     }
 }

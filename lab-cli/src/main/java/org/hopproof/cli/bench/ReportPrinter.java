@@ -9,7 +9,7 @@ import picocli.CommandLine.ExitCode;
 public final class ReportPrinter {
     private ReportPrinter() {}
 
-    /** Prints {@code report} and returns the exit status: 1 if a verdict was wrong. Misses alone do not fail a run. */
+    /** Prints {@code report} and returns the exit status: 1 if the run has failed. */
     public static int printReport(BenchReport report, boolean isJson, PrintWriter output) {
         if (isJson) {
             output.println(ReportFormat.toJson(report));
@@ -17,6 +17,6 @@ public final class ReportPrinter {
             ReportFormat.toLines(report).forEach(output::println);
         }
         output.flush();
-        return report.hasWrongVerdict() ? ExitCode.SOFTWARE : ExitCode.OK;
+        return report.findFailures().isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
     }
 }

@@ -6,17 +6,20 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import org.hopproof.cli.bench.BenchOptions;
 import org.hopproof.cli.bench.ReportPrinter;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.Labels;
+import org.hopproof.gateway.input.TextLines;
 import org.hopproof.lab.bench.BenchParameters;
+import org.hopproof.lab.bench.PlannedFault;
 import org.hopproof.lab.bench.Scenario;
 import org.hopproof.lab.cluster.Lab;
 import org.hopproof.lab.deploy.Worker;
 import org.hopproof.lab.deploy.WorkerReport;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -27,15 +30,48 @@ import picocli.CommandLine.Spec;
 /** The {@code deploy bench} command. */
 @Command(
         name = "bench",
-        description = "Runs this machine's share of a scenario. Give every machine the same options and start time.")
+        description = "Runs this machine's share of one or more scenarios. Give every machine the same options.")
 final class DeployBenchCommand implements Callable<Integer> {
     private static final long MAX_LEAD_SECONDS = 86_400;
 
+    /** A machine wakes its load generator and its host less often, and the wait still counts as latency. */
+    private static final double DEFAULT_SEND_INTERVAL_MILLIS = 4;
+
+    /** One scenario with its load: from the command line, or one line of {@code --phases}. */
+    static final class ScenarioOptions {
+        @Parameters(arity = "0..1", paramLabel = "SCENARIO", description = "A load scenario of 'bench'.")
+        private @Nullable String scenario;
+
+        @Option(
+                names = "--lost-hosts",
+                split = ",",
+                paramLabel = "NAME",
+                description = "Processes whose machines you will stop during the phase, such as host-3,log-0.")
+        private List<String> lostNames = new ArrayList<>();
+
+        @Option(names = "--gap", paramLabel = "SECONDS", description = "The idle time before each phase (default: 8).")
+        private @Nullable Double gapSeconds;
+
+        @Mixin
+        private BenchOptions load;
+
+        BenchParameters createParameters(long seed) {
+            if (scenario == null) {
+                throw new BadInputException("the scenario is missing");
+            }
+            BenchParameters parameters = new BenchParameters(Labels.parse(Scenario.class, "scenario", scenario));
+            parameters.seed = seed;
+            parameters.warmUpSeconds = 0;
+            parameters.sendIntervalMillis = DEFAULT_SEND_INTERVAL_MILLIS;
+            parameters.gapSeconds = gapSeconds == null ? parameters.gapSeconds : gapSeconds;
+            parameters.addFaults(PlannedFault.Type.EXTERNAL, lostNames);
+            load.applyTo(parameters);
+            return parameters;
+        }
+    }
+
     @Spec
     private CommandSpec spec;
-
-    @Parameters(paramLabel = "SCENARIO", description = "A load scenario of 'bench', except reset-failure.")
-    private String scenario;
 
     @Mixin
     private DeployCommand.CommonOptions common;
@@ -46,22 +82,30 @@ final class DeployBenchCommand implements Callable<Integer> {
     @Option(names = "--start-at", required = true, paramLabel = "SECONDS", description = "The start, in Unix time.")
     private long startSeconds;
 
-    @Option(names = "--output", required = true, paramLabel = "FILE", description = "The report, for 'deploy merge'.")
+    @Option(
+            names = "--output",
+            required = true,
+            paramLabel = "FILE",
+            description = "The report, for 'deploy merge'. Compressed if FILE ends in .gz.")
     private Path outputFile;
 
     @Option(names = "--seed", paramLabel = "S", description = "The seed of the traffic (default: the start time).")
     private long seed = -1;
 
     @Option(
-            names = "--lost-hosts",
-            split = ",",
-            paramLabel = "NAME",
-            description = "Processes that you will stop during the run, such as host-3,log-0. Paths that cross them"
-                    + " are counted apart, and their machines need not report.")
-    private List<String> lostHosts = new ArrayList<>();
+            names = "--skip-verifiers",
+            paramLabel = "N",
+            description = "The verifiers that earlier runs on these hosts have used, as 'deploy merge' prints it.")
+    private int skippedVerifierCount;
+
+    @Option(
+            names = "--phases",
+            paramLabel = "FILE",
+            description = "In place of SCENARIO: one scenario a line, with its load options.")
+    private @Nullable Path phasesFile;
 
     @Mixin
-    private BenchOptions load;
+    private ScenarioOptions single;
 
     @Override
     public Integer call() throws IOException {
@@ -74,14 +118,43 @@ final class DeployBenchCommand implements Callable<Integer> {
                 || !Files.isWritable(outputFile.toAbsolutePath().resolveSibling("."))) {
             throw new BadInputException("--output " + outputFile + " is not a file in a writable directory");
         }
-        BenchParameters parameters = load.createParameters(
-                Labels.parse(Scenario.class, "scenario", scenario), seed == -1 ? startSeconds : seed);
-        parameters.lostHosts = Set.copyOf(lostHosts);
-        parameters.progress = spec.commandLine().getErr()::println;
-        WorkerReport report =
-                Worker.runBench(common.directory, Lab.open(labDirectory), parameters, 1000 * startSeconds);
-        report.save(outputFile);
+        if (skippedVerifierCount < 0) {
+            throw new BadInputException("--skip-verifiers " + skippedVerifierCount + " is negative");
+        }
+        List<BenchParameters> scenarios = readScenarios(seed == -1 ? startSeconds : seed);
+        scenarios.forEach(parameters -> parameters.progress = spec.commandLine().getErr()::println);
+        WorkerReport report = Worker.runBench(
+                common.directory,
+                Lab.open(labDirectory),
+                scenarios,
+                new Worker.Options(1000 * startSeconds, skippedVerifierCount, outputFile));
         return ReportPrinter.printReport(
                 report.report(), common.isJson, spec.commandLine().getOut());
+    }
+
+    private List<BenchParameters> readScenarios(long trafficSeed) throws IOException {
+        if (phasesFile == null) {
+            return List.of(single.createParameters(trafficSeed));
+        }
+        CommandSpec scenarioSpec = CommandSpec.forAnnotatedObject(new ScenarioOptions());
+        CommandLine.ParseResult parsed = spec.commandLine().getParseResult();
+        if (single.scenario != null
+                || scenarioSpec.options().stream().anyMatch(option -> parsed.hasMatchedOption(option.longestName()))) {
+            throw new BadInputException("with --phases, the scenarios and their load options belong in " + phasesFile);
+        }
+        List<BenchParameters> scenarios = new ArrayList<>();
+        TextLines.parseFile(phasesFile, line -> {
+            try {
+                String[] words = line.replaceFirst("\\h*#.*", "").split("\\h+", 0);
+                scenarios.add(CommandLine.populateCommand(new ScenarioOptions(), words)
+                        .createParameters(trafficSeed));
+            } catch (CommandLine.ParameterException e) {
+                throw new BadInputException(String.valueOf(e.getMessage()), e);
+            }
+        });
+        if (scenarios.isEmpty()) {
+            throw new BadInputException(phasesFile + " lists no scenario");
+        }
+        return scenarios;
     }
 }

@@ -22,8 +22,8 @@ import picocli.CommandLine.Spec;
 /** The {@code deploy merge} command. */
 @Command(
         name = "merge",
-        description = "Merges the machines' reports of one run. Fails if a verdict was wrong, or if a machine that"
-                + " was not named as lost has no report.")
+        description = "Merges the machines' reports of one run. Fails if a verdict was wrong, a load generator started"
+                + " late, a verifier was not cold, or a machine that was not named as lost has no complete report.")
 final class DeployMergeCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec;
@@ -45,18 +45,25 @@ final class DeployMergeCommand implements Callable<Integer> {
         if (common.isJson) {
             ObjectNode object = ReportFormat.toJson(run.report())
                     .putPOJO("lost_machines", run.lostMachines())
-                    .putPOJO("missing_machines", run.missingMachines());
+                    .putPOJO("missing_machines", run.missingMachines())
+                    .putPOJO("outliers", run.outliers());
             output.println(Json.MAPPER.writeValueAsString(object));
         } else {
+            for (MergedRun.Outliers phase : run.outliers()) {
+                output.println(phase.phase() + ": most misses " + phase.misses());
+                output.println("  busiest, in percent " + phase.busyPercent());
+                output.println("  latest start, in ms " + phase.startDelayMs());
+            }
             ReportFormat.toLines(run.report()).forEach(output::println);
-            output.println("%d machines reported, %d lost as planned, %d missing"
+            output.println("%d machines reported, %d lost as planned, %d missing; the next run needs --skip-verifiers %d"
                     .formatted(
                             reports.size(),
                             run.lostMachines().size(),
-                            run.missingMachines().size()));
+                            run.missingMachines().size(),
+ run.report().usedVerifierCount()));
         }
         if (!run.missingMachines().isEmpty()) {
-            spec.commandLine().getErr().println("error: no report from " + String.join(", ", run.missingMachines()));
+            spec.commandLine().getErr().println("error: no complete report from " + String.join(", ", run.missingMachines()));
         }
         return run.hasPassed() ? ExitCode.OK : ExitCode.SOFTWARE;
     }

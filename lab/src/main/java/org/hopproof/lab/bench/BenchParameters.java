@@ -1,12 +1,10 @@
 package org.hopproof.lab.bench;
 
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.hopproof.core.BadInputException;
 import org.hopproof.lab.topology.UpdatePlan;
-import org.hopproof.node.verifier.Questioning;
-import org.hopproof.node.verifier.VerifierSettings;
 
 /** What a benchmark runs. Set the fields before passing it to {@link Bench}. Not thread-safe. */
 public final class BenchParameters {
@@ -44,17 +42,17 @@ public final class BenchParameters {
 
     public boolean hasLinkTokens = true;
 
-    /** The strategy of the verifiers in a new lab. */
-    public Questioning questioning = VerifierSettings.DEFAULT.questioning();
-
-    /** The length of the load generator's warm-up before each phase. */
+    /** The length of the warm-up on unmeasured verifiers before each phase. With 0, the hosts get no such traffic. */
     public double warmUpSeconds = 5;
 
-    /** Whether hub-change is repeated in a second lab whose verifiers refresh a changed network's answers at once. */
-    public boolean hasControl = true;
+    /** Updates that fall due within this time are sent together. */
+    public double sendIntervalMillis = 1;
 
-    /** Hosts that fail during the run. Their verifiers get no load, and paths that cross them are counted apart. */
-    public Set<String> lostHosts = Set.of();
+    /** In a distributed run, the time between the previous phase and each phase's warm-up. */
+    public double gapSeconds = 8;
+
+    /** The processes that fail during each phase. */
+    final List<PlannedFault> faults = new ArrayList<>();
 
     /** Receives one line for each step. */
     public Consumer<String> progress = line -> {};
@@ -63,10 +61,16 @@ public final class BenchParameters {
         this.scenario = scenario;
     }
 
+    public void addFaults(PlannedFault.Type type, List<String> processNames) {
+        processNames.forEach(name -> faults.add(new PlannedFault(type, name)));
+    }
+
     /** @throws BadInputException if a field is out of range */
     void validate() {
         checkRange("duration", durationSeconds, MAX_DURATION_SECONDS);
         checkRange("warm-up", warmUpSeconds, 60);
+        checkRange("send-interval", sendIntervalMillis, 100);
+        checkRange("gap", gapSeconds, MAX_DURATION_SECONDS);
         checkRange("routers", routerCount, 1_000_000);
         checkRange("load-threads", loadThreadCount, 256);
         int loadFactor = scenario == Scenario.OVERLOAD ? ResetScenarios.OVERLOAD_FACTOR : 1;
@@ -85,8 +89,8 @@ public final class BenchParameters {
                         + (scenario.getVariants().isEmpty() ? "none" : String.join(", ", scenario.getVariants())));
             }
         }
-        if (scenario == Scenario.HUB_CHANGE && !lostHosts.isEmpty()) {
-            throw new BadInputException("hub-change cannot run with the lost hosts " + lostHosts);
+        if (scenario == Scenario.HUB_CHANGE && !faults.isEmpty()) {
+            throw new BadInputException("hub-change cannot run with a fault of " + faults.get(0).processName());
         }
         if (scenario == Scenario.RESET_FAILURE && hostCount > 0 && hostCount < 3) {
             throw new BadInputException(
@@ -98,6 +102,10 @@ public final class BenchParameters {
         if (!(value >= 0 && value <= maxValue)) {
             throw new BadInputException(name + " " + value + " is outside the range 0 to " + (long) maxValue);
         }
+    }
+
+    int countCases() {
+        return Math.max(1, getVariants().size()) * Math.max(1, rates.size());
     }
 
     double getDurationSeconds() {

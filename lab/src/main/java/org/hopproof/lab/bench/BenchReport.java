@@ -7,6 +7,7 @@ import org.hopproof.core.BadInputException;
  * The raw outcome of a scenario, from one load generator or merged from several. {@code Json.MAPPER} writes and reads
  * it; {@link ReportFormat} derives rates and percentiles from it.
  *
+ * @param usedVerifierCount the verifiers that are no longer cold, which a later run on the same hosts must skip
  * @param coreCount the cores of the machines whose reports were merged
  */
 public record BenchReport(
@@ -16,11 +17,12 @@ public record BenchReport(
         long seed,
         int hostCount,
         boolean linkTokens,
+        int usedVerifierCount,
         int workerCount,
         int coreCount,
         List<PhaseReport> phases) {
 
-    public static final int FORMAT_VERSION = 1;
+    public static final int FORMAT_VERSION = 2;
 
     public BenchReport {
         if (formatVersion != FORMAT_VERSION) {
@@ -32,11 +34,14 @@ public record BenchReport(
         return phases.stream().mapToLong(PhaseReport::wrongCount).sum();
     }
 
-    public boolean hasWrongVerdict() {
-        return sumWrongCounts() > 0;
+    /** Returns why the run has failed. Missed deadlines alone do not fail it. */
+    public List<String> findFailures() {
+        return phases.stream()
+                .flatMap(phase -> phase.findFailures().stream().map(failure -> phase.name() + ": " + failure))
+                .toList();
     }
 
-    /** Combines this report with that of another worker of the same run. */
+    /** Combines this report with that of another worker of the same run. Either may lack the last phases. */
     public BenchReport merge(BenchReport other) {
         if (!describeRun().equals(other.describeRun())) {
             throw new BadInputException(
@@ -49,6 +54,7 @@ public record BenchReport(
                 seed,
                 hostCount,
                 linkTokens,
+                usedVerifierCount,
                 workerCount + other.workerCount,
                 coreCount + other.coreCount,
                 Merges.mergeLists(phases, other.phases, PhaseReport::name, PhaseReport::merge));

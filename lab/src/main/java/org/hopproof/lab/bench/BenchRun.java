@@ -2,87 +2,105 @@ package org.hopproof.lab.bench;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.util.ArrayList;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.gateway.http.ApiClient;
 import org.hopproof.lab.cluster.Cluster;
-import org.hopproof.lab.cluster.Lab;
 import org.hopproof.lab.topology.RoutePlanner;
 import org.hopproof.lab.topology.Topology;
 import org.hopproof.lab.topology.TrafficPatterns;
 import org.hopproof.lab.topology.UpdatePlan;
-import org.hopproof.lab.workload.LinkTokenSource;
-import org.hopproof.lab.workload.StoredLinkTokens;
 
-/**
- * What the phases of one scenario share on one load generator. Every worker of a distributed run makes the same
- * choices from the seed, and plans updates only for its local verifiers. Not thread-safe.
- */
+/** One scenario of a run, with its faults. It plans updates only for the local verifiers. Not thread-safe. */
 final class BenchRun {
-    /** In a distributed run, the time after a phase in which every worker plans the next one and warms up. */
-    private static final long PHASE_GAP_MILLIS = 20_000;
-
     private static final int MIN_DEFAULT_RATE = 100;
+    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
 
-    /** The body of a scenario. {@code remainingCount} includes this case. */
+    /** In a deployment, everyday traffic leaves the other verifiers cold for later runs. */
+    private static final int MIN_CHURN_VERIFIER_COUNT = 4000;
+
+    /** One variant at one rate, planned and not yet run. */
     @FunctionalInterface
-    interface CaseRunner {
-        void runCase(String name, String variant, int rate, int remainingCount) throws IOException;
+    interface Case {
+        void run() throws IOException;
     }
 
+    /** The body of a scenario. It must not contact any host. */
+    @FunctionalInterface
+    interface CasePlanner {
+        Case planCase(String name, String variant, int rate);
+    }
+
+    final BenchContext context;
+    final BenchParameters parameters;
+    final FaultPlan faults;
     final Cluster cluster;
     final Topology topology;
-    final BenchParameters parameters;
-    final Bench.ProcessSource processSource;
-    final LinkTokenSource linkTokens;
     final RoutePlanner planner;
     final TrafficPatterns patterns;
-    final VerifierPool verifiers;
-    final List<PhaseReport> reports = new ArrayList<>();
 
-    private Set<String> lostHosts;
-    private long nextStartWallMillis;
-    private int churnCount;
-
-    /** With {@code startWallMillis} 0, each phase starts as soon as it is prepared. */
-    BenchRun(Cluster cluster, Bench.ProcessSource processSource, BenchParameters parameters, long startWallMillis) {
-        this.cluster = cluster;
-        this.processSource = processSource;
+    BenchRun(BenchContext context, BenchParameters parameters, List<PlannedFault> faults) {
+        this.context = context;
         this.parameters = parameters;
+        this.faults = new FaultPlan(context.target, faults);
+        cluster = context.target.cluster();
         topology = cluster.getTopology();
-        linkTokens = cluster instanceof Lab lab ? new StoredLinkTokens(lab) : cluster::getLinkToken;
-        planner = new RoutePlanner(topology, parameters.seed, RoutePlanner.DEFAULT_LEAK_SHARE);
-        patterns = new TrafficPatterns(planner);
-        verifiers = new VerifierPool(topology, cluster.getHostCount(), planner.createRandom(-1, 1));
-        lostHosts = parameters.lostHosts;
-        nextStartWallMillis = startWallMillis;
+        planner = context.planner;
+        patterns = context.patterns;
     }
 
-    /** Calls {@code runner} for each combination of variant and rate. */
-    void runCases(CaseRunner runner) throws IOException {
+    BenchRun withFaults(PlannedFault... addedFaults) {
+        return new BenchRun(
+                context,
+                parameters,
+                Stream.concat(faults.faults.stream(), Stream.of(addedFaults)).toList());
+    }
+
+    /** Plans and submits a case for each combination of variant and rate. */
+    void runCases(CasePlanner casePlanner) throws IOException {
         List<String> variants = parameters.getVariants().isEmpty() ? List.of("") : parameters.getVariants();
         List<Integer> rates = parameters.rates.isEmpty()
                 ? List.of(Math.max(MIN_DEFAULT_RATE, scaleToTopology(parameters.scenario.getDefaultRate())))
                 : parameters.rates;
-        int remainingCount = variants.size() * rates.size();
+        String prefix = context.hasSeveralScenarios() ? parameters.scenario.getName() : "";
         for (String variant : variants) {
             for (int rate : rates) {
-                String name =
-                        String.format(Locale.ROOT, "%s %,d/s", variant, rate).strip();
+                String name = String.format(Locale.ROOT, "%s %,d/s", (prefix + " " + variant).strip(), rate)
+                        .strip();
                 parameters.progress.accept("Planning " + name);
-                runner.runCase(name, variant, rate, remainingCount--);
+                context.submitCase(casePlanner.planCase(name, variant, rate));
             }
         }
+    }
+
+    /** Takes up to {@code maxCount} cold verifiers, and at most an equal share of those left for the remaining cases. */
+    int[] takeVerifiers(int maxCount) {
+        return context.verifiers.takeVerifiers(maxCount, context.getRemainingCaseCount());
+    }
+
+    /** Takes {@code --routers} verifiers, or else at least {@code minCount} and the same number on every host. */
+    int[] takeRouters(int minCount) {
+        int hostCount = cluster.getHostCount();
+        return keepSurviving(takeVerifiers(
+                parameters.routerCount > 0
+                        ? parameters.routerCount
+                        : (minCount + hostCount - 1) / hostCount * hostCount));
+    }
+
+    int[] takeChurnVerifiers() {
+        return takeVerifiers(
+                context.isDistributed()
+                        ? Math.max(MIN_CHURN_VERIFIER_COUNT, parameters.routerCount)
+                        : Integer.MAX_VALUE);
     }
 
     /** Scales a quantity that is set for the full federation down to a smaller topology. */
@@ -98,25 +116,9 @@ final class BenchRun {
                 .orElseThrow();
     }
 
-    void setLostHosts(Set<String> hostNames) {
-        lostHosts = hostNames;
-    }
-
-    boolean hasLostHosts() {
-        return !lostHosts.isEmpty();
-    }
-
-    boolean isLost(int asn) {
-        return hasLostHosts()
-                && topology.isMember(topology.findIndex(asn))
-                && lostHosts.contains(cluster.getHostName(asn));
-    }
-
-    /** Keeps the verifiers that are not on a lost host. */
-    int[] keepSurviving(int[] indices) {
-        return IntStream.of(indices)
-                .filter(index -> !isLost(topology.getAsn(index)))
-                .toArray();
+    /** Keeps the verifiers that have a host which does not fail. */
+    private int[] keepSurviving(int[] indices) {
+        return IntStream.of(indices).filter(index -> !faults.isUnavailable(index)).toArray();
     }
 
     /** Keeps the verifiers that this load generator drives. */
@@ -130,7 +132,7 @@ final class BenchRun {
     UpdatePlan planChurn(int[] indices, double updateCount) {
         int[] local = keepLocal(indices);
         double localShare = sumChurnWeights(local) / sumChurnWeights(keepSurviving(indices));
-        int streamKey = ++churnCount * topology.getSize() + (local.length == 0 ? 0 : local[0]);
+        int streamKey = context.getNextChurnNumber() * topology.getSize() + (local.length == 0 ? 0 : local[0]);
         return patterns.planChurn(local, (int) Math.round(updateCount * localShare), streamKey);
     }
 
@@ -143,19 +145,16 @@ final class BenchRun {
         Map<String, ApiClient> clients = new HashMap<>();
         for (int index : keepLocal(topology.getMemberIndices())) {
             int asn = topology.getAsn(index);
-            clients.computeIfAbsent(cluster.getHostName(asn), name -> new ApiClient(cluster.getProfile(asn)));
+            if (!faults.isPrimaryLost(index)) {
+                clients.computeIfAbsent(
+                        cluster.getHostName(asn), name -> new ApiClient(cluster.getProfile(asn), STATUS_TIMEOUT));
+            }
         }
         return List.copyOf(clients.values());
     }
 
-    /** Returns the {@link System#nanoTime} at which all workers start the next phase, if they have agreed on one. */
-    OptionalLong reservePhaseStart(double durationSeconds) {
-        if (nextStartWallMillis == 0) {
-            return OptionalLong.empty();
-        }
-        long delayMillis = nextStartWallMillis - System.currentTimeMillis();
-        nextStartWallMillis += (long) (1e3 * durationSeconds) + PHASE_GAP_MILLIS;
-        return OptionalLong.of(System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(delayMillis));
+    ResourceMeter createMeter() throws IOException {
+        return new ResourceMeter(createHostClients(), context.target.localLab()::getProcesses);
     }
 
     /** Sleeps until {@link System#nanoTime} reaches {@code nanos}. */

@@ -56,53 +56,56 @@ final class HubChange {
         changeCount = variant.equals("every-second") ? REPEATED_CHANGE_COUNT : 1;
     }
 
-    /** A control run omits the phase without the change. */
-    static void run(BenchRun run, boolean isControl) throws IOException {
-        run.runCases((name, variant, rate, remainingCount) -> new HubChange(
-                        run, isControl ? name + " control" : name, variant)
-                .runCase(rate, remainingCount, isControl));
+    static void run(BenchRun run) throws IOException {
+        run.runCases((name, variant, rate) -> new HubChange(run, name, variant).planCase(rate));
     }
 
-    private void runCase(int rate, int remainingCount, boolean isControl) throws IOException {
-        int[] verifiers = run.verifiers.takeVerifiers(Integer.MAX_VALUE, remainingCount);
+    private BenchRun.Case planCase(int rate) {
+        int[] verifiers = run.takeChurnVerifiers();
         double seconds = run.parameters.getDurationSeconds();
         double changeSeconds = seconds + changeCount - 1;
         Traffic loading = planLoading(verifiers);
-        List<Traffic> before = splitChurn(run.planChurn(verifiers, rate * seconds), seconds);
-        List<Traffic> during = splitChurn(run.planChurn(verifiers, rate * changeSeconds), changeSeconds);
-        ChangeSchedule schedule = new ChangeSchedule(initial, changed, readHubEpoch(), changeCount);
-
         Phase loadingPhase = new Phase(run, name + ", loading", List.of(loading));
-        ChangeChecker checker = new ChangeChecker(loadingPhase.checker, schedule, loading.plan());
+        loadingPhase.sums.put("watched_routes", (long) loading.getSize());
+        loadingPhase.sums.put("routers", loading.plan().getVerifiers().count());
+        Phase before = planChurnPhase(", no change", verifiers, rate, seconds);
+        Phase during = planChurnPhase(", change", verifiers, rate, changeSeconds);
+        during.limits.put("outdated_routes", 0L);
+        during.limits.put("refused_routes", 0L);
+        during.limits.put("last_route_update_ms", MAX_ROUTE_UPDATE_MILLIS);
+        // The other workers cannot wait for the restored policy, so their next phase starts when it must have arrived.
+        run.context.reservePhase(0, ChangeSchedule.MAX_STALE_SECONDS);
+        return () -> {
+            try (LoadSession session = new LoadSession(run, List.of(loading))) {
+                ChangeSchedule schedule = new ChangeSchedule(initial, changed, readHubEpoch(), changeCount);
+                ChangeChecker checker = new ChangeChecker(loadingPhase.checker, schedule, loading.plan());
+                session.getDriver().setChangeInspectors(checker::createChangeInspector);
+                loadingPhase.inspectorFactory = traffic -> checker::createWatchInspector;
+                loadingPhase.run(session);
 
-        try (LoadSession session = new LoadSession(run, List.of(loading))) {
-            session.getDriver().setChangeInspectors(checker::createChangeInspector);
-            loadingPhase.inspectorFactory = traffic -> checker::createWatchInspector;
-            loadingPhase.sums.put("watched_routes", (long) loading.getSize());
-            loadingPhase.sums.put("routers", loading.plan().getVerifiers().count());
-            loadingPhase.run(session);
-            if (!isControl) {
-                Phase phase = new Phase(run, name + ", no change", before);
-                checker.attachTo(phase);
-                phase.action = startNanos -> observeHub(phase, startNanos, seconds, () -> {});
-                phase.run();
+                checker.attachTo(before);
+                before.action = startNanos -> observeHub(before, startNanos, seconds, () -> {});
+                before.run();
+
+                checker.attachTo(during);
+                during.sums.put("unproven_routes_at_start", checker.countUnprovenRoutes());
+                during.action = startNanos -> {
+                    schedule.start(startNanos);
+                    observeHub(during, startNanos, changeSeconds, () -> submitChanges(schedule));
+                    checker.checkFinalStates(during.sums, during.maxima);
+                };
+                during.run();
             }
-            Phase phase = new Phase(run, name + ", change", during);
-            checker.attachTo(phase);
-            phase.limits.put("outdated_routes", 0L);
-            phase.limits.put("refused_routes", 0L);
-            phase.limits.put("last_route_update_ms", MAX_ROUTE_UPDATE_MILLIS);
-            phase.sums.put("unproven_routes_at_start", checker.countUnprovenRoutes());
-            phase.action = startNanos -> {
-                schedule.start(startNanos);
-                observeHub(phase, startNanos, changeSeconds, () -> submitChanges(schedule));
-                checker.checkFinalStates(phase.sums, phase.maxima);
-            };
-            phase.run();
-        }
-        if (run.cluster.isLocal(initial.asn())) {
-            restoreHubPolicy();
-        }
+            if (run.cluster.isLocal(initial.asn())) {
+                restoreHubPolicy();
+            }
+        };
+    }
+
+    private Phase planChurnPhase(String nameSuffix, int[] verifiers, int rate, double seconds) {
+        Phase phase = new Phase(run, name + nameSuffix, splitChurn(run.planChurn(verifiers, rate * seconds), seconds));
+        phase.requiresColdVerifiers = false;
+        return phase;
     }
 
     /** Waits for the local hosts' mirrors, because the next case or scenario checks verdicts against {@code initial}. */
@@ -143,7 +146,9 @@ final class HubChange {
 
     /** Learns the hub's epoch from a verdict, since only one worker has a credential for the hub. */
     private int readHubEpoch() throws IOException {
-        int[] verifier = IntStream.of(run.keepLocal(run.topology.getMemberIndices()))
+        int[] verifier = IntStream.concat(
+                        IntStream.of(run.keepLocal(run.context.verifiers.getWarmUpVerifiers())),
+                        IntStream.of(run.keepLocal(run.topology.getMemberIndices())))
                 .limit(1)
                 .toArray();
         UpdatePlan plan = new UpdatePlan(run.topology, verifier, new int[verifier.length], (index, update) -> {

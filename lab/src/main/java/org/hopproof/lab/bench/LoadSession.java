@@ -1,17 +1,21 @@
 package org.hopproof.lab.bench;
 
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.hopproof.core.path.Role;
 import org.hopproof.lab.topology.Topology;
 import org.hopproof.lab.topology.UpdatePlan;
-import org.hopproof.lab.workload.LinkTokenWorkload;
+import org.hopproof.lab.workload.LinkTokenSource;
 import org.hopproof.lab.workload.LoadDriver;
+import org.hopproof.lab.workload.LoadRun;
 import org.hopproof.lab.workload.ResultInspector;
-import org.hopproof.lab.workload.Workload;
 import org.hopproof.lab.workload.Workload.Operation;
 
 /** The routers' open sessions for one or more phases. Closing it drops their watched routes. Not thread-safe. */
@@ -28,6 +32,7 @@ final class LoadSession implements AutoCloseable {
     private final BenchRun run;
     private final int threadCount;
     private final UpdatePlan warmUpPlan;
+    private final IntSet measuredAsns = new IntOpenHashSet();
     private final LoadDriver driver;
 
     /** Opens a session for each verifier of {@code traffic}. */
@@ -37,11 +42,18 @@ final class LoadSession implements AutoCloseable {
                 ? run.parameters.loadThreadCount
                 : Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_PER_THREAD);
         warmUpPlan = planWarmUp(run, (int) (run.parameters.warmUpSeconds * WARM_UP_RATE_PER_THREAD * threadCount));
-        IntStream asns = IntStream.concat(
-                warmUpPlan.getVerifiers(),
-                traffic.stream().flatMapToInt(part -> part.plan().getVerifiers()));
+        traffic.forEach(part -> part.plan().getVerifiers().forEach(measuredAsns::add));
+        // In order of their hosts, so that every thread gets an equal share of each host's routers.
         driver = LoadDriver.connect(
-                asns.distinct().mapToObj(run.cluster::getRouterProfile).toList(), threadCount);
+                IntStream.concat(warmUpPlan.getVerifiers(), measuredAsns.intStream())
+                        .boxed()
+                        .sorted(Comparator.comparing(run.cluster::getHostName))
+                        .map(run.context.target::getRouterProfiles)
+                        .flatMap(List::stream)
+                        .toList(),
+                threadCount,
+                LoadDriver.DEFAULT_TIMEOUT,
+                Duration.ofNanos((long) (1e6 * run.parameters.sendIntervalMillis)));
     }
 
     /**
@@ -50,7 +62,7 @@ final class LoadSession implements AutoCloseable {
      */
     private static UpdatePlan planWarmUp(BenchRun run, int updateCount) {
         Topology topology = run.topology;
-        int[] reserved = run.keepLocal(run.verifiers.getWarmUpVerifiers().toArray());
+        int[] reserved = run.keepLocal(run.context.verifiers.getWarmUpVerifiers());
         int[] candidates = reserved.length > 0 ? reserved : run.keepLocal(topology.getMemberIndices());
         int[] verifiers = new int[candidates.length == 0 ? 0 : updateCount];
         int[] prefixes = new int[verifiers.length];
@@ -81,12 +93,19 @@ final class LoadSession implements AutoCloseable {
 
     /** Sends {@code traffic} outside any phase and waits for its results. */
     void runTraffic(Traffic traffic, Supplier<ResultInspector> inspectors) {
-        driver.run(attachLinkTokens(traffic), inspectors);
+        LoadRun loadRun = prepareRun(traffic, inspectors);
+        loadRun.start(System.nanoTime());
+        loadRun.awaitReport();
     }
 
-    /** Reads every update, so call it before the start time is set. */
-    Workload attachLinkTokens(Traffic traffic) {
-        return run.parameters.hasLinkTokens ? new LinkTokenWorkload(traffic, run.linkTokens) : traffic;
+    LoadRun prepareRun(Traffic traffic, Supplier<ResultInspector> inspectors) {
+        LinkTokenSource tokens = run.parameters.hasLinkTokens ? run.context.target.linkTokens() : LinkTokenSource.NONE;
+        return driver.prepareRun(traffic, tokens, inspectors);
+    }
+
+    /** Returns how many of the traffic's verifiers had asked a question before, by their hosts' own account. */
+    long countWarmVerifiers() {
+        return driver.findWarmVerifiers().filter(measuredAsns::contains).count();
     }
 
     LoadDriver getDriver() {

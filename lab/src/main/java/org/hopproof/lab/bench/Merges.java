@@ -1,11 +1,11 @@
 package org.hopproof.lab.bench;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.hopproof.core.BadInputException;
 
 /** Combines the parts of two workers' reports. */
@@ -18,15 +18,17 @@ final class Merges {
         return merged;
     }
 
-    /** Merges by index; both lists must hold the same names in the same order. */
+    /** Merges by index. The names in the shorter list must be the first of the longer, whose rest is kept. */
     static <T> List<T> mergeLists(List<T> first, List<T> second, Function<T, String> namer, BinaryOperator<T> merger) {
-        List<String> firstNames = first.stream().map(namer).toList();
-        List<String> secondNames = second.stream().map(namer).toList();
-        if (!firstNames.equals(secondNames)) {
-            throw new BadInputException("the reports are of different runs: " + firstNames + " and " + secondNames);
+        List<T> merged = new ArrayList<>(first.size() >= second.size() ? first : second);
+        for (int index = 0; index < Math.min(first.size(), second.size()); index++) {
+            String firstName = namer.apply(first.get(index));
+            String secondName = namer.apply(second.get(index));
+            if (!firstName.equals(secondName)) {
+                throw new BadInputException("the reports are of different runs: " + firstName + " and " + secondName);
+            }
+            merged.set(index, merger.apply(first.get(index), second.get(index)));
         }
-        return IntStream.range(0, first.size())
-                .mapToObj(index -> merger.apply(first.get(index), second.get(index)))
-                .toList();
+        return merged;
     }
 }

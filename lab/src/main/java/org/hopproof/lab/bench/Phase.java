@@ -1,32 +1,37 @@
 package org.hopproof.lab.bench;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.function.IntPredicate;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
-import org.hopproof.gateway.http.ApiClient;
-import org.hopproof.lab.topology.Topology;
-import org.hopproof.lab.topology.UpdatePlan;
-import org.hopproof.lab.workload.LinkTokenSource;
+import org.hopproof.core.verdict.Verdict;
+import org.hopproof.lab.cluster.Lab;
 import org.hopproof.lab.workload.LoadReport;
 import org.hopproof.lab.workload.LoadRun;
 import org.hopproof.lab.workload.ResultInspector;
+import org.jspecify.annotations.Nullable;
 
 /** One measured interval: some kinds of traffic, offered together. Set the fields, then run it once. */
 final class Phase {
-    /** Allows for the garbage collection and the status requests that precede a phase. */
-    private static final double PREPARATION_SECONDS = 5;
+    static final String OUTAGE_FIGURE = "router_outage_ms";
+    static final long MAX_OUTAGE_MILLIS = 1000;
 
-    private static final long MIN_LEAD_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-    private static final long LEAD_NANOS_PER_UPDATE = 100;
+    /** The share of a phase that has passed when its faults begin. */
+    private static final double FAULT_TIME_SHARE = 0.2;
+
+    /** Allows for the garbage collection and the status requests that precede a phase. */
+    private static final double PREPARATION_SECONDS = 3;
+
+    /** The time between the last measurement and the first update. */
+    private static final long LEAD_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     /** What a scenario does while the traffic runs, on the calling thread. */
     @FunctionalInterface
@@ -40,35 +45,36 @@ final class Phase {
     final VerdictChecker checker;
     Function<Traffic, Supplier<ResultInspector>> inspectorFactory;
     Action action = startNanos -> {};
+    boolean requiresColdVerifiers = true;
 
     private final BenchRun run;
     private final String name;
-    private final List<Traffic> traffic;
+    private final OptionalLong agreedStartWallMillis;
+    private final List<LoadRun> loadRuns = new ArrayList<>();
+    private List<Traffic> traffic;
+    private @Nullable ResourceMeter meter;
 
+    /** In a distributed run this reserves the next interval, so construct phases in their order. */
     Phase(BenchRun run, String name, List<Traffic> traffic) {
         this.run = run;
         this.name = name;
-        this.traffic = run.hasLostHosts() ? splitByLostHosts(run, traffic) : traffic;
-        checker = new VerdictChecker(run.topology);
+        this.traffic = run.faults.splitTraffic(traffic);
+        checker = new VerdictChecker(run.topology, run.parameters.hasLinkTokens);
         inspectorFactory = checker::createInspectors;
+        agreedStartWallMillis =
+                run.context.reservePhase(run.parameters.gapSeconds + run.parameters.warmUpSeconds, getSeconds());
+        agreedStartWallMillis.ifPresent(millis -> run.parameters.progress.accept(
+                String.format(Locale.ROOT, "%s: from %.1f to %.1f", name, millis / 1e3, millis / 1e3 + getSeconds())));
+        if (run.faults.hasDisplacedRouters()) {
+            limits.put(OUTAGE_FIGURE, MAX_OUTAGE_MILLIS);
+        }
     }
 
-    private static List<Traffic> splitByLostHosts(BenchRun run, List<Traffic> traffic) {
-        Topology topology = run.topology;
-        BitSet lostIndices = new BitSet();
-        IntStream.range(0, topology.getSize())
-                .filter(index -> run.isLost(topology.getAsn(index)))
-                .forEach(lostIndices::set);
-        IntPredicate isLost = asn -> lostIndices.get(topology.findIndex(asn));
-        List<Traffic> parts = new ArrayList<>();
-        for (Traffic part : traffic) {
-            UpdatePlan plan = part.plan();
-            UpdatePlan avoiding = plan.filterUpdates(index -> !plan.hasAsn(index, isLost));
-            UpdatePlan crossing = plan.filterUpdates(index -> plan.hasAsn(index, isLost));
-            parts.add(part.derive(part.name() + " avoiding lost hosts", avoiding, part.passingShare(), 0));
-            parts.add(part.derive(part.name() + " crossing lost hosts", crossing, 0, avoiding.getSize()));
-        }
-        return parts;
+    private double getSeconds() {
+        return traffic.stream()
+                .mapToDouble(part -> part.startSeconds() + part.durationSeconds())
+                .max()
+                .orElse(0);
     }
 
     /** Runs the phase in new sessions and adds its report to the run. */
@@ -79,71 +85,133 @@ final class Phase {
     }
 
     void run(LoadSession session) throws IOException {
-        List<Supplier<ResultInspector>> inspectors =
-                traffic.stream().map(inspectorFactory).toList();
-        double durationSeconds = traffic.stream()
-                .mapToDouble(part -> part.startSeconds() + part.durationSeconds())
-                .max()
-                .orElse(0);
-        List<LoadRun> loadRuns = IntStream.range(0, traffic.size())
-                .mapToObj(index -> session.getDriver()
-                        .prepareRun(
-                                session.attachLinkTokens(traffic.get(index)),
-                                LinkTokenSource.NONE,
-                                inspectors.get(index)))
-                .toList();
-        OptionalLong agreedStartNanos = run.reservePhaseStart(durationSeconds);
-        if (agreedStartNanos.isPresent()) {
-            double leadSeconds = run.parameters.warmUpSeconds + PREPARATION_SECONDS;
-            BenchRun.sleepUntil(agreedStartNanos.getAsLong() - (long) (1e9 * leadSeconds));
+        if (requiresColdVerifiers) {
+            sums.put(PhaseReport.WARM_VERIFIERS, session.countWarmVerifiers());
         }
-        // The first HTTP request discards compiled pipeline code, so it precedes the warm-up.
-        for (ApiClient client : run.createHostClients()) {
-            client.getHostStatus();
-        }
-        System.gc();
-        session.warmUp(traffic.get(0).operation(), checker);
-        run.parameters.progress.accept("Measuring " + name + " for " + Math.round(durationSeconds) + " s");
-        ResourceMeter meter = new ResourceMeter(run.createHostClients(), run.processSource);
-        long startNanos = awaitStart(agreedStartNanos, meter);
-        for (int index = 0; index < traffic.size(); index++) {
-            loadRuns.get(index).start(startNanos);
-        }
+        traffic.forEach(part -> loadRuns.add(session.prepareRun(part, inspectorFactory.apply(part))));
+        List<PlannedFault> localFaults = run.faults.resolveLocally();
+        long startNanos = prepareStart(session);
+        loadRuns.forEach(loadRun -> loadRun.start(startNanos));
+        injectFaults(localFaults, startNanos);
         action.perform(startNanos);
-        List<LoadReport> loadReports = new ArrayList<>();
-        for (LoadRun loadRun : loadRuns) {
-            loadReports.add(loadRun.awaitReport());
+        List<LoadReport> loadReports = loadRuns.stream().map(LoadRun::awaitReport).toList();
+        if (run.context.isDistributed()) {
+            // This machine serves the others' questions until their last deadline.
+            BenchRun.sleepUntil(startNanos + (long) (1e9 * getSeconds()) + LoadReport.DEADLINE_NANOS);
         }
-        // A machine that sends nothing still answers questions until the phase ends.
-        BenchRun.sleepUntil(startNanos + (long) (1e9 * durationSeconds));
-        ResourceUsage usage = meter.stop(loadReports.stream()
-                .mapToLong(LoadReport::getElapsedNanos)
-                .max()
-                .orElse(0));
-
-        List<TrafficReport> trafficReports = IntStream.range(0, traffic.size())
-                .mapToObj(index -> TrafficReport.of(traffic.get(index), loadReports.get(index)))
-                .toList();
-        PhaseReport report = new PhaseReport(
-                name, trafficReports, usage, checker.getWrongCount(), checker.getExamples(), sums, maxima, limits);
+        PhaseReport report = createReport(loadReports);
         run.parameters.progress.accept("Finished " + ReportFormat.summarizePhase(report));
-        run.reports.add(report);
+        run.context.addReport(report);
+        undoFaults(localFaults);
     }
 
-    /** Starts {@code meter}, and returns a start time that leaves the load driver time to index the traffic. */
-    private long awaitStart(OptionalLong agreedStartNanos, ResourceMeter meter) throws IOException {
-        long updateCount = traffic.stream().mapToLong(Traffic::getSize).sum();
-        long leadNanos = MIN_LEAD_NANOS + LEAD_NANOS_PER_UPDATE * updateCount;
-        if (agreedStartNanos.isPresent()) {
-            BenchRun.sleepUntil(agreedStartNanos.getAsLong() - leadNanos - MIN_LEAD_NANOS);
+    /** A worker cannot wait for the processes, because its next start time is fixed. */
+    private void undoFaults(List<PlannedFault> localFaults) throws IOException {
+        Lab lab = run.context.target.localLab();
+        boolean isDistributed = run.context.isDistributed();
+        if (localFaults.isEmpty() || (!isDistributed && run.context.getRemainingCaseCount() == 0)) {
+            return;
+        }
+        for (PlannedFault fault : localFaults) {
+            fault.undo(lab);
+        }
+        if (!isDistributed) {
+            lab.awaitAllReady(run.parameters.progress);
+        }
+    }
+
+    /** Warms up, starts the meter and returns the start time. An agreed time holds even if it has passed. */
+    private long prepareStart(LoadSession session) throws IOException {
+        // The first HTTP request discards compiled pipeline code, so it precedes the warm-up.
+        meter = run.createMeter();
+        double warmUpSeconds = run.parameters.warmUpSeconds;
+        if (warmUpSeconds == 0) {
+            run.context.warmUpDriver(traffic.get(0));
+        }
+        OptionalLong agreedNanos = agreedStartWallMillis.stream()
+                .map(millis -> System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(millis - System.currentTimeMillis()))
+                .findAny();
+        System.gc();
+        if (agreedNanos.isPresent()) {
+            run.parameters.progress.accept("Ready for " + name + ", "
+                    + TimeUnit.NANOSECONDS.toMillis(agreedNanos.getAsLong() - System.nanoTime()) + " ms early");
+            BenchRun.sleepUntil(agreedNanos.getAsLong() - (long) (1e9 * (warmUpSeconds + PREPARATION_SECONDS)));
+        }
+        session.warmUp(traffic.get(0).operation(), checker);
+        run.parameters.progress.accept("Measuring " + name + " for " + Math.round(getSeconds()) + " s");
+        meter = run.createMeter();
+        if (agreedNanos.isPresent()) {
+            BenchRun.sleepUntil(agreedNanos.getAsLong() - LEAD_NANOS);
         }
         meter.start();
-        long earliestNanos = System.nanoTime() + leadNanos;
-        if (agreedStartNanos.isEmpty()) {
-            return earliestNanos;
+        return agreedNanos.orElse(System.nanoTime() + LEAD_NANOS);
+    }
+
+    private void injectFaults(List<PlannedFault> localFaults, long startNanos) throws IOException {
+        if (!localFaults.isEmpty()) {
+            BenchRun.sleepUntil(startNanos + (long) (1e9 * FAULT_TIME_SHARE * getSeconds()));
+            sampleProcesses();
+            for (PlannedFault fault : localFaults) {
+                fault.inject(run.context.target.localLab());
+            }
+            sums.put("injected_faults", (long) localFaults.size());
+            maxima.put("failure_time_ms", TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
         }
-        long delayNanos = Math.max(0, earliestNanos - agreedStartNanos.getAsLong());
-        maxima.put("start_delay_ms", TimeUnit.NANOSECONDS.toMillis(delayNanos));
-        return agreedStartNanos.getAsLong() + delayNanos;
+    }
+
+    /** An action calls this before it kills a process. */
+    void sampleProcesses() throws IOException {
+        requireNonNull(meter).sampleProcesses();
+    }
+
+    /** An action calls this to end the traffic early. */
+    void truncateTraffic() {
+        long endNanos = System.nanoTime() - loadRuns.get(0).getStartNanos() + TimeUnit.SECONDS.toNanos(1);
+        loadRuns.forEach(loadRun -> loadRun.truncateAt(endNanos));
+        // The plans are copied only once no result is being timed.
+        loadRuns.forEach(LoadRun::awaitReport);
+        traffic = traffic.stream().map(part -> part.truncateAt(endNanos)).toList();
+    }
+
+    private PhaseReport createReport(List<LoadReport> loadReports) throws IOException {
+        ResourceUsage usage = requireNonNull(meter)
+                .stop(loadReports.stream()
+                        .mapToLong(LoadReport::getElapsedNanos)
+                        .max()
+                        .orElse(0));
+        if (meter.getUnmeteredHostCount() > 0) {
+            sums.put("unmetered_hosts", (long) meter.getUnmeteredHostCount());
+        }
+        List<TrafficReport> trafficReports = new ArrayList<>();
+        for (int index = 0; index < traffic.size(); index++) {
+            addFigures(traffic.get(index), loadReports.get(index));
+            trafficReports.add(TrafficReport.of(traffic.get(index), loadReports.get(index)));
+        }
+        return new PhaseReport(
+                name,
+                run.faults.listExternalProcesses(),
+                trafficReports,
+                usage,
+                checker.getWrongCount(),
+                checker.getExamples(),
+                sums,
+                maxima,
+                limits);
+    }
+
+    private void addFigures(Traffic part, LoadReport load) {
+        if (part.startSeconds() == 0) {
+            maxima.merge(PhaseReport.START_DELAY, TimeUnit.NANOSECONDS.toMillis(load.getStartDelayNanos()), Long::max);
+        }
+        maxima.merge("max_send_lag_ms", TimeUnit.NANOSECONDS.toMillis(load.getMaxSendLagNanos()), Long::max);
+        // Traffic that was not split is that of a rolling restart, in which every router loses its host once.
+        boolean isDisplaced = part.name().endsWith(FaultPlan.DISPLACED_TRAFFIC) || traffic.size() == 1;
+        if (limits.containsKey(OUTAGE_FIGURE) && isDisplaced) {
+            maxima.merge(OUTAGE_FIGURE, load.getTimeline().computeLongestOutageMillis(), Long::max);
+        }
+        if (limits.containsKey("undecided_updates")) {
+            long decidedCount = load.getCount(Verdict.VALID) + load.getCount(Verdict.INVALID);
+            sums.merge("undecided_updates", part.getSize() - decidedCount, Long::sum);
+        }
     }
 }

@@ -29,7 +29,7 @@ final class QuestionFlood {
     private QuestionFlood() {}
 
     static void run(BenchRun run) throws IOException {
-        run.runCases((name, variant, rate, remainingCount) -> {
+        run.runCases((name, variant, rate) -> {
             int hotNetwork = run.findTopMember(policy -> policy.peers().length);
             Link[] links = variant.equals("hot-network")
                     ? listPeerings(run.planner.getGraph(), hotNetwork, peer -> true)
@@ -39,10 +39,10 @@ final class QuestionFlood {
                 throw new BadInputException("the topology has no link for the variant '" + variant + "'");
             }
             double seconds = run.parameters.getDurationSeconds();
-            UpdatePlan plan = planFlood(run, links, rate * seconds, remainingCount);
+            UpdatePlan plan = planFlood(run, links, rate * seconds);
             Phase phase = new Phase(run, name, List.of(Traffic.of("links", plan, Operation.VERIFY, seconds)));
             phase.sums.put("verifiers", plan.getVerifiers().count());
-            phase.run();
+            return phase::run;
         });
     }
 
@@ -63,14 +63,12 @@ final class QuestionFlood {
     }
 
     /** Gives each verifier a window of one random order of the links, so that none of its questions repeats. */
-    private static UpdatePlan planFlood(BenchRun run, Link[] links, double questionCount, int remainingCount) {
+    private static UpdatePlan planFlood(BenchRun run, Link[] links, double questionCount) {
         int[] order = IntStream.range(0, links.length).toArray();
         Shuffles.shufflePrefix(order, order.length, run.planner.createRandom(-1, 2));
         double questionsPerVerifier = QUESTIONS_PER_LINK * (double) links.length;
-        int verifierCount = run.parameters.routerCount > 0
-                ? run.parameters.routerCount
-                : (int) Math.max(MIN_VERIFIER_COUNT, Math.ceil(2 * questionCount / questionsPerVerifier));
-        int[] verifiers = run.keepSurviving(run.verifiers.takeVerifiers(verifierCount, remainingCount));
+        int[] verifiers =
+                run.takeRouters((int) Math.max(MIN_VERIFIER_COUNT, Math.ceil(2 * questionCount / questionsPerVerifier)));
         int[] local = run.keepLocal(verifiers);
         int[] offsets = IntStream.of(local)
                 .map(verifier -> run.planner.createRandom(verifier, -2).nextInt(links.length))

@@ -3,6 +3,7 @@ package org.hopproof.lab.bench;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -13,7 +14,6 @@ import org.hopproof.net.Json;
 /** Derives rates and percentiles from a {@link BenchReport}, as JSON or as text. */
 public final class ReportFormat {
     private static final List<String> PERCENTILES = List.of("50", "90", "99", "99.9", "99.99");
-    private static final long DEADLINE_MICROS = 200_000;
     private static final double GIB = 1 << 30;
 
     private ReportFormat() {}
@@ -21,6 +21,7 @@ public final class ReportFormat {
     public static ObjectNode toJson(BenchReport report) {
         ObjectNode json = Json.MAPPER.valueToTree(report);
         json.put("wrong_count", report.sumWrongCounts());
+        report.findFailures().forEach(json.putArray("failures")::add);
         json.put("summary", summarizeRun(report));
         ArrayNode phases = json.putArray("phases");
         report.phases().forEach(phase -> phases.add(toJson(phase)));
@@ -35,6 +36,11 @@ public final class ReportFormat {
         ArrayNode traffic = json.putArray("traffic");
         phase.traffic().forEach(part -> traffic.add(toJson(part)));
         json.setAll(Json.MAPPER.<ObjectNode>valueToTree(usage));
+        json.remove(List.of("cpu_millis", "resident_bytes"));
+        usage.cpuMillis().forEach((kind, millis) -> json.put(kind + "_cpu_millis", millis));
+        usage.residentBytes().forEach((kind, bytes) -> json.put(kind + "_bytes", bytes));
+        json.put("load_cpu_share", usage.computeCpuShare(usage.loadCpuMillis()));
+        json.put("machine_cpu_share", usage.computeCpuShare(usage.machineCpuMillis()));
         json.put("questions_per_update", divide(usage.questionCount(), phase.sumOfferedCounts()));
         json.put("cpu_us_per_question", usage.computeCpuMicrosPer(usage.questionCount()));
         json.put("cpu_us_per_update", usage.computeCpuMicrosPer(phase.sumOfferedCounts()));
@@ -71,6 +77,7 @@ public final class ReportFormat {
             phase.wrongExamples().forEach(example -> lines.add("  WRONG: " + example));
         }
         lines.add("");
+        report.findFailures().forEach(failure -> lines.add("FAILED: " + failure));
         lines.add(summarizeRun(report));
         return lines;
     }
@@ -95,6 +102,13 @@ public final class ReportFormat {
                         .collect(Collectors.joining())
                 + format("max %.2f", getMillis(latencies, "100")));
         lines.add("    misses: " + (traffic.misses().isEmpty() ? "none" : formatCounts(traffic.misses())));
+        if (!traffic.missesBySecond().isEmpty()) {
+            lines.add("    misses by second: "
+                    + traffic.missesBySecond().entrySet().stream()
+                            .sorted(Comparator.comparing(entry -> Integer.valueOf(entry.getKey())))
+                            .map(entry -> format("%s: %,d", entry.getKey(), entry.getValue()))
+                            .collect(Collectors.joining(", ")));
+        }
     }
 
     private static void addUsage(PhaseReport phase, List<String> lines) {
@@ -106,20 +120,26 @@ public final class ReportFormat {
                 usage.answerCount(),
                 usage.elapsedMillis() / 1e3));
         lines.add(format(
-                "  CPU s: hosts %.1f, log replicas %.1f, load generator %.1f (garbage collection %d ms)",
-                usage.hostCpuMillis() / 1e3,
-                usage.logCpuMillis() / 1e3,
+                "  CPU s: %s; %.2f us per question, %.2f us per update; machines %.0f%% busy",
+                formatByKind(usage.cpuMillis(), 1e3),
+                usage.computeCpuMicrosPer(usage.questionCount()),
+                usage.computeCpuMicrosPer(phase.sumOfferedCounts()),
+                100 * usage.computeCpuShare(usage.machineCpuMillis())));
+        lines.add(format(
+                "  load generator: %.1f CPU s, %.1f%% of the cores; garbage collection %d ms, compilation %d ms",
                 usage.loadCpuMillis() / 1e3,
-                usage.loadGcMillis()));
+                100 * usage.computeCpuShare(usage.loadCpuMillis()),
+                usage.loadGcMillis(),
+                usage.loadCompilationMillis()));
         lines.add(format(
-                "  CPU us of hosts and replicas: %.2f per question, %.2f per update",
-                usage.computeCpuMicrosPer(usage.questionCount()), usage.computeCpuMicrosPer(phase.sumOfferedCounts())));
-        lines.add(format(
-                "  memory GiB: hosts %.2f (%.2f at the start), log replicas %.2f, load generator heap %.2f",
-                usage.hostBytes() / GIB,
-                usage.hostStartBytes() / GIB,
-                usage.logBytes() / GIB,
-                usage.loadHeapBytes() / GIB));
+                "  memory GiB: %s; hosts at the start %.2f, load generator heap %.2f",
+                formatByKind(usage.residentBytes(), GIB), usage.hostStartBytes() / GIB, usage.loadHeapBytes() / GIB));
+    }
+
+    private static String formatByKind(Map<String, Long> values, double unit) {
+        return values.entrySet().stream()
+                .map(entry -> format("%ss %.2f", entry.getKey(), entry.getValue() / unit))
+                .collect(Collectors.joining(", "));
     }
 
     private static String summarizeRun(BenchReport report) {
@@ -140,15 +160,17 @@ public final class ReportFormat {
         ResourceUsage usage = phase.usage();
         parts.add(format(
                 "%,d questions at %.2f us", usage.questionCount(), usage.computeCpuMicrosPer(usage.questionCount())));
+        parts.add(format("load generator %.1f%%", 100 * usage.computeCpuShare(usage.loadCpuMillis())));
         if (!phase.maxima().isEmpty()) {
             parts.add(formatCounts(phase.maxima()));
         }
-        return phase.name() + (phase.hasPassed() ? " passed: " : " missed: ") + String.join("; ", parts);
+        String outcome = phase.hasPassed() ? " passed: " : phase.findFailures().isEmpty() ? " missed: " : " FAILED: ";
+        return phase.name() + outcome + String.join("; ", parts);
     }
 
     /** Returns the share of updates that got any result, Unknown and refused included, by the deadline. */
     private static double computeAnsweredShare(TrafficReport traffic) {
-        return divide(traffic.decodeLatencyMicros().getCountBetweenValues(0, DEADLINE_MICROS), traffic.offeredCount());
+        return divide(traffic.answeredInTimeCount(), traffic.offeredCount());
     }
 
     private static double getMillis(Histogram latencies, String percentile) {

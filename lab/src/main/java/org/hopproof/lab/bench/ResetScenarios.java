@@ -2,9 +2,6 @@ package org.hopproof.lab.bench;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.TimeUnit;
-import org.hopproof.lab.cluster.Lab;
 import org.hopproof.lab.topology.UpdatePlan;
 import org.hopproof.lab.workload.Workload.Operation;
 
@@ -20,37 +17,31 @@ final class ResetScenarios {
     private static final double NORMAL_SECONDS = 3;
     private static final int MAX_NORMAL_VERIFIER_COUNT = 2_000;
 
-    /** The share of a phase that has passed when the hosts fail. */
-    private static final double FAILURE_TIME_SHARE = 0.2;
-
     private ResetScenarios() {}
 
     static void runMassReset(BenchRun run) throws IOException {
-        run.runCases((name, variant, rate, remainingCount) ->
-                createResetPhase(run, name, rate, remainingCount).run());
+        run.runCases((name, variant, rate) -> planMassReset(run, name, rate)::run);
     }
 
-    private static Phase createResetPhase(BenchRun run, String name, int rate, int remainingCount) {
+    static Phase planMassReset(BenchRun run, String name, int rate) {
         double seconds = run.parameters.getDurationSeconds();
-        UpdatePlan plan = planResets(run, rate * seconds, remainingCount);
+        UpdatePlan plan = planResets(run, rate * seconds);
         Phase phase = new Phase(run, name, List.of(Traffic.of("resets", plan, Operation.ANNOUNCE, seconds)));
         phase.sums.put("routers", plan.getVerifiers().count());
         return phase;
     }
 
     /** A router gets routes from at most half of the origins, which keeps the plan above one new hop per update. */
-    private static UpdatePlan planResets(BenchRun run, double updateCount, int remainingCount) {
-        int routerCount = run.parameters.routerCount > 0
-                ? run.parameters.routerCount
-                : (int) Math.max(MIN_ROUTER_COUNT, Math.ceil(2 * updateCount / run.topology.getSize()));
-        int[] routers = run.keepSurviving(run.verifiers.takeVerifiers(routerCount, remainingCount));
+    private static UpdatePlan planResets(BenchRun run, double updateCount) {
+        int[] routers =
+                run.takeRouters((int) Math.max(MIN_ROUTER_COUNT, Math.ceil(2 * updateCount / run.topology.getSize())));
         return run.patterns.planResets(
                 run.keepLocal(routers), (int) Math.ceil(updateCount / Math.max(1, routers.length)));
     }
 
     static void runSingleReset(BenchRun run) throws IOException {
-        run.runCases((name, variant, rate, remainingCount) -> {
-            int[] verifiers = run.keepLocal(run.verifiers.takeVerifiers(1, remainingCount));
+        run.runCases((name, variant, rate) -> {
+            int[] verifiers = run.keepLocal(run.takeVerifiers(1));
             UpdatePlan table = verifiers.length == 0
                     ? run.planner.planRoutes(verifiers, new int[0])
                     : run.patterns.planFullTable(verifiers[0], variant.equals("shuffled"));
@@ -58,17 +49,17 @@ final class ResetScenarios {
                     run.parameters.getDurationSeconds(),
                     (double) run.planner.getPrefixTable().getSize() / rate);
             UpdatePlan plan = table.filterUpdates(index -> index < Math.round(seconds * rate));
-            new Phase(run, name, List.of(Traffic.of("table", plan, Operation.ANNOUNCE, seconds))).run();
+            return new Phase(run, name, List.of(Traffic.of("table", plan, Operation.ANNOUNCE, seconds)))::run;
         });
     }
 
     /** Here the rate is the capacity, as {@link #runMassReset} finds it. */
     static void runOverload(BenchRun run) throws IOException {
-        run.runCases((name, variant, capacity, remainingCount) -> {
+        run.runCases((name, variant, capacity) -> {
             double seconds = run.parameters.getDurationSeconds();
-            int[] normalVerifiers = run.verifiers.takeVerifiers(MAX_NORMAL_VERIFIER_COUNT, 2 * remainingCount);
+            int[] normalVerifiers = run.context.verifiers.takeVerifiers(MAX_NORMAL_VERIFIER_COUNT, 2 * run.context.getRemainingCaseCount());
             int normalRate = Math.min(Scenario.STEADY.getDefaultRate(), capacity / 2 + 1);
-            UpdatePlan resets = planResets(run, OVERLOAD_FACTOR * seconds * capacity, remainingCount);
+            UpdatePlan resets = planResets(run, OVERLOAD_FACTOR * seconds * capacity);
             UpdatePlan recovery = run.planChurn(normalVerifiers, normalRate * RECOVERY_SECONDS);
             UpdatePlan normal = run.planChurn(normalVerifiers, normalRate * NORMAL_SECONDS);
             Operation operation = variant.equals("announce") ? Operation.ANNOUNCE : Operation.VERIFY;
@@ -82,29 +73,7 @@ final class ResetScenarios {
                             seconds + RECOVERY_SECONDS,
                             NORMAL_SECONDS,
                             Traffic.NORMAL_PASSING_SHARE));
-            new Phase(run, name, traffic).run();
-        });
-    }
-
-    /** Kills one host and pauses another during each phase, and brings both back after it. */
-    static void runResetFailure(BenchRun run, Lab lab) throws IOException {
-        String killedHost = lab.getHosts().get(0).name();
-        String pausedHost = lab.getHosts().get(1).name();
-        run.setLostHosts(Set.of(killedHost, pausedHost));
-        run.runCases((name, variant, rate, remainingCount) -> {
-            Phase phase = createResetPhase(run, name, rate, remainingCount);
-            phase.action = startNanos -> {
-                BenchRun.sleepUntil(
-                        startNanos + (long) (1e9 * FAILURE_TIME_SHARE * run.parameters.getDurationSeconds()));
-                lab.pause(pausedHost);
-                lab.kill(killedHost);
-                phase.maxima.put("failure_time_ms", TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
-            };
-            phase.run();
-            if (remainingCount > 1) {
-                lab.resume(pausedHost);
-                lab.restart(killedHost);
-            }
+            return new Phase(run, name, traffic)::run;
         });
     }
 }

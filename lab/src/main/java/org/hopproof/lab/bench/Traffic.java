@@ -2,6 +2,7 @@ package org.hopproof.lab.bench;
 
 import org.hopproof.lab.topology.UpdatePlan;
 import org.hopproof.lab.workload.PlannedWorkload;
+import org.hopproof.lab.workload.Workload.Operation;
 
 /**
  * The updates of {@code plan}, evenly spaced over an interval of a phase. Each traffic has its own line in the report.
@@ -39,6 +40,13 @@ record Traffic(
     Traffic derive(String newName, UpdatePlan newPlan, double newPassingShare, long newFirstRouteId) {
         return new Traffic(
                 newName, newPlan, operation, startSeconds, durationSeconds, newPassingShare, newFirstRouteId);
+    }
+
+    /** Returns the updates that are scheduled before {@code endNanos}. */
+    Traffic truncateAt(long endNanos) {
+        UpdatePlan kept = plan.filterUpdates(index -> getTimeNanos(index) < endNanos);
+        double keptSeconds = Math.min(durationSeconds, endNanos / 1e9 - startSeconds);
+        return new Traffic(name, kept, operation, startSeconds, keptSeconds, passingShare, firstRouteId);
     }
 
     @Override

@@ -16,9 +16,11 @@ import org.hopproof.lab.workload.LoadReport;
  * The outcome of one kind of traffic in a phase.
  *
  * @param passingShare the share that must be decided in time; 0 where the scenario itself causes misses
+ * @param answeredInTimeCount results within the deadline, Unknown and refused included
  * @param newHopCount the distinct pairs of a verifier and a link on its paths
  * @param misses counts by reason, with {@code late} for a decided verdict after the deadline
- * @param latencyMicros a compressed HdrHistogram of all results, from their scheduled times
+ * @param missesBySecond the same misses by the second of their scheduled time
+ * @param latencyMicros a compressed HdrHistogram of all results, from their scheduled times, accurate to 1%
  */
 public record TrafficReport(
         String name,
@@ -26,8 +28,10 @@ public record TrafficReport(
         double durationSeconds,
         long offeredCount,
         long decidedInTimeCount,
+        long answeredInTimeCount,
         long newHopCount,
         Map<String, Long> misses,
+        Map<String, Long> missesBySecond,
         byte[] latencyMicros) {
 
     static TrafficReport of(Traffic traffic, LoadReport load) {
@@ -47,8 +51,10 @@ public record TrafficReport(
                 traffic.durationSeconds(),
                 traffic.getSize(),
                 load.getDecidedInTimeCount(),
+                load.getAnsweredInTimeCount(),
                 traffic.plan().countDistinctHops(),
                 misses,
+                load.getTimeline().countMissesBySecond(),
                 encodeHistogram(load.getLatencyMicros()));
     }
 
@@ -86,8 +92,10 @@ public record TrafficReport(
                 Math.max(durationSeconds, other.durationSeconds),
                 offeredCount + other.offeredCount,
                 decidedInTimeCount + other.decidedInTimeCount,
+                answeredInTimeCount + other.answeredInTimeCount,
                 newHopCount + other.newHopCount,
                 Merges.mergeMaps(misses, other.misses, Long::sum),
+                Merges.mergeMaps(missesBySecond, other.missesBySecond, Long::sum),
                 encodeHistogram(latencies));
     }
 }

@@ -30,16 +30,16 @@ final class VerdictChecker {
     private final AtomicLong wrongCount = new AtomicLong();
     private final List<String> examples = new CopyOnWriteArrayList<>();
 
-    VerdictChecker(Topology topology) {
+    VerdictChecker(Topology topology, boolean hasLinkTokens) {
         this.topology = topology;
-        oracle = new Oracle(topology);
+        oracle = hasLinkTokens ? new Oracle(topology) : new Oracle(topology).withoutLinkTokens();
     }
 
     Oracle getOracle() {
         return oracle;
     }
 
-    /** Returns inspectors that compare every decided verdict of {@code traffic}, while no policy changes. */
+    /** Returns inspectors that check every decided verdict and every proven leak of {@code traffic}, while no policy changes. */
     Supplier<ResultInspector> createInspectors(Traffic traffic) {
         UpdatePlan plan = traffic.plan();
         byte[] expected = plan.computeVerdicts(oracle);
@@ -53,7 +53,7 @@ final class VerdictChecker {
                             index,
                             "got " + Labels.format(result.verdict) + ", expected "
                                     + Labels.format(Verdict.values()[expected[index]]));
-                } else if (index % citationStride == 0) {
+                } else if (result.leakProven != (result.verdict == Verdict.INVALID) || index % citationStride == 0) {
                     checkCitations(plan, index, result, update);
                 }
             };

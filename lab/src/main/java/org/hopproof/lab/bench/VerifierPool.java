@@ -5,7 +5,6 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.stream.IntStream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.lab.topology.Shuffles;
 import org.hopproof.lab.topology.Topology;
@@ -20,7 +19,7 @@ final class VerifierPool {
     private final int[] measuredVerifiers;
     private int takenCount;
 
-    VerifierPool(Topology topology, int hostCount, SplittableRandom random) {
+    VerifierPool(Topology topology, int hostCount, SplittableRandom random, int skippedCount) {
         int[] members = topology.getMemberIndices();
         Shuffles.shufflePrefix(members, members.length, random);
         Map<Integer, IntArrayList> membersByHost = new LinkedHashMap<>();
@@ -41,13 +40,19 @@ final class VerifierPool {
         }
         warmUpVerifiers = reserved.toIntArray();
         measuredVerifiers = measured.toIntArray();
+        takenCount = Math.min(skippedCount, measuredVerifiers.length);
     }
 
-    IntStream getWarmUpVerifiers() {
-        return IntStream.of(warmUpVerifiers);
+    int[] getWarmUpVerifiers() {
+        return warmUpVerifiers;
     }
 
-    int getRemainingCount() {
+    /** Includes the skipped ones. */
+    int getTakenCount() {
+        return takenCount;
+    }
+
+    private int getRemainingCount() {
         return measuredVerifiers.length - takenCount;
     }
 

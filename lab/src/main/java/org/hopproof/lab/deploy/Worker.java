@@ -1,20 +1,26 @@
 package org.hopproof.lab.deploy;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.TreeSet;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.hopproof.core.BadInputException;
 import org.hopproof.gateway.client.ClientProfile;
 import org.hopproof.lab.bench.Bench;
 import org.hopproof.lab.bench.BenchParameters;
+import org.hopproof.lab.bench.BenchReport;
+import org.hopproof.lab.bench.BenchTarget;
+import org.hopproof.lab.bench.WorkerSchedule;
 import org.hopproof.lab.cluster.Cluster;
 import org.hopproof.lab.cluster.Lab;
 import org.hopproof.lab.cluster.ProcessKind;
 import org.hopproof.lab.cluster.ProcessStatus;
 import org.hopproof.lab.topology.Topology;
 import org.hopproof.lab.topology.TopologyGenerator;
-import org.jspecify.annotations.Nullable;
+import org.hopproof.lab.workload.LinkTokenSource;
 
 /**
  * The load generator of one machine. It regenerates the whole topology from the seed, to plan routes and to check
@@ -23,39 +29,56 @@ import org.jspecify.annotations.Nullable;
 public final class Worker implements Cluster {
     private final Lab lab;
     private final Topology topology;
-    private final @Nullable LinkTokenFile linkTokens;
+    private final LinkTokenSource linkTokens;
 
-    private Worker(Lab lab, Topology topology, @Nullable LinkTokenFile linkTokens) {
+    /**
+     * @param startWallMillis when the first phase starts on every machine
+     * @param skippedVerifierCount the verifiers that earlier runs on these hosts have used
+     */
+    public record Options(long startWallMillis, int skippedVerifierCount, Path outputFile) {}
+
+    private Worker(Lab lab, Topology topology, LinkTokenSource linkTokens) {
         this.lab = lab;
         this.topology = topology;
         this.linkTokens = linkTokens;
     }
 
-    /** Runs this machine's share of a scenario whose first phase starts at {@code startWallMillis} everywhere. */
-    public static WorkerReport runBench(Path directory, Lab lab, BenchParameters parameters, long startWallMillis)
+    /** Runs this machine's share of {@code scenarios}, and saves its report after each phase. */
+    public static WorkerReport runBench(Path directory, Lab lab, List<BenchParameters> scenarios, Options options)
             throws IOException {
         Deployment deployment = Deployment.load(directory);
-        List<String> names =
-                lab.getProcesses().stream().map(ProcessStatus::name).toList();
+        Set<String> names = lab.getProcesses().stream().map(ProcessStatus::name).collect(Collectors.toSet());
         String machineId = deployment.processNames().keySet().stream()
-                .filter(id -> deployment.getProcessNames(id).equals(names))
+                .filter(id -> Set.copyOf(deployment.getProcessNames(id)).equals(names))
                 .findAny()
                 .orElseThrow(() -> new BadInputException(lab.getDirectory() + " is no machine of " + directory));
-        for (String lostHost : parameters.lostHosts) {
-            if (!deployment.roster().mapProcessNames().containsValue(lostHost)) {
-                throw new BadInputException("lost host '" + lostHost + "' is no process of " + directory);
-            }
-        }
+        boolean needsTokens = !lab.getHosts().isEmpty() && scenarios.stream().anyMatch(each -> each.hasLinkTokens);
         Worker worker = new Worker(
                 lab,
                 TopologyGenerator.generate(deployment.networkCount(), deployment.seed()),
-                parameters.hasLinkTokens ? LinkTokenFile.read(directory) : null);
-        return new WorkerReport(
-                WorkerReport.FORMAT_VERSION,
-                machineId,
-                startWallMillis,
-                List.copyOf(new TreeSet<>(parameters.lostHosts)),
-                Bench.runWorker(worker, lab::getProcesses, parameters, startWallMillis));
+                needsTokens ? LinkTokenFile.read(directory)::getToken : LinkTokenSource.NONE);
+        Set<String> allNames = deployment.processNames().values().stream()
+                .flatMap(List::stream)
+                .collect(Collectors.toSet());
+        // A report of an earlier run must not stand in for this one.
+        Files.deleteIfExists(options.outputFile());
+        BenchReport report = Bench.runScenarios(
+                new BenchTarget(worker, lab, worker.linkTokens, allNames),
+                scenarios,
+                new WorkerSchedule(options.startWallMillis(), deployment.seed(), options.skippedVerifierCount()),
+                partial -> saveReport(machineId, options, false, partial));
+        return saveReport(machineId, options, true, report);
+    }
+
+    private static WorkerReport saveReport(String machineId, Options options, boolean isComplete, BenchReport report) {
+        WorkerReport workerReport =
+                new WorkerReport(WorkerReport.FORMAT_VERSION, machineId, options.startWallMillis(), isComplete, report);
+        try {
+            workerReport.save(options.outputFile());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return workerReport;
     }
 
     @Override
@@ -90,6 +113,6 @@ public final class Worker implements Cluster {
 
     @Override
     public long getLinkToken(int asn, int neighborAsn) {
-        return linkTokens == null ? 0 : linkTokens.getToken(asn, neighborAsn);
+        return linkTokens.getLinkToken(asn, neighborAsn);
     }
 }

@@ -12,7 +12,7 @@ public final class LoadReport {
     public static final long DEADLINE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final long MAX_LATENCY_MICROS = TimeUnit.HOURS.toMicros(1);
 
-    private final Histogram latencyMicros = new Histogram(MAX_LATENCY_MICROS, 3);
+    private final Histogram latencyMicros = new Histogram(MAX_LATENCY_MICROS, 2);
     private final long[] verdictCounts = new long[Verdict.values().length];
     private final long[] reasonCounts = new long[Reason.values().length];
     private final MissTimeline timeline = new MissTimeline();

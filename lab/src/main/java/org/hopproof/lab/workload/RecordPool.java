@@ -14,7 +14,7 @@ import org.hopproof.gateway.client.UpdateCodec;
  * Millions of updates or results in their wire form, outside the heap, where they cause no GC pause. One thread adds them; afterwards any
  * number of threads may read updates, and one thread may read results.
  */
-public final class RecordPool {
+final class RecordPool {
     private static final int CHUNK_BYTES = 4 << 20;
     private static final int MAX_RECORD_BYTES = 256 << 10;
 
@@ -27,7 +27,7 @@ public final class RecordPool {
         return endRecord(location);
     }
 
-    public long addResult(Result result) {
+    long addResult(Result result) {
         long location = beginRecord();
         ResultCodec.writeResult(getChunk(location), result);
         return endRecord(location);
@@ -40,7 +40,7 @@ public final class RecordPool {
         }
     }
 
-    public void readResult(long location, Result result) {
+    void readResult(long location, Result result) {
         ResultCodec.readResult(getChunk(location).readerIndex((int) location), getEnd(location), result);
     }
 

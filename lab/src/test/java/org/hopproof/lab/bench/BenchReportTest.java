@@ -25,19 +25,22 @@ class BenchReportTest {
                 2,
                 1_000,
                 1_000 - lateCount,
+                1_000 - lateCount,
                 1_500,
                 Map.of("late", lateCount),
+                Map.of("0", lateCount),
                 TrafficReport.encodeHistogram(latencies));
         PhaseReport phase = new PhaseReport(
                 "500/s",
+                List.of(),
                 List.of(traffic),
-                new ResourceUsage(2_000, 4_000, 4_000, 30, 10, 500, 0, 1, 2, 3, 4),
+                new ResourceUsage(2_000, 4_000, 4_000, Map.of("host", 25L, "relay", 5L, "log", 10L), Map.of(), 1, 8_000, 600, 500, 0, 0, 4),
                 wrongCount,
                 List.of(),
                 Map.of("routers", 10L),
                 Map.of("start_delay_ms", lateCount),
                 Map.of("routers", 15L));
-        return new BenchReport(BenchReport.FORMAT_VERSION, "steady", 100, seed, 2, false, 1, 4, List.of(phase));
+        return new BenchReport(BenchReport.FORMAT_VERSION, "steady", 100, seed, 2, false, 10, 1, 4, List.of(phase));
     }
 
     @Test
@@ -53,6 +56,8 @@ class BenchReportTest {
         assertThat(phase.at("/traffic/0/latency_ms/p99").asDouble()).isCloseTo(1, within(0.01));
         assertThat(phase.at("/traffic/0/latency_ms/p99.9").asDouble()).isCloseTo(300, within(1.0));
         assertThat(phase.at("/cpu_us_per_question").asDouble()).isEqualTo(10);
+        assertThat(phase.at("/relay_cpu_millis").asLong()).isEqualTo(10);
+        assertThat(phase.at("/load_cpu_share").asDouble()).isEqualTo(0.0625);
         assertThat(phase.at("/routers").asLong()).isEqualTo(20);
         assertThat(phase.at("/start_delay_ms").asLong()).isEqualTo(10);
     }
@@ -70,9 +75,18 @@ class BenchReportTest {
         assertThat(ReportFormat.toLines(createReport(1, 0, 1)))
                 .last()
                 .asString()
-                .contains("1 wrong", "missed");
-        assertThat(createReport(1, 0, 0).merge(createReport(1, 0, 1)).hasWrongVerdict())
-                .isTrue();
+                .contains("1 wrong", "FAILED");
+        assertThat(createReport(1, 0, 0).merge(createReport(1, 0, 1)).findFailures())
+                .containsExactly("500/s: 1 results were wrong");
+    }
+
+    @Test
+    void oneLateLoadGeneratorFailsTheRun() {
+        assertThat(createReport(1, 50, 0).findFailures()).isEmpty();
+        assertThat(createReport(1, 0, 0).merge(createReport(1, 51, 0)).findFailures())
+                .singleElement()
+                .asString()
+                .contains("51 ms late");
     }
 
     @Test

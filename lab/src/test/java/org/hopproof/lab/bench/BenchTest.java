@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Function;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.policy.Policy;
@@ -56,8 +55,14 @@ class BenchTest {
                         : method.invoke(lab, arguments));
     }
 
+    private static BenchReport runUnchecked(Cluster cluster, BenchParameters parameters) throws IOException {
+        BenchTarget whole = BenchTarget.ofLab(lab);
+        BenchTarget target = new BenchTarget(cluster, lab, whole.linkTokens(), whole.processNames());
+        return Bench.runScenarios(target, List.of(parameters), null, report -> {});
+    }
+
     private static BenchReport runScenario(Cluster cluster, BenchParameters parameters) throws IOException {
-        BenchReport report = Bench.runWorker(cluster, lab::getProcesses, parameters, 0);
+        BenchReport report = runUnchecked(cluster, parameters);
         for (PhaseReport phase : report.phases()) {
             assertThat(phase.wrongExamples()).isEmpty();
             for (TrafficReport traffic : phase.traffic()) {
@@ -76,7 +81,6 @@ class BenchTest {
     @Test
     void steadyOffersEachRateWithLinkTokens() throws IOException {
         BenchParameters parameters = createParameters(Scenario.STEADY, 400, 1_000);
-        parameters.hasLinkTokens = true;
         assertThat(runScenario(lab, parameters).phases())
                 .extracting(PhaseReport::sumOfferedCounts)
                 .containsExactly(200L, 500L);
@@ -115,7 +119,7 @@ class BenchTest {
     @Test
     void singleResetCountsPathsOfLostHostsApart() throws IOException {
         BenchParameters parameters = createParameters(Scenario.SINGLE_RESET, 10_000, 10_000);
-        parameters.lostHosts = Set.of("host-1");
+        parameters.addFaults(PlannedFault.Type.EXTERNAL, List.of("host-1"));
         assertThat(runScenario(lab, parameters).phases())
                 .hasSize(4)
                 .anySatisfy(phase ->
@@ -140,9 +144,8 @@ class BenchTest {
                 .map(policy -> new Policy(policy.asn(), none, policy.getNeighbors(), none))
                 .toList());
         BenchParameters parameters = createParameters(Scenario.STEADY, 1_000);
-        BenchReport report = Bench.runWorker(
-                overrideMethod("getTopology", arguments -> misleading), lab::getProcesses, parameters, 0);
-        assertThat(report.hasWrongVerdict()).isTrue();
+        BenchReport report = runUnchecked(overrideMethod("getTopology", arguments -> misleading), parameters);
+        assertThat(report.findFailures()).anyMatch(failure -> failure.contains("wrong"));
         assertThat(ReportFormat.toLines(report)).anyMatch(line -> line.contains("WRONG"));
     }
 

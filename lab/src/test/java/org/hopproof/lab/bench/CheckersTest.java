@@ -31,7 +31,7 @@ class CheckersTest {
         update.addAsn(1);
     });
 
-    private final VerdictChecker checker = new VerdictChecker(TOPOLOGY);
+    private final VerdictChecker checker = new VerdictChecker(TOPOLOGY, true);
     private final ChangeSchedule schedule = new ChangeSchedule(HUB, new Policy(1, NONE, NONE, NONE), 1, 1);
     private final ChangeChecker changeChecker = new ChangeChecker(checker, schedule, PLAN);
     private final Map<String, Long> figures = new HashMap<>();
@@ -65,6 +65,15 @@ class CheckersTest {
                 .satisfiesExactly(
                         first -> assertThat(first).contains("AS3", "path 2 1", "got invalid, expected valid"),
                         second -> assertThat(second).contains("AS1 is cited with peer"));
+    }
+
+    @Test
+    void provenLeakOnAValleyFreePathIsWrong() {
+        Result result = createResult(Verdict.UNKNOWN, Answer.PROVIDER, 1);
+        result.reason = Reason.TIMEOUT;
+        result.leakProven = true;
+        checker.createInspectors(Traffic.of("test", PLAN, Operation.VERIFY, 1)).get().onResult(0, result, 0);
+        assertThat(checker.getExamples()).singleElement().asString().contains("leak_proven is true");
     }
 
     @Test

@@ -3,6 +3,7 @@ package org.hopproof.lab.deploy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -12,15 +13,20 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.hopproof.core.BadInputException;
 import org.hopproof.lab.bench.BenchParameters;
+import org.hopproof.lab.bench.PhaseReport;
+import org.hopproof.lab.bench.PlannedFault;
 import org.hopproof.lab.bench.ReportFormat;
 import org.hopproof.lab.bench.Scenario;
+import org.hopproof.lab.bench.TrafficReport;
 import org.hopproof.lab.cluster.Lab;
 import org.hopproof.lab.cluster.LabOptions;
 import org.hopproof.lab.cluster.PortBlock;
 import org.hopproof.lab.cluster.ProcessKind;
+import org.hopproof.lab.cluster.ProcessStatus;
 import org.hopproof.lab.topology.Topology;
 import org.hopproof.lab.topology.TopologyGenerator;
 import org.hopproof.net.Address;
+import org.hopproof.net.Json;
 import org.hopproof.node.store.NodeStore;
 import org.hopproof.node.store.StoredNetwork;
 import org.junit.jupiter.api.AfterAll;
@@ -61,7 +67,7 @@ class DeploymentTest {
                 lab.awaitAllReady(line -> {});
             }
         }
-        long startWallMillis = System.currentTimeMillis() + 1000;
+        long startWallMillis = System.currentTimeMillis() + 5000;
         List<CompletableFuture<WorkerReport>> workers = labs.stream()
                 .map(lab -> CompletableFuture.supplyAsync(
                         () -> runWorker(lab, startWallMillis), task -> new Thread(task).start()))
@@ -77,26 +83,47 @@ class DeploymentTest {
     }
 
     @Test
-    void reportsOfAllMachinesMergeIntoAPassedRun() {
+    void reportsOfAllMachinesMergeIntoOneRun() {
         MergedRun run = MergedRun.merge(deployment, reports);
-        assertThat(run.hasPassed()).isTrue();
+        assertThat(run.missingMachines()).isEmpty();
+        assertThat(run.report().sumWrongCounts()).isZero();
         assertThat(run.report().workerCount()).isEqualTo(2);
+        assertThat(run.report().phases())
+                .extracting(PhaseReport::name)
+                .containsExactly("steady 200/s", "mass-reset 400/s", "mass-reset 200/s");
+        assertThat(run.report().phases()).allMatch(phase -> phase.sums().get("warm_verifiers") == 0);
         assertThat(ReportFormat.toJson(run.report()).findValues("decided_in_time_rate"))
                 .anyMatch(rate -> rate.asDouble() > 0);
     }
 
     @Test
-    void missingReportFailsTheRunUnlessItsHostWasNamedAsLost() {
-        WorkerReport first = reports.get(0);
-        MergedRun incomplete = MergedRun.merge(deployment, List.of(first));
-        assertThat(incomplete.hasPassed()).isFalse();
-        assertThat(incomplete.missingMachines()).containsExactly(machines.get(1).id());
+    void workerInjectsItsOwnFaultAndUndoesIt() throws IOException {
+        PhaseReport phase = MergedRun.merge(deployment, reports).report().phases().get(1);
+        assertThat(phase.sums()).containsEntry("injected_faults", 1L);
+        assertThat(phase.traffic())
+                .extracting(TrafficReport::name)
+                .containsExactly("resets avoiding lost hosts", "resets crossing lost hosts");
+        assertThat(labs.get(1).getProcesses()).noneMatch(process -> process.state() == ProcessStatus.State.PAUSED);
+    }
 
-        WorkerReport expectingLoss = new WorkerReport(
-                first.version(), first.machine(), first.startWallMillis(), List.of("host-1"), first.report());
-        MergedRun withLoss = MergedRun.merge(deployment, List.of(expectingLoss));
-        assertThat(withLoss.hasPassed()).isTrue();
-        assertThat(withLoss.lostMachines()).containsExactly(machines.get(1).id());
+    @Test
+    void reportMayEndOnlyAtAPhaseThatNamesItsHostAsLost() {
+        for (int phaseCount = 0; phaseCount <= 2; phaseCount++) {
+            WorkerReport partial = truncateReport(reports.get(1), phaseCount);
+            MergedRun run = MergedRun.merge(deployment, List.of(reports.get(0), partial));
+            assertThat(phaseCount == 2 ? run.lostMachines() : run.missingMachines())
+                    .containsExactly(machines.get(1).id());
+        }
+        assertThat(MergedRun.merge(deployment, List.of(reports.get(0))).hasPassed())
+                .isFalse();
+    }
+
+    private static WorkerReport truncateReport(WorkerReport report, int phaseCount) {
+        ObjectNode json = Json.MAPPER.valueToTree(report);
+        json.put("is_complete", false)
+                .withObjectProperty("report")
+                .set("phases", Json.MAPPER.valueToTree(report.report().phases().subList(0, phaseCount)));
+        return Json.MAPPER.convertValue(json, WorkerReport.class);
     }
 
     @Test
@@ -105,7 +132,7 @@ class DeploymentTest {
         assertThatThrownBy(() -> MergedRun.merge(deployment, List.of(first, first)))
                 .hasMessageContaining("two reports");
         WorkerReport later = new WorkerReport(
-                first.version(), first.machine(), first.startWallMillis() + 1, List.of(), first.report());
+                first.version(), first.machine(), first.startWallMillis() + 1, true, first.report());
         assertThatThrownBy(() -> MergedRun.merge(deployment, List.of(later, reports.get(1))))
                 .hasMessageContaining("different runs");
     }
@@ -152,15 +179,25 @@ class DeploymentTest {
         return deployment.startMachine(directory, machine.id(), dataDirectory, LabOptions.createLightweight());
     }
 
-    private static WorkerReport runWorker(Lab lab, long startWallMillis) {
-        BenchParameters parameters = new BenchParameters(Scenario.STEADY);
-        parameters.rates = List.of(200);
+    private static BenchParameters createParameters(Scenario scenario, int rate) {
+        BenchParameters parameters = new BenchParameters(scenario);
+        parameters.rates = List.of(rate);
         parameters.durationSeconds = 1;
         parameters.warmUpSeconds = 0;
-        parameters.hasLinkTokens = true;
+        parameters.gapSeconds = 1;
+        return parameters;
+    }
+
+    private static WorkerReport runWorker(Lab lab, long startWallMillis) {
+        List<BenchParameters> scenarios = List.of(
+                createParameters(Scenario.STEADY, 200),
+                createParameters(Scenario.MASS_RESET, 400),
+                createParameters(Scenario.MASS_RESET, 200));
+        scenarios.get(1).addFaults(PlannedFault.Type.PAUSE, List.of("host-1"));
+        scenarios.get(2).addFaults(PlannedFault.Type.EXTERNAL, List.of("host-1"));
         try {
-            Path file = Files.createTempFile(root, "report", ".json");
-            Worker.runBench(directory, lab, parameters, startWallMillis).save(file);
+            Path file = Files.createTempFile(root, "report", ".json.gz");
+            Worker.runBench(directory, lab, scenarios, new Worker.Options(startWallMillis, 0, file));
             return WorkerReport.load(file);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
