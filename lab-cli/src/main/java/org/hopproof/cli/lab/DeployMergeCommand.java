@@ -55,15 +55,18 @@ final class DeployMergeCommand implements Callable<Integer> {
                 output.println("  latest start, in ms " + phase.startDelayMs());
             }
             ReportFormat.toLines(run.report()).forEach(output::println);
-            output.println("%d machines reported, %d lost as planned, %d missing; the next run needs --skip-verifiers %d"
-                    .formatted(
-                            reports.size(),
-                            run.lostMachines().size(),
-                            run.missingMachines().size(),
- run.report().usedVerifierCount()));
+            output.println(
+                    "%d machines reported, %d lost as planned, %d missing; the next run needs --skip-verifiers %d"
+                            .formatted(
+                                    reports.size(),
+                                    run.lostMachines().size(),
+                                    run.missingMachines().size(),
+                                    run.report().usedVerifierCount()));
         }
         if (!run.missingMachines().isEmpty()) {
-            spec.commandLine().getErr().println("error: no complete report from " + String.join(", ", run.missingMachines()));
+            spec.commandLine()
+                    .getErr()
+                    .println("error: no complete report from " + String.join(", ", run.missingMachines()));
         }
         return run.hasPassed() ? ExitCode.OK : ExitCode.SOFTWARE;
     }

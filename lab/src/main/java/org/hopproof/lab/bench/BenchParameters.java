@@ -90,7 +90,8 @@ public final class BenchParameters {
             }
         }
         if (scenario == Scenario.HUB_CHANGE && !faults.isEmpty()) {
-            throw new BadInputException("hub-change cannot run with a fault of " + faults.get(0).processName());
+            throw new BadInputException(
+                    "hub-change cannot run with a fault of " + faults.get(0).processName());
         }
         if (scenario == Scenario.RESET_FAILURE && hostCount > 0 && hostCount < 3) {
             throw new BadInputException(

@@ -118,7 +118,9 @@ final class BenchRun {
 
     /** Keeps the verifiers that have a host which does not fail. */
     private int[] keepSurviving(int[] indices) {
-        return IntStream.of(indices).filter(index -> !faults.isUnavailable(index)).toArray();
+        return IntStream.of(indices)
+                .filter(index -> !faults.isUnavailable(index))
+                .toArray();
     }
 
     /** Keeps the verifiers that this load generator drives. */

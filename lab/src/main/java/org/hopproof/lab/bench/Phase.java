@@ -94,7 +94,8 @@ final class Phase {
         loadRuns.forEach(loadRun -> loadRun.start(startNanos));
         injectFaults(localFaults, startNanos);
         action.perform(startNanos);
-        List<LoadReport> loadReports = loadRuns.stream().map(LoadRun::awaitReport).toList();
+        List<LoadReport> loadReports =
+                loadRuns.stream().map(LoadRun::awaitReport).toList();
         if (run.context.isDistributed()) {
             // This machine serves the others' questions until their last deadline.
             BenchRun.sleepUntil(startNanos + (long) (1e9 * getSeconds()) + LoadReport.DEADLINE_NANOS);

@@ -67,8 +67,8 @@ final class QuestionFlood {
         int[] order = IntStream.range(0, links.length).toArray();
         Shuffles.shufflePrefix(order, order.length, run.planner.createRandom(-1, 2));
         double questionsPerVerifier = QUESTIONS_PER_LINK * (double) links.length;
-        int[] verifiers =
-                run.takeRouters((int) Math.max(MIN_VERIFIER_COUNT, Math.ceil(2 * questionCount / questionsPerVerifier)));
+        int[] verifiers = run.takeRouters(
+                (int) Math.max(MIN_VERIFIER_COUNT, Math.ceil(2 * questionCount / questionsPerVerifier)));
         int[] local = run.keepLocal(verifiers);
         int[] offsets = IntStream.of(local)
                 .map(verifier -> run.planner.createRandom(verifier, -2).nextInt(links.length))

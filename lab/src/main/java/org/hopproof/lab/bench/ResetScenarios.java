@@ -57,7 +57,8 @@ final class ResetScenarios {
     static void runOverload(BenchRun run) throws IOException {
         run.runCases((name, variant, capacity) -> {
             double seconds = run.parameters.getDurationSeconds();
-            int[] normalVerifiers = run.context.verifiers.takeVerifiers(MAX_NORMAL_VERIFIER_COUNT, 2 * run.context.getRemainingCaseCount());
+            int[] normalVerifiers = run.context.verifiers.takeVerifiers(
+                    MAX_NORMAL_VERIFIER_COUNT, 2 * run.context.getRemainingCaseCount());
             int normalRate = Math.min(Scenario.STEADY.getDefaultRate(), capacity / 2 + 1);
             UpdatePlan resets = planResets(run, OVERLOAD_FACTOR * seconds * capacity);
             UpdatePlan recovery = run.planChurn(normalVerifiers, normalRate * RECOVERY_SECONDS);

@@ -38,7 +38,11 @@ public final class ResourceMeter {
             String[] columns = Files.readAllLines(Path.of("/proc/stat")).get(0).split(" +", -1);
             return new OwnCounters(
                     System.nanoTime(),
-                    ProcessHandle.current().info().totalCpuDuration().orElseThrow().toMillis(),
+                    ProcessHandle.current()
+                            .info()
+                            .totalCpuDuration()
+                            .orElseThrow()
+                            .toMillis(),
                     ManagementFactory.getGarbageCollectorMXBeans().stream()
                             .mapToLong(GarbageCollectorMXBean::getCollectionTime)
                             .sum(),
@@ -134,7 +138,10 @@ public final class ResourceMeter {
             try {
                 statistics.add(Optional.of(client.getHostStatus().statistics().verifier()));
             } catch (IOException e) {
-                LOG.warn("cannot read the counters of {}: {}", client.getProfile().httpAddress(), e.getMessage());
+                LOG.warn(
+                        "cannot read the counters of {}: {}",
+                        client.getProfile().httpAddress(),
+                        e.getMessage());
                 statistics.add(Optional.empty());
             }
         }

@@ -35,7 +35,9 @@ public record ResourceUsage(
 
     /** Returns the CPU time of all hosts, relays and log replicas divided by {@code count}, or 0 if that is 0. */
     public double computeCpuMicrosPer(long count) {
-        return count == 0 ? 0 : 1e3 * cpuMillis.values().stream().mapToLong(millis -> millis).sum() / count;
+        return count == 0
+                ? 0
+                : 1e3 * cpuMillis.values().stream().mapToLong(millis -> millis).sum() / count;
     }
 
     /** Returns the share of all cores that {@code usedCpuMillis} is. */

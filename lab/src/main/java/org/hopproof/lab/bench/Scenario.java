@@ -11,7 +11,10 @@ public enum Scenario {
     QUESTION_FLOOD(2_500_000, 2, List.of("all-links", "hot-network")),
     OVERLOAD(1_000_000, 5, List.of("verify", "announce")),
     RESET_FAILURE(300_000, 5, List.of()),
-    FAILOVER(300_000, 5, List.of("kill-host", "pause-host", "isolate-host", "kill-relay", "pause-relay", "isolate-relay")),
+    FAILOVER(
+            300_000,
+            5,
+            List.of("kill-host", "pause-host", "isolate-host", "kill-relay", "pause-relay", "isolate-relay")),
     ROLLING_RESTART(20_000, 400, List.of()),
     HUB_CHANGE(20_000, 35, List.of("most-customers", "most-peers", "every-second"));
 

@@ -52,7 +52,9 @@ public record MergedRun(
         deployment.processNames().forEach((machine, processNames) -> {
             WorkerReport report = reportsByMachine.get(machine);
             int phaseCount = report == null ? 0 : report.report().phases().size();
-            if (report == null || !report.isComplete() || phaseCount < merged.phases().size()) {
+            if (report == null
+                    || !report.isComplete()
+                    || phaseCount < merged.phases().size()) {
                 boolean isLost = merged.phases().stream()
                         .limit(phaseCount + 1L)
                         .anyMatch(phase -> !Collections.disjoint(processNames, phase.lostProcesses()));
@@ -60,7 +62,8 @@ public record MergedRun(
             }
         });
         List<Outliers> outliers = IntStream.range(0, merged.phases().size())
-                .mapToObj(index -> findOutliers(deployment, reports, merged.phases().get(index).name(), index))
+                .mapToObj(index -> findOutliers(
+                        deployment, reports, merged.phases().get(index).name(), index))
                 .toList();
         return new MergedRun(merged, lost, missing, outliers);
     }
@@ -79,7 +82,8 @@ public record MergedRun(
                 findHighest(phases, PhaseReport::countMisses),
                 findHighest(
                         phases,
-                        phase -> Math.round(100 * phase.usage().computeCpuShare(phase.usage().machineCpuMillis()))),
+                        phase -> Math.round(100
+                                * phase.usage().computeCpuShare(phase.usage().machineCpuMillis()))),
                 findHighest(phases, phase -> phase.maxima().getOrDefault(PhaseReport.START_DELAY, 0L)));
     }
 

@@ -72,7 +72,9 @@ class CheckersTest {
         Result result = createResult(Verdict.UNKNOWN, Answer.PROVIDER, 1);
         result.reason = Reason.TIMEOUT;
         result.leakProven = true;
-        checker.createInspectors(Traffic.of("test", PLAN, Operation.VERIFY, 1)).get().onResult(0, result, 0);
+        checker.createInspectors(Traffic.of("test", PLAN, Operation.VERIFY, 1))
+                .get()
+                .onResult(0, result, 0);
         assertThat(checker.getExamples()).singleElement().asString().contains("leak_proven is true");
     }
 

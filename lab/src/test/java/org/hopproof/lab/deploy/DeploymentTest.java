@@ -98,7 +98,8 @@ class DeploymentTest {
 
     @Test
     void workerInjectsItsOwnFaultAndUndoesIt() throws IOException {
-        PhaseReport phase = MergedRun.merge(deployment, reports).report().phases().get(1);
+        PhaseReport phase =
+                MergedRun.merge(deployment, reports).report().phases().get(1);
         assertThat(phase.sums()).containsEntry("injected_faults", 1L);
         assertThat(phase.traffic())
                 .extracting(TrafficReport::name)
@@ -131,8 +132,8 @@ class DeploymentTest {
         WorkerReport first = reports.get(0);
         assertThatThrownBy(() -> MergedRun.merge(deployment, List.of(first, first)))
                 .hasMessageContaining("two reports");
-        WorkerReport later = new WorkerReport(
-                first.version(), first.machine(), first.startWallMillis() + 1, true, first.report());
+        WorkerReport later =
+                new WorkerReport(first.version(), first.machine(), first.startWallMillis() + 1, true, first.report());
         assertThatThrownBy(() -> MergedRun.merge(deployment, List.of(later, reports.get(1))))
                 .hasMessageContaining("different runs");
     }
