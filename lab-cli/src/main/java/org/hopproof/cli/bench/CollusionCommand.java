@@ -18,7 +18,7 @@ import picocli.CommandLine.Spec;
 /** The {@code bench collusion} command. It fails if a guarantee of the privacy budget is broken. */
 @Command(
         name = "collusion",
-        description = "Up to 10,000 colluding members try to map a stub, a transit network and a hub.")
+        description = "Up to 10,000 colluding members try to infer the links that their routes do not show.")
 final class CollusionCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec;

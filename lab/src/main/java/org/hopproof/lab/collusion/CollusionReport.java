@@ -5,75 +5,54 @@ import java.util.List;
 /**
  * The outcome of {@code bench collusion}. {@code Json.MAPPER} writes it, and {@link CollusionText} formats it.
  *
+ * @param baseline honest routes with tokens, before any attack
+ * @param strippedLeaks leaked routes without tokens, while the budgets are open
  * @param violations each broken guarantee and wrong verdict; the run fails unless it is empty
  */
 public record CollusionReport(
         int formatVersion,
         int networkCount,
         long seed,
-        List<TargetSize> targets,
-        List<Trial> trials,
-        List<Service> service,
+        Privacy product,
+        Privacy control,
         List<Timing> timings,
+        Outcome baseline,
+        Outcome strippedLeaks,
         LockOut lockOut,
-        List<Exposure> exposures,
-        Cone cone,
         List<String> violations) {
-    public static final int FORMAT_VERSION = 1;
+    public static final int FORMAT_VERSION = 2;
 
     public record Share(long count, long total) {}
 
-    public record TargetSize(String name, long asn, int providerCount, int peerCount, int customerCount) {}
+    /** What coalitions learned from one kind of provers. */
+    public record Privacy(String name, List<Mapping> mappings, Inference policyChanges, LoopedRoute loopedRoute) {}
+
+    /** Links that are neither a coalition's own nor on its routes. */
+    public record Mapping(int colluderCount, Inference peerings, Share providersConfirmed) {}
 
     /**
-     * One strategy against one target with an unspent budget.
-     *
-     * @param wrongGuessCount the distinct non-neighbors about which the target answered
-     * @param disclosedCount the distinct providers and peers about which it answered
+     * @param answeredCount the links about which no question was refused
+     * @param inferredCount the links whose observations more than double the odds of a link
+     * @param maxOddsFactor the largest factor by which any observation multiplied those odds, in the sample
      */
-    public record Trial(
-            String setting,
-            String strategy,
-            String target,
-            int colluderCount,
-            Share providers,
-            Share peers,
-            Share customers,
-            int wrongGuessCount,
-            int disclosedCount) {}
+    public record Inference(int linkCount, int answeredCount, int provenCount, int inferredCount, double maxOddsFactor) {}
+
+    /** The percentage of a budget that one looped route spent, and that it spent again after a reset. */
+    public record LoopedRoute(int firstPercent, int repeatedPercent) {}
+
+    /**
+     * @param fasterShare the share of pairs of bursts in which the neighbor's was faster; 0.5 means no signal
+     * @param zScore the distance of {@code fasterShare} from 0.5, in standard errors
+     */
+    public record Timing(String name, boolean isControl, double neighborMicros, double nonNeighborMicros, double fasterShare, double zScore) {}
 
     /** What honest routes got. {@code refusedCount} counts Unknown verdicts whose reason is the budget. */
-    public record Outcome(long routeCount, long decidedCount, long refusedCount) {}
-
-    /** Honest routes through one target, before or after a coalition spent what it could. */
-    public record Service(
-            String setting, String target, boolean isAttacked, Outcome withoutTokens, Outcome withTokens) {}
-
-    /** @param fasterShare the share of pairs in which the neighbor's reply came faster; 0.5 means no signal */
-    public record Timing(
-            String name, int sampleCount, double neighborMedianMicros, double otherMedianMicros, double fasterShare) {}
+    public record Outcome(long routeCount, long decidedCount, long provenLeakCount, long refusedCount) {}
 
     /**
-     * Honest routes while budgets are spent to deny service: first the hub's, by forged routes; then everyone's.
+     * Honest routes while a coalition spends every budget, and afterwards.
      *
-     * @param providersLearned the provider links of the whole federation that spending every budget revealed
-     * @param withPublicLinks without tokens, in a federation whose widely announced links had become public before
+     * @param providersLearned the provider links of the whole federation that the coalition guessed on the way
      */
-    public record LockOut(
-            Outcome baseline,
-            int forgedRouteCount,
-            String hubStatus,
-            Outcome forgedWithoutTokens,
-            Outcome forgedWithTokens,
-            int colluderCount,
-            Share providersLearned,
-            Outcome withoutTokens,
-            Outcome withPublicLinks,
-            Outcome withTokens) {}
-
-    /** Links of the whole federation: on a coalition's best routes, and peerings with a colluder in a cone. */
-    public record Exposure(int colluderCount, Share providersOnRoutes, Share peersOnRoutes, Share peersInCone) {}
-
-    /** Honest routes that a customer cone rule would answer, if it restricts every link or only peerings. */
-    public record Cone(Share everyLink, Share peeringsOnly) {}
+    public record LockOut(Share exhaustedBudgets, Share providersLearned, Outcome duringAttack, Outcome withTokens, Outcome withoutTokens) {}
 }

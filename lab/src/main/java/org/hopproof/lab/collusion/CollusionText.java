@@ -12,7 +12,8 @@ import org.hopproof.core.Labels;
 import org.hopproof.lab.collusion.CollusionReport.LockOut;
 import org.hopproof.lab.collusion.CollusionReport.Outcome;
 import org.hopproof.lab.collusion.CollusionReport.Share;
-import org.hopproof.lab.collusion.CollusionReport.Trial;
+import org.hopproof.lab.collusion.CollusionReport.Inference;
+import org.hopproof.lab.collusion.CollusionReport.Privacy;
 
 /** Formats a {@link CollusionReport} for people. */
 public final class CollusionText {
@@ -27,144 +28,83 @@ public final class CollusionText {
     public static List<String> toLines(CollusionReport report) {
         CollusionText text = new CollusionText(report);
         text.lines.add("collusion, " + report.networkCount() + " networks, seed " + report.seed());
-        text.addTable(
-                "Targets",
-                List.of("target", "ASN", "providers", "peers", "customers"),
-                report.targets().stream()
-                        .map(target -> List.of(
-                                target.name(),
-                                target.asn(),
-                                target.providerCount(),
-                                target.peerCount(),
-                                target.customerCount())));
-        groupTrials(report.trials(), Trial::setting).forEach(text::addTrials);
-        text.addCustomers();
-        text.addService();
-        text.addLockOut();
+        text.addMappings();
+        text.addPolicyChanges();
+        text.addLoopedRoutes();
         text.addTimings();
-        text.addExposures();
+        text.addService();
         text.lines.add("");
         report.violations().forEach(violation -> text.lines.add("VIOLATION: " + violation));
-        text.lines.add("collusion: " + report.trials().size() + " trials, "
-                + report.violations().size() + " violations");
+        text.lines.add("collusion: " + report.violations().size() + " violations");
         return text.lines;
     }
 
-    private static Map<String, List<Trial>> groupTrials(List<Trial> trials, Function<Trial, String> key) {
-        return trials.stream().collect(Collectors.groupingBy(key, LinkedHashMap::new, Collectors.toList()));
+    private Stream<Privacy> streamSystems() {
+        return Stream.of(report.product(), report.control());
     }
 
-    private static String getColumnName(Trial trial) {
-        return trial.target() + " x" + trial.colluderCount();
-    }
-
-    private void addTrials(String setting, List<Trial> trials) {
-        List<String> columns =
-                trials.stream().map(CollusionText::getColumnName).distinct().toList();
-        Stream<List<?>> rows = groupTrials(trials, Trial::strategy).entrySet().stream()
-                .map(entry -> {
-                    Map<String, String> cells = entry.getValue().stream()
-                            .collect(Collectors.toMap(
-                                    CollusionText::getColumnName,
-                                    trial -> formatShare(trial.providers()) + " / " + formatShare(trial.peers())));
-                    return Stream.concat(
-                                    Stream.of(entry.getKey()),
-                                    columns.stream().map(column -> cells.getOrDefault(column, "")))
-                            .toList();
-                });
+    private void addMappings() {
         addTable(
-                "Setting " + setting + ": providers / peers learned, by target and number of colluders",
-                Stream.concat(Stream.of("strategy"), columns.stream()).toList(),
-                rows);
-        lines.add("  most wrong guesses answered in a trial: "
-                + trials.stream().mapToInt(Trial::wrongGuessCount).max().orElse(0)
-                + "; most providers and peers disclosed: "
-                + trials.stream().mapToInt(Trial::disclosedCount).max().orElse(0));
+                "Links that are neither the coalition's nor on its routes, if it suspects exactly these",
+                List.of("provers", "colluders", "peerings", "answered", "proven", "inferred", "odds factor", "provider links confirmed"),
+                streamSystems().flatMap(system -> system.mappings().stream()
+                        .map(mapping -> Stream.of(
+                                        List.of(system.name(), mapping.colluderCount()),
+                                        formatInference(mapping.peerings()),
+                                        List.of(formatShare(mapping.providersConfirmed())))
+                                .flatMap(List::stream)
+                                .toList())));
     }
 
-    private void addCustomers() {
+    private void addPolicyChanges() {
         addTable(
-                "Customers learned by asking every other network, with the most colluders",
-                List.of("setting", "target", "customers"),
-                report.trials().stream()
-                        .filter(trial -> trial.strategy().equals(Labels.format(Strategy.OTHER_NETWORKS)))
-                        .filter(trial -> trial.colluderCount()
-                                == report.exposures()
-                                        .get(report.exposures().size() - 1)
-                                        .colluderCount())
-                        .filter(trial -> trial.customers().total() > 0)
-                        .map(trial -> List.of(trial.setting(), trial.target(), formatShare(trial.customers()))));
+                "Peers that were added or removed, asked about before and after",
+                List.of("provers", "peers", "answered", "proven", "inferred", "odds factor"),
+                streamSystems().map(system -> Stream.concat(Stream.of(system.name()), formatInference(system.policyChanges()).stream()).toList()));
     }
 
-    private void addService() {
-        addTable(
-                "Honest routes through the target, on cold verifiers: refused (decided)",
-                List.of("setting", "target", "attack", "without tokens", "with tokens"),
-                report.service().stream()
-                        .map(row -> List.of(
-                                row.setting(),
-                                row.target(),
-                                row.isAttacked() ? "yes" : "no",
-                                formatOutcome(row.withoutTokens()),
-                                formatOutcome(row.withTokens()))));
+    private static List<Object> formatInference(Inference inference) {
+        return List.of(
+                inference.linkCount(),
+                inference.answeredCount(),
+                inference.provenCount(),
+                inference.inferredCount(),
+                String.format(Locale.ROOT, "%.2f", inference.maxOddsFactor()));
     }
 
-    private void addLockOut() {
-        LockOut lockOut = report.lockOut();
-        String forged =
-                lockOut.forgedRouteCount() + " forged routes (hub " + lockOut.hubStatus() + "), routes through the hub";
-        String spent = lockOut.colluderCount() + " members spend every budget";
+    private void addLoopedRoutes() {
         addTable(
-                "Lock-out: refused (decided)",
-                List.of("case", "without tokens", "with tokens"),
-                Stream.of(
-                        List.of("no attack", formatOutcome(lockOut.baseline()), ""),
-                        List.of(
-                                forged,
-                                formatOutcome(lockOut.forgedWithoutTokens()),
-                                formatOutcome(lockOut.forgedWithTokens())),
-                        List.of(
-                                spent + ", no link is public",
-                                formatOutcome(lockOut.withoutTokens()),
-                                formatOutcome(lockOut.withTokens())),
-                        List.of(
-                                spent + ", widely announced links are public",
-                                formatOutcome(lockOut.withPublicLinks()),
-                                "")));
-        lines.add("  spending them on the largest providers found " + formatShare(lockOut.providersLearned())
-                + " of all provider links");
+                "Share of the hub's budget that one looped route spends",
+                List.of("provers", "first", "again after a reset"),
+                streamSystems().map(system -> List.of(system.name(), system.loopedRoute().firstPercent() + "%", system.loopedRoute().repeatedPercent() + "%")));
     }
 
     private void addTimings() {
         addTable(
-                "Reply latency of the hub (50% means no signal)",
-                List.of("comparison", "samples", "neighbor median us", "other median us", "neighbor faster"),
+                "Bursts of one question to the hub, against a free non-neighbor",
+                List.of("subject", "us each", "non-neighbor", "faster", "standard errors"),
                 report.timings().stream()
                         .map(timing -> List.of(
-                                timing.name(),
-                                timing.sampleCount(),
-                                Math.round(timing.neighborMedianMicros()),
-                                Math.round(timing.otherMedianMicros()),
-                                formatPercent(timing.fasterShare()))));
+                                (timing.isControl() ? "control: " : "") + timing.name(),
+                                String.format(Locale.ROOT, "%.1f", timing.neighborMicros()),
+                                String.format(Locale.ROOT, "%.1f", timing.nonNeighborMicros()),
+                                formatPercent(timing.fasterShare()),
+                                String.format(Locale.ROOT, "%.1f", timing.zScore()))));
     }
 
-    private void addExposures() {
+    private void addService() {
+        LockOut lockOut = report.lockOut();
         addTable(
-                "Links of the whole federation, computed from the topology",
-                List.of(
-                        "colluders",
-                        "provider links on their routes",
-                        "peerings on their routes",
-                        "peerings with a colluder in a cone"),
-                report.exposures().stream()
-                        .map(row -> List.of(
-                                row.colluderCount(),
-                                formatShare(row.providersOnRoutes()),
-                                formatShare(row.peersOnRoutes()),
-                                formatShare(row.peersInCone()))));
-        lines.add("  a customer cone rule would answer "
-                + formatShare(report.cone().everyLink()) + " of honest routes, or "
-                + formatShare(report.cone().peeringsOnly()) + " if it restricted only peerings");
+                "Honest routes",
+                List.of("case", "routes", "decided", "leak proven", "budget_exceeded"),
+                Stream.of(
+                        formatOutcome("budgets open, with tokens", report.baseline()),
+                        formatOutcome("budgets open, leaks without tokens", report.strippedLeaks()),
+                        formatOutcome("during the attack, with tokens", lockOut.duringAttack()),
+                        formatOutcome("budgets spent, with tokens", lockOut.withTokens()),
+                        formatOutcome("budgets spent, without tokens", lockOut.withoutTokens())));
+        lines.add("  The attack spent " + formatShare(lockOut.exhaustedBudgets()) + " budgets, and found "
+                + formatShare(lockOut.providersLearned()) + " provider links by guessing the largest networks.");
     }
 
     private void addTable(String title, List<String> header, Stream<? extends List<?>> body) {
@@ -188,13 +128,12 @@ public final class CollusionText {
         return rows.stream().mapToInt(row -> row.get(column).length()).max().orElse(0);
     }
 
-    private static String formatOutcome(Outcome outcome) {
-        return formatShare(new Share(outcome.refusedCount(), outcome.routeCount())) + " ("
-                + formatShare(new Share(outcome.decidedCount(), outcome.routeCount())) + ")";
+    private static List<Object> formatOutcome(String name, Outcome outcome) {
+        return List.of(name, outcome.routeCount(), outcome.decidedCount(), outcome.provenLeakCount(), outcome.refusedCount());
     }
 
     private static String formatShare(Share share) {
-        return share.total() == 0 ? "-" : formatPercent((double) share.count() / share.total());
+        return share.count() + " of " + share.total();
     }
 
     /** Shows 0% and 100% only when they are exact. */

@@ -8,6 +8,7 @@ import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Verdict;
 import org.hopproof.lab.collusion.CollusionReport.Outcome;
 import org.hopproof.lab.topology.Oracle;
+import org.hopproof.lab.topology.RoutePlanner;
 import org.hopproof.lab.topology.TrafficPatterns;
 import org.hopproof.lab.topology.UpdatePlan;
 import org.hopproof.lab.workload.LinkTokenWorkload;
@@ -21,11 +22,11 @@ import org.hopproof.lab.workload.Workload;
  * meets neither a cached answer nor an answer token. Not thread-safe.
  */
 final class HonestTraffic {
-    /** The number of plans in one run, rounded up. */
-    private static final int MAX_PLAN_COUNT = 64;
+    /** The number of plans in one run. */
+    private static final int MAX_PLAN_COUNT = 5;
 
-    private static final int MAX_ROUTE_COUNT = 1_000;
-    private static final long INTERVAL_NANOS = 250_000;
+    private static final int MAX_ROUTE_COUNT = 10_000;
+    private static final long INTERVAL_NANOS = 500_000;
 
     private final Testbed testbed;
     private final TrafficPatterns patterns;
@@ -58,51 +59,51 @@ final class HonestTraffic {
                 .toArray();
     }
 
-    private int getRoutesPerVerifier() {
-        return Math.min(MAX_ROUTE_COUNT, testbed.topology.getSize() / 4) / verifierCount;
-    }
-
-    /** Plans routes that contain {@code target}. */
-    UpdatePlan planRoutesVia(Target target) {
-        return patterns.planRoutesVia(
-                takeVerifiers(), getRoutesPerVerifier(), testbed.topology.findIndex(target.getAsn()));
-    }
-
     /** Plans routes from random origins. */
     UpdatePlan planRoutes() {
-        return patterns.planResets(takeVerifiers(), getRoutesPerVerifier());
+        return patterns.planResets(takeVerifiers(), Math.min(MAX_ROUTE_COUNT, 2 * testbed.topology.getSize()) / verifierCount);
     }
 
-    Outcome send(UpdatePlan plan, boolean hasLinkTokens) {
+    /** Plans leaked routes, about one for each verifier. */
+    UpdatePlan planLeaks() {
+        UpdatePlan plan = patterns.planResets(takeVerifiers(), (int) (1 / RoutePlanner.DEFAULT_LEAK_SHARE));
         byte[] expected = plan.computeVerdicts(oracle);
-        Workload workload = new PacedWorkload(plan);
-        if (hasLinkTokens) {
-            workload = new LinkTokenWorkload(workload, testbed.lab::getLinkToken);
-        }
-        try (LoadDriver driver = LoadDriver.connect(
-                plan.getVerifiers().mapToObj(testbed.lab::getRouterProfile).toList(), 1)) {
+        return plan.filterUpdates(index -> expected[index] == Verdict.INVALID.ordinal());
+    }
+
+    Outcome sendRoutes(UpdatePlan plan, boolean hasLinkTokens) {
+        byte[] expected = plan.computeVerdicts(oracle);
+        Workload paced = new PacedWorkload(plan);
+        AtomicLong provenLeakCount = new AtomicLong();
+        try (LoadDriver driver = connectDriver(plan)) {
+            Workload workload = hasLinkTokens ? new LinkTokenWorkload(paced, testbed.lab::getLinkToken) : paced;
             LoadReport report = driver.run(workload, () -> (index, result, latencyNanos) -> {
-                if (result.verdict.isDecided() && result.verdict.ordinal() != expected[index]) {
+                if ((result.verdict.isDecided() && result.verdict.ordinal() != expected[index])
+                        || (result.leakProven && expected[index] == Verdict.VALID.ordinal())) {
                     wrongCount.incrementAndGet();
                 }
+                provenLeakCount.addAndGet(result.leakProven ? 1 : 0);
             });
             return new Outcome(
                     plan.getSize(),
                     report.getCount(Verdict.VALID) + report.getCount(Verdict.INVALID),
+                    provenLeakCount.get(),
                     report.getCount(Reason.BUDGET_EXCEEDED));
         }
     }
 
-    long getWrongCount() {
-        return wrongCount.get();
+    /** Sends forged routes without tokens, and returns when all have a result. */
+    void sendUnchecked(UpdatePlan plan) {
+        try (LoadDriver driver = connectDriver(plan)) {
+            driver.run(new PacedWorkload(plan), () -> (index, result, latencyNanos) -> {});
+        }
     }
 
-    /** Returns the ASNs of a route from the verifier to the origin, without prepends. */
-    static int[] readHops(UpdatePlan plan, int index) {
-        Update update = new Update();
-        plan.readUpdate(index, update);
-        return IntStream.concat(IntStream.of(plan.getVerifier(index)), Arrays.stream(update.path, 0, update.pathLength))
-                .distinct()
-                .toArray();
+    private LoadDriver connectDriver(UpdatePlan plan) {
+        return LoadDriver.connect(plan.getVerifiers().mapToObj(testbed.lab::getRouterProfile).toList(), 1);
+    }
+
+    long getWrongCount() {
+        return wrongCount.get();
     }
 }

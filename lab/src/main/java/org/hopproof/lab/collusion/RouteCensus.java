@@ -8,9 +8,8 @@ import org.hopproof.lab.topology.RouteSelector;
 import org.hopproof.lab.topology.RoutingGraph;
 import org.hopproof.lab.topology.Topology;
 
-/** For each link, which members have it in their full table of best routes. Immutable after construction. */
+/** For each link, the first member that has it in its full table of best routes. Immutable after construction. */
 final class RouteCensus {
-    private final Long2IntOpenHashMap receiverCounts = new Long2IntOpenHashMap();
     private final Long2IntOpenHashMap firstRanks = new Long2IntOpenHashMap();
 
     /** {@code members} holds ASNs; a coalition of size n consists of the first n. */
@@ -48,18 +47,13 @@ final class RouteCensus {
 
     private synchronized void addGroup(int firstRank, Long2LongOpenHashMap masks) {
         masks.long2LongEntrySet().fastForEach(entry -> {
-            receiverCounts.addTo(entry.getLongKey(), Long.bitCount(entry.getLongValue()));
             firstRanks.mergeInt(
                     entry.getLongKey(), firstRank + Long.numberOfTrailingZeros(entry.getLongValue()), Math::min);
         });
     }
 
-    static long createKey(int asn, int otherAsn) {
+    private static long createKey(int asn, int otherAsn) {
         return (long) Math.min(asn, otherAsn) << 32 | Integer.toUnsignedLong(Math.max(asn, otherAsn));
-    }
-
-    int getReceiverCount(int asn, int otherAsn) {
-        return receiverCounts.get(createKey(asn, otherAsn));
     }
 
     boolean isReceivedBy(int colluderCount, int asn, int otherAsn) {

@@ -3,9 +3,10 @@ package org.hopproof.lab.collusion;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.core.policy.Relation;
@@ -14,22 +15,18 @@ import org.hopproof.lab.cluster.Lab;
 import org.hopproof.lab.topology.RoutePlanner;
 import org.hopproof.lab.topology.Shuffles;
 import org.hopproof.lab.topology.Topology;
-import org.hopproof.node.budget.BudgetSettings;
+import org.hopproof.node.budget.BudgetReport;
 
-/** What the experiments of one run share: the lab, its targets, and its members in a random order. Not thread-safe. */
+/** What the experiments of one run share: the lab, its hub, and its members in a random order. Not thread-safe. */
 final class Testbed implements AutoCloseable {
-    /** Enough distinct queriers to reach the default {@code public_threshold} in spite of hash collisions. */
-    private static final int MAX_PUBLIC_QUERIER_COUNT = 1_300;
-
     private static final int MIN_HONEST_COUNT = 100;
 
     final Lab lab;
     final Topology topology;
     final RoutePlanner planner;
-    final SplittableRandom random;
 
-    /** A stub, a mid-size transit network and a hub: of the networks with peers, the one with most customers. */
-    final List<Target> targets;
+    /** Of the networks with peers, the one with most customers. */
+    final Policy hub;
 
     /** Every other member. Coalitions are taken from the start, and honest verifiers from the end. */
     final int[] members;
@@ -41,6 +38,9 @@ final class Testbed implements AutoCloseable {
     /** Every ASN, in descending order of customer count. Public rankings give a coalition the same order. */
     final int[] largestProviders;
 
+    private final SplittableRandom random;
+    private final Map<Integer, Long> unrelatedLinkTokens = new HashMap<>();
+
     Testbed(Lab lab, long seed) throws IOException {
         this.lab = lab;
         topology = lab.getTopology();
@@ -50,78 +50,46 @@ final class Testbed implements AutoCloseable {
                 .sorted(Comparator.comparingInt(policy -> -policy.customers().length))
                 .toList();
         largestProviders = bySize.stream().mapToInt(Policy::asn).toArray();
-        targets = selectTargets(lab, bySize);
-        members = IntStream.of(largestProviders)
-                .filter(asn -> targets.stream().noneMatch(target -> target.getAsn() == asn))
-                .toArray();
-        Shuffles.shufflePrefix(members, members.length, random);
+        hub = bySize.stream().filter(policy -> policy.peers().length > 0).findFirst().orElseThrow();
+        members = shuffle(IntStream.of(largestProviders).filter(asn -> asn != hub.asn()));
         maxColluderCount = topology.getSize() - Math.max(MIN_HONEST_COUNT, topology.getSize() / 6);
-        census = new RouteCensus(planner.getGraph(), members);
+        census = new RouteCensus(planner.getGraph(), Arrays.copyOf(members, maxColluderCount));
         client = new QuestionClient(lab);
-    }
-
-    private static List<Target> selectTargets(Lab lab, List<Policy> bySize) {
-        Policy hub = bySize.stream()
-                .filter(policy -> policy.peers().length > 0)
-                .findFirst()
-                .orElseThrow();
-        List<Policy> candidates = bySize.stream()
-                .filter(policy -> policy.asn() != hub.asn() && policy.providers().length > 0)
-                .toList();
-        Policy stub = selectByPeerCount(candidates, policy -> policy.customers().length == 0);
-        Policy transit = selectByPeerCount(
-                candidates.subList(0, Math.max(1, candidates.size() / 50)), policy -> policy.customers().length > 0);
-        return List.of(
-                createTarget(lab, "stub", stub), createTarget(lab, "transit", transit), createTarget(lab, "hub", hub));
-    }
-
-    /** Returns the median by peer count of the matching policies, among those that have peers if there are any. */
-    private static Policy selectByPeerCount(List<Policy> policies, Predicate<Policy> filter) {
-        List<Policy> matching = policies.stream()
-                .filter(filter)
-                .sorted(Comparator.comparingInt(policy -> -policy.peers().length))
-                .toList();
-        return matching.get((int) matching.stream()
-                        .filter(policy -> policy.peers().length > 0)
-                        .count()
-                / 2);
-    }
-
-    private static Target createTarget(Lab lab, String name, Policy policy) {
-        return new Target(name, policy, new ApiClient(lab.getProfile(policy.asn())));
-    }
-
-    Target getHub() {
-        return targets.get(targets.size() - 1);
     }
 
     Policy getPolicy(int asn) {
         return topology.getPolicy(topology.findIndex(asn));
     }
 
-    int[] shuffle(IntStream asns) {
-        int[] shuffled = asns.toArray();
+    ApiClient createOperatorClient(int asn) {
+        return new ApiClient(lab.getProfile(asn));
+    }
+
+    BudgetReport readBudget(int asn) throws IOException {
+        return createOperatorClient(asn).get("budget", BudgetReport.class);
+    }
+
+    /** Returns a token under the key of {@code prover} that belongs to no link of the topology. */
+    long getUnrelatedLinkToken(int prover) {
+        return unrelatedLinkTokens.computeIfAbsent(prover, asn -> lab.getLinkToken(asn, asn));
+    }
+
+    int[] shuffle(IntStream values) {
+        int[] shuffled = values.toArray();
         Shuffles.shufflePrefix(shuffled, shuffled.length, random);
         return shuffled;
     }
 
-    int[] shuffleNonNeighbors(Target target) {
-        return shuffle(IntStream.of(members).filter(asn -> target.policy().getRelation(asn) == Relation.NONE));
+    int drawMember() {
+        return members[random.nextInt(members.length)];
     }
 
-    /**
-     * Stands in for a federation that has run for a while without tokens: asks {@code prover} about {@code subject}
-     * from as many members as have that link in their tables, if they are enough to make it public.
-     */
-    void replayTableQuestions(int prover, int subject) {
-        int receiverCount = census.getReceiverCount(prover, subject);
-        if (receiverCount >= BudgetSettings.DEFAULT.publicThreshold()) {
-            client.askAll(
-                    Arrays.stream(members, 0, Math.min(receiverCount, MAX_PUBLIC_QUERIER_COUNT))
-                            .mapToObj(querier -> client.createQuestion(querier, prover, subject))
-                            .toList(),
-                    MAX_PUBLIC_QUERIER_COUNT);
-        }
+    int drawNonNeighbor(int asn) {
+        Policy policy = getPolicy(asn);
+        return IntStream.generate(this::drawMember)
+                .filter(other -> other != asn && policy.getRelation(other) == Relation.NONE)
+                .findFirst()
+                .orElseThrow();
     }
 
     @Override

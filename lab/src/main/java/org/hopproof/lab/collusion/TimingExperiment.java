@@ -1,80 +1,79 @@
 package org.hopproof.lab.collusion;
 
+import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.hopproof.lab.collusion.CollusionReport.Timing;
+import org.hopproof.node.budget.BudgetReport;
 import org.hopproof.node.budget.BudgetSettings;
 import org.hopproof.node.transport.Question;
 
-/** Tests whether the latency of a reply tells the hub's neighbors from other networks, on an idle lab over loopback. */
+/**
+ * Tests whether latency tells the hub's neighbors from free non-neighbors. Free questions are unlimited, so each sample
+ * is a burst of one question, which adds up any difference in the prover's work.
+ */
 final class TimingExperiment {
-    private static final int MAX_SAMPLE_COUNT = 1_000;
-    private static final BudgetSettings UNLIMITED =
-            new BudgetSettings(BudgetSettings.MAX_LIMIT, BudgetSettings.MAX_LIMIT, 0, null);
+    private static final int SAMPLE_COUNT = 40;
+    private static final int BURST_SIZE = 400;
 
     private final Testbed testbed;
-    private final Target hub;
     private final int[] nonNeighbors;
 
     TimingExperiment(Testbed testbed) {
         this.testbed = testbed;
-        hub = testbed.getHub();
-        nonNeighbors = testbed.shuffleNonNeighbors(hub);
+        nonNeighbors = IntStream.generate(() -> testbed.drawNonNeighbor(testbed.hub.asn())).limit(SAMPLE_COUNT).toArray();
     }
 
-    List<Timing> run() throws IOException {
-        int[] customers = hub.policy().customers();
-        List<Timing> timings = new ArrayList<>();
-        hub.resetBudget(UNLIMITED);
-        timings.add(compare("answer: customer against new guess", index -> createQuestion(customers, index)));
-        timings.add(compare("answer: customer against repeated guess", index -> createQuestion(customers, index)));
-        timings.add(compare(
-                "answer: peer against repeated guess",
-                index -> createQuestion(hub.policy().peers(), index)));
-        timings.add(compare("control: customer with a token against repeated guess", index -> {
-            Question question = createQuestion(customers, index);
-            question.linkTokens[0] = testbed.lab.getLinkToken(question.prover, question.subject);
-            return question;
-        }));
-        hub.resetBudget(BudgetSettings.DEFAULT);
-        new Coalition(testbed, hub, testbed.maxColluderCount).askTarget(nonNeighbors);
-        timings.add(compare(
-                "refusal: neighbor against non-neighbor",
-                index -> createQuestion(hub.policy().getNeighbors(), index)));
+    /** Returns the comparisons for customers and peers, and then the control. */
+    List<Timing> compareLatencies() throws IOException {
+        // Once paid for, every non-neighbor of the samples is free.
+        BudgetSettings unlimited = new BudgetSettings(BudgetSettings.MAX_LIMIT, BudgetSettings.MAX_LIMIT, 0, null);
+        testbed.createOperatorClient(testbed.hub.asn()).send(HttpMethod.PUT, "budget/settings", unlimited, BudgetReport.class);
+        testbed.client.askAll(IntStream.range(0, SAMPLE_COUNT).mapToObj(index -> createQuestion(nonNeighbors, index)).toList(), 1);
+        int[] customers = testbed.shuffle(IntStream.of(testbed.hub.customers()));
+        List<Timing> timings = List.of(
+                compareWithNonNeighbors("customer", false, index -> createQuestion(customers, index)),
+                compareWithNonNeighbors("peer", false, index -> createQuestion(testbed.hub.peers(), index)),
+                compareWithNonNeighbors("customer with a token, from a stored opening", true, index -> {
+                    Question question = createQuestion(customers, index);
+                    question.setLinkToken(testbed.lab.getLinkToken(question.prover, question.subject));
+                    return question;
+                }));
+        testbed.createOperatorClient(testbed.hub.asn()).send(HttpMethod.DELETE, "budget/settings", null, BudgetReport.class);
         return timings;
     }
 
     private Question createQuestion(int[] subjects, int index) {
-        return testbed.client.createQuestion(testbed.members[0], hub.getAsn(), subjects[index % subjects.length]);
+        return testbed.client.createQuestion(testbed.members[0], testbed.hub.asn(), subjects[index % subjects.length]);
     }
 
-    /** Sends questions of both kinds one at a time, in random order. */
-    private Timing compare(String name, IntFunction<Question> neighborQuestions) {
-        int count = Math.min(MAX_SAMPLE_COUNT, nonNeighbors.length);
-        int[] order = testbed.shuffle(IntStream.range(0, 2 * count));
-        List<QuestionClient.Reply> replies = testbed.client.askAll(
-                IntStream.of(order)
-                        .mapToObj(index -> index < count
-                                ? neighborQuestions.apply(index)
-                                : createQuestion(nonNeighbors, index - count))
-                        .toList(),
-                1);
-        long[] latencies = new long[order.length];
-        for (int position = 0; position < order.length; position++) {
-            latencies[order[position]] = replies.get(position).latencyNanos();
+    /** Sends the bursts of both kinds in random order, so that other load on the machine favors neither. */
+    private Timing compareWithNonNeighbors(String name, boolean isControl, IntFunction<Question> neighborQuestions) {
+        long[] burstNanos = new long[2 * SAMPLE_COUNT];
+        for (int index : testbed.shuffle(IntStream.range(0, burstNanos.length))) {
+            Question question = index < SAMPLE_COUNT ? neighborQuestions.apply(index) : createQuestion(nonNeighbors, index);
+            long startNanos = System.nanoTime();
+            testbed.client.askAll(Collections.nCopies(BURST_SIZE, question), BURST_SIZE);
+            burstNanos[index] = System.nanoTime() - startNanos;
         }
-        long[] neighbor = Arrays.stream(latencies, 0, count).sorted().toArray();
-        long[] other = Arrays.stream(latencies, count, 2 * count).sorted().toArray();
+        long[] neighbor = Arrays.stream(burstNanos, 0, SAMPLE_COUNT).sorted().toArray();
+        long[] other = Arrays.stream(burstNanos, SAMPLE_COUNT, burstNanos.length).sorted().toArray();
         long fasterCount = Arrays.stream(neighbor)
-                .map(latency -> Arrays.stream(other)
-                        .filter(otherLatency -> latency < otherLatency)
-                        .count())
+                .map(nanos -> Arrays.stream(other).filter(otherNanos -> nanos < otherNanos).count())
                 .sum();
+        double fasterShare = (double) fasterCount / SAMPLE_COUNT / SAMPLE_COUNT;
+        // The standard error of the Mann-Whitney statistic for two samples of one distribution.
+        double standardError = Math.sqrt((2.0 * SAMPLE_COUNT + 1) / 12) / SAMPLE_COUNT;
         return new Timing(
-                name, count, neighbor[count / 2] / 1e3, other[count / 2] / 1e3, (double) fasterCount / count / count);
+                name,
+                isControl,
+                neighbor[SAMPLE_COUNT / 2] / 1e3 / BURST_SIZE,
+                other[SAMPLE_COUNT / 2] / 1e3 / BURST_SIZE,
+                fasterShare,
+                Math.abs(fasterShare - 0.5) / standardError);
     }
 }

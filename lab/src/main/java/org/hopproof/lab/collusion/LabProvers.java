@@ -1,0 +1,147 @@
+package org.hopproof.lab.collusion;
+
+import static org.hopproof.core.commitment.PeerClaims.FIELDS_LENGTH;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.hopproof.core.commitment.OpeningVerifier;
+import org.hopproof.core.commitment.PeerClaimOpener;
+import org.hopproof.core.commitment.PeerClaims.Release;
+import org.hopproof.core.path.Role;
+import org.hopproof.gateway.format.PolicyChange;
+import org.hopproof.gateway.format.PolicyList;
+import org.hopproof.lab.collusion.QuestionClient.Reply;
+import org.hopproof.lab.topology.UpdatePlan;
+import org.hopproof.node.budget.BudgetReport;
+import org.hopproof.node.transport.Question;
+
+/**
+ * The lab's real provers. Which questions were charged is read from each operator's budget report, so the coalition
+ * knows at least as much as refusals, latency or the log could tell it about charges. Not thread-safe.
+ */
+final class LabProvers implements Provers {
+    private final Testbed testbed;
+    private final HonestTraffic traffic;
+    private final PeerClaimOpener opener = new PeerClaimOpener();
+
+    /** By prover, the charged subjects in its last report. */
+    private final Map<Integer, Set<Integer>> reportedCharges = new ConcurrentHashMap<>();
+
+    LabProvers(Testbed testbed, HonestTraffic traffic) {
+        this.testbed = testbed;
+        this.traffic = traffic;
+    }
+
+    @Override
+    public List<LinkObservation> askBothEnds(List<Suspicion> suspicions) {
+        testbed.client.syncDirectory();
+        List<Question> questions = suspicions.stream()
+                .flatMap(suspicion -> Stream.of(suspicion, suspicion.reverse()))
+                .map(this::createQuestion)
+                .toList();
+        List<Reply> replies = testbed.client.askAll(questions, QuestionClient.DEFAULT_WINDOW);
+        Map<Integer, Set<Integer>> newCharges = questions.stream()
+                .map(question -> question.prover)
+                .distinct()
+                .toList()
+                .parallelStream()
+                .collect(Collectors.toMap(prover -> prover, this::readNewCharges));
+        return IntStream.range(0, suspicions.size())
+                .mapToObj(index -> new LinkObservation(
+                        classifyReply(replies.get(2 * index), newCharges),
+                        classifyReply(replies.get(2 * index + 1), newCharges),
+                        opensAnyClaim(replies.get(2 * index), replies.get(2 * index + 1))))
+                .toList();
+    }
+
+    /** Returns whether the link's peering is proven with the token of its first end only. */
+    boolean provesPeeringWithToken(Suspicion link) {
+        Question question = createQuestion(link);
+        question.linkTokens[1] = testbed.lab.getLinkToken(link.prover(), link.subject());
+        List<Reply> replies = testbed.client.askAll(List.of(question, createQuestion(link.reverse())), 2);
+        return opensAnyClaim(replies.get(0), replies.get(1));
+    }
+
+    /** The candidate token is a real one of the same prover, for another link. */
+    private Question createQuestion(Suspicion suspicion) {
+        Question question = testbed.client.createQuestion(suspicion.querier(), suspicion.prover(), suspicion.subject());
+        question.setLinkToken(testbed.getUnrelatedLinkToken(suspicion.prover()));
+        return question;
+    }
+
+    private Set<Integer> readNewCharges(int prover) {
+        try {
+            Set<Integer> charges = testbed.readBudget(prover).queriers().stream()
+                    .flatMap(querier -> querier.subjects().stream())
+                    .map(Long::intValue)
+                    .collect(Collectors.toSet());
+            Set<Integer> previous = reportedCharges.put(prover, charges);
+            return charges.stream().filter(subject -> previous == null || !previous.contains(subject)).collect(Collectors.toSet());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    static boolean isProvider(Reply reply) {
+        return reply.isAnswered() && OpeningVerifier.isProvider(reply.bytes(), FIELDS_LENGTH);
+    }
+
+    private static Observation classifyReply(Reply reply, Map<Integer, Set<Integer>> newCharges) {
+        if (!reply.isAnswered()) {
+            return Observation.REFUSED;
+        } else if (isProvider(reply)) {
+            return Observation.PROVIDER;
+        }
+        return newCharges.getOrDefault(reply.question().prover, Set.of()).contains(reply.question().subject)
+                ? Observation.CHARGED
+                : Observation.FREE;
+    }
+
+    /** Reads the released values as shares and as seeds, whatever the provers called them. */
+    private boolean opensAnyClaim(Reply first, Reply second) {
+        return Stream.of(Release.SHARE, Release.SEED)
+                .anyMatch(release -> opener.openClaims(
+                                first.question().prover, copyClaim(first, release), second.question().prover, copyClaim(second, release))
+                        != 0);
+    }
+
+    private static byte[] copyClaim(Reply reply, Release release) {
+        byte[] claim = new byte[PeerClaimOpener.CLAIM_LENGTH];
+        if (reply.isAnswered()) {
+            PeerClaimOpener.copyClaim(reply.bytes(), 0, claim);
+        }
+        claim[0] = (byte) release.ordinal();
+        return claim;
+    }
+
+    @Override
+    public void replacePeer(int asn, int removedPeer, int addedPeer) throws IOException {
+        testbed.createOperatorClient(asn)
+                .changePolicy(new PolicyChange().remove(PolicyList.PEERS, removedPeer).add(PolicyList.PEERS, addedPeer));
+    }
+
+    @Override
+    public void resetBudget(int asn) throws IOException {
+        testbed.createOperatorClient(asn).post("budget/reset", null, BudgetReport.class);
+        reportedCharges.remove(asn);
+    }
+
+    @Override
+    public int measureRouteCost(int target, int[] verifiers, int[] path) throws IOException {
+        resetBudget(target);
+        int[] indices = IntStream.of(verifiers).map(testbed.topology::findIndex).toArray();
+        traffic.sendUnchecked(new UpdatePlan(testbed.topology, indices, new int[indices.length], (index, update) -> {
+            update.role = Role.OBSERVER;
+            IntStream.of(path).forEach(update::addAsn);
+        }));
+        BudgetReport report = testbed.readBudget(target);
+        return 100 * report.spentGuessCount() / report.effectiveGuessLimit();
+    }
+}

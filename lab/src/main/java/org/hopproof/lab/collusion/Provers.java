@@ -1,0 +1,38 @@
+package org.hopproof.lab.collusion;
+
+import java.io.IOException;
+import java.util.List;
+
+/** The provers of a federation, as a coalition observes them: the lab's real ones, or the model that is the control. */
+interface Provers {
+    /** What the coalition sees of one question. It is told exactly whether the question was charged. */
+    enum Observation {
+        REFUSED,
+        PROVIDER,
+        FREE,
+        CHARGED
+    }
+
+    /** A suspected link between {@code prover} and {@code subject}, and the colluder that asks about it. */
+    record Suspicion(int querier, int prover, int subject) {
+        Suspicion reverse() {
+            return new Suspicion(querier, /* prover= */ subject, /* subject= */ prover);
+        }
+    }
+
+    record LinkObservation(Observation proverEnd, Observation subjectEnd, boolean isPeeringProven) {}
+
+    /** Asks both ends of each suspected link about the other, without the link's tokens. */
+    List<LinkObservation> askBothEnds(List<Suspicion> suspicions);
+
+    void resetBudget(int asn) throws IOException;
+
+    /** Replaces one peer of {@code asn} in a new epoch. */
+    void replacePeer(int asn, int removedPeer, int addedPeer) throws IOException;
+
+    /**
+     * Resets the budget of {@code target}, and has each of {@code verifiers} verify {@code path} without tokens. Returns
+     * the wrong guesses that this cost, in percent of the target's limit.
+     */
+    int measureRouteCost(int target, int[] verifiers, int[] path) throws IOException;
+}
