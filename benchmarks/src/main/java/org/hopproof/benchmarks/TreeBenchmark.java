@@ -21,6 +21,9 @@ public class TreeBenchmark extends Microbenchmark {
     @Param({"40000", "100000"})
     public int leafCount;
 
+    @Param({"3", "5"})
+    public int subtreeHeight;
+
     private final OpeningVerifier verifier = new OpeningVerifier();
     private Leaves leaves;
     private CommitmentTree tree;
@@ -47,7 +50,7 @@ public class TreeBenchmark extends Microbenchmark {
                 leaves,
                 ASN_BY_INDEX,
                 new CommitmentTree.OpeningBuffer(subjects, openings, 0, output.length),
-                CommitmentTree.LARGE_SUBTREE_HEIGHT);
+                subtreeHeight);
         root = tree.getRoot();
     }
 
@@ -59,7 +62,7 @@ public class TreeBenchmark extends Microbenchmark {
     @Benchmark
     @OutputTimeUnit(TimeUnit.MILLISECONDS)
     public CommitmentTree buildTree() {
-        return CommitmentTree.build(leaves, ASN_BY_INDEX);
+        return CommitmentTree.build(leaves, ASN_BY_INDEX, new CommitmentTree.OpeningBuffer(new int[0], output, 0, 0), subtreeHeight);
     }
 
     @Benchmark
