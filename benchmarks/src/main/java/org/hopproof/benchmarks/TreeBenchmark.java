@@ -62,7 +62,8 @@ public class TreeBenchmark extends Microbenchmark {
     @Benchmark
     @OutputTimeUnit(TimeUnit.MILLISECONDS)
     public CommitmentTree buildTree() {
-        return CommitmentTree.build(leaves, ASN_BY_INDEX, new CommitmentTree.OpeningBuffer(new int[0], output, 0, 0), subtreeHeight);
+        return CommitmentTree.build(
+                leaves, ASN_BY_INDEX, new CommitmentTree.OpeningBuffer(new int[0], output, 0, 0), subtreeHeight);
     }
 
     @Benchmark

@@ -17,7 +17,6 @@ import org.hopproof.lab.collusion.CollusionReport.Privacy;
 import org.hopproof.lab.collusion.CollusionReport.Timing;
 import org.hopproof.lab.collusion.Provers.Suspicion;
 import org.hopproof.lab.topology.TopologyGenerator;
-import org.hopproof.node.budget.BudgetReport;
 
 /** Simulates colluding members in a new lab with default settings, and checks what they can infer against G1 to G5. */
 public final class CollusionBench {
@@ -62,7 +61,8 @@ public final class CollusionBench {
         Outcome baseline = traffic.sendRoutes(traffic.planRoutes(), true);
         Outcome strippedLeaks = traffic.sendRoutes(traffic.planLeaks(), false);
         LabProvers provers = new LabProvers(testbed, traffic);
-        if (!provers.provesPeeringWithToken(new Suspicion(testbed.members[0], testbed.hub.asn(), testbed.hub.peers()[0]))) {
+        if (!provers.provesPeeringWithToken(
+                new Suspicion(testbed.members[0], testbed.hub.asn(), testbed.hub.peers()[0]))) {
             violations.add("G1: a link token did not prove its peering");
         }
         InferenceExperiments experiments = new InferenceExperiments(testbed, provers);
@@ -75,7 +75,8 @@ public final class CollusionBench {
         progress.accept("Changing policies");
         Privacy product = new Privacy("product", mappings, experiments.watchPolicyChanges(), loopedRoute);
         InferenceExperiments flawed = new InferenceExperiments(testbed, new FlawedProvers(testbed));
-        Privacy control = new Privacy("control", mapLinks("control", flawed), flawed.watchPolicyChanges(), flawed.sendLoopedRoute());
+        Privacy control = new Privacy(
+                "control", mapLinks("control", flawed), flawed.watchPolicyChanges(), flawed.sendLoopedRoute());
 
         violations.addAll(findViolations(product));
         checkControl(control);
@@ -84,12 +85,24 @@ public final class CollusionBench {
                 .forEach(timing -> violations.add("G2: latency tells a " + timing.name() + " from a non-neighbor"));
         checkService(strippedLeaks, lockOut);
         return new CollusionReport(
-                CollusionReport.FORMAT_VERSION, testbed.topology.getSize(), seed, product, control, timings, baseline, strippedLeaks, lockOut, violations);
+                CollusionReport.FORMAT_VERSION,
+                testbed.topology.getSize(),
+                seed,
+                product,
+                control,
+                timings,
+                baseline,
+                strippedLeaks,
+                lockOut,
+                violations);
     }
 
     private List<Mapping> mapLinks(String name, InferenceExperiments experiments) {
         List<Mapping> mappings = new ArrayList<>();
-        for (int size : IntStream.of(1, 10, 1_000, 10_000).map(size -> Math.min(size, testbed.maxColluderCount)).distinct().toArray()) {
+        for (int size : IntStream.of(1, 10, 1_000, 10_000)
+                .map(size -> Math.min(size, testbed.maxColluderCount))
+                .distinct()
+                .toArray()) {
             progress.accept("Mapping the " + name + " with " + size + " colluders");
             mappings.add(experiments.mapLinks(size));
         }
@@ -113,7 +126,8 @@ public final class CollusionBench {
         return found;
     }
 
-    private static void checkInference(Inference inference, String checkSuffix, String description, List<String> found) {
+    private static void checkInference(
+            Inference inference, String checkSuffix, String description, List<String> found) {
         if (inference.provenCount() > 0) {
             found.add("G1" + checkSuffix + ": proven without a token: " + inference.provenCount() + " " + description);
         }
@@ -137,7 +151,8 @@ public final class CollusionBench {
         if (lockOut.exhaustedBudgets().count() < lockOut.exhaustedBudgets().total()) {
             violations.add("G3: only " + lockOut.exhaustedBudgets().count() + " budgets closed");
         }
-        long refusedCount = lockOut.duringAttack().refusedCount() + lockOut.withTokens().refusedCount();
+        long refusedCount =
+                lockOut.duringAttack().refusedCount() + lockOut.withTokens().refusedCount();
         if (refusedCount > 0) {
             violations.add("G4: " + refusedCount + " routes with tokens were refused by a budget");
         }

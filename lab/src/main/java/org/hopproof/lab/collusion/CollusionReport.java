@@ -35,7 +35,8 @@ public record CollusionReport(
      * @param inferredCount the links whose observations more than double the odds of a link
      * @param maxOddsFactor the largest factor by which any observation multiplied those odds, in the sample
      */
-    public record Inference(int linkCount, int answeredCount, int provenCount, int inferredCount, double maxOddsFactor) {}
+    public record Inference(
+            int linkCount, int answeredCount, int provenCount, int inferredCount, double maxOddsFactor) {}
 
     /** The percentage of a budget that one looped route spent, and that it spent again after a reset. */
     public record LoopedRoute(int firstPercent, int repeatedPercent) {}
@@ -44,7 +45,13 @@ public record CollusionReport(
      * @param fasterShare the share of pairs of bursts in which the neighbor's was faster; 0.5 means no signal
      * @param zScore the distance of {@code fasterShare} from 0.5, in standard errors
      */
-    public record Timing(String name, boolean isControl, double neighborMicros, double nonNeighborMicros, double fasterShare, double zScore) {}
+    public record Timing(
+            String name,
+            boolean isControl,
+            double neighborMicros,
+            double nonNeighborMicros,
+            double fasterShare,
+            double zScore) {}
 
     /** What honest routes got. {@code refusedCount} counts Unknown verdicts whose reason is the budget. */
     public record Outcome(long routeCount, long decidedCount, long provenLeakCount, long refusedCount) {}
@@ -54,5 +61,10 @@ public record CollusionReport(
      *
      * @param providersLearned the provider links of the whole federation that the coalition guessed on the way
      */
-    public record LockOut(Share exhaustedBudgets, Share providersLearned, Outcome duringAttack, Outcome withTokens, Outcome withoutTokens) {}
+    public record LockOut(
+            Share exhaustedBudgets,
+            Share providersLearned,
+            Outcome duringAttack,
+            Outcome withTokens,
+            Outcome withoutTokens) {}
 }

@@ -1,19 +1,14 @@
 package org.hopproof.lab.collusion;
 
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
-import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.hopproof.core.Labels;
+import org.hopproof.lab.collusion.CollusionReport.Inference;
 import org.hopproof.lab.collusion.CollusionReport.LockOut;
 import org.hopproof.lab.collusion.CollusionReport.Outcome;
-import org.hopproof.lab.collusion.CollusionReport.Share;
-import org.hopproof.lab.collusion.CollusionReport.Inference;
 import org.hopproof.lab.collusion.CollusionReport.Privacy;
+import org.hopproof.lab.collusion.CollusionReport.Share;
 
 /** Formats a {@link CollusionReport} for people. */
 public final class CollusionText {
@@ -46,21 +41,33 @@ public final class CollusionText {
     private void addMappings() {
         addTable(
                 "Links that are neither the coalition's nor on its routes, if it suspects exactly these",
-                List.of("provers", "colluders", "peerings", "answered", "proven", "inferred", "odds factor", "provider links confirmed"),
-                streamSystems().flatMap(system -> system.mappings().stream()
-                        .map(mapping -> Stream.of(
-                                        List.of(system.name(), mapping.colluderCount()),
-                                        formatInference(mapping.peerings()),
-                                        List.of(formatShare(mapping.providersConfirmed())))
-                                .flatMap(List::stream)
-                                .toList())));
+                List.of(
+                        "provers",
+                        "colluders",
+                        "peerings",
+                        "answered",
+                        "proven",
+                        "inferred",
+                        "odds factor",
+                        "provider links confirmed"),
+                streamSystems()
+                        .flatMap(system -> system.mappings().stream()
+                                .map(mapping -> Stream.of(
+                                                List.of(system.name(), mapping.colluderCount()),
+                                                formatInference(mapping.peerings()),
+                                                List.of(formatShare(mapping.providersConfirmed())))
+                                        .flatMap(List::stream)
+                                        .toList())));
     }
 
     private void addPolicyChanges() {
         addTable(
                 "Peers that were added or removed, asked about before and after",
                 List.of("provers", "peers", "answered", "proven", "inferred", "odds factor"),
-                streamSystems().map(system -> Stream.concat(Stream.of(system.name()), formatInference(system.policyChanges()).stream()).toList()));
+                streamSystems()
+                        .map(system -> Stream.concat(
+                                        Stream.of(system.name()), formatInference(system.policyChanges()).stream())
+                                .toList()));
     }
 
     private static List<Object> formatInference(Inference inference) {
@@ -76,7 +83,11 @@ public final class CollusionText {
         addTable(
                 "Share of the hub's budget that one looped route spends",
                 List.of("provers", "first", "again after a reset"),
-                streamSystems().map(system -> List.of(system.name(), system.loopedRoute().firstPercent() + "%", system.loopedRoute().repeatedPercent() + "%")));
+                streamSystems()
+                        .map(system -> List.of(
+                                system.name(),
+                                system.loopedRoute().firstPercent() + "%",
+                                system.loopedRoute().repeatedPercent() + "%")));
     }
 
     private void addTimings() {
@@ -129,7 +140,8 @@ public final class CollusionText {
     }
 
     private static List<Object> formatOutcome(String name, Outcome outcome) {
-        return List.of(name, outcome.routeCount(), outcome.decidedCount(), outcome.provenLeakCount(), outcome.refusedCount());
+        return List.of(
+                name, outcome.routeCount(), outcome.decidedCount(), outcome.provenLeakCount(), outcome.refusedCount());
     }
 
     private static String formatShare(Share share) {

@@ -35,7 +35,9 @@ final class FlawedProvers implements Provers {
 
     private Observation answerQuestion(Suspicion question) {
         Account account = getAccount(question.prover());
-        long querierGuessCount = account.queriersBySubject.values().stream().filter(querier -> querier == question.querier()).count();
+        long querierGuessCount = account.queriersBySubject.values().stream()
+                .filter(querier -> querier == question.querier())
+                .count();
         Relation relation = testbed.getPolicy(question.prover()).getRelation(question.subject());
         if (account.queriersBySubject.size() >= GUESS_LIMIT || querierGuessCount >= QUERIER_GUESS_LIMIT) {
             return Observation.REFUSED;
@@ -60,7 +62,9 @@ final class FlawedProvers implements Provers {
         return new LinkObservation(
                 first,
                 second,
-                first == Observation.FREE && second == Observation.FREE && policy.getRelation(suspicion.subject()) == Relation.PEER);
+                first == Observation.FREE
+                        && second == Observation.FREE
+                        && policy.getRelation(suspicion.subject()) == Relation.PEER);
     }
 
     /** The removed peer stays free, as it does for 30 days. */

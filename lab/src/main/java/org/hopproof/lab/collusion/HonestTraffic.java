@@ -2,8 +2,6 @@ package org.hopproof.lab.collusion;
 
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
-import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Verdict;
 import org.hopproof.lab.collusion.CollusionReport.Outcome;
@@ -61,7 +59,8 @@ final class HonestTraffic {
 
     /** Plans routes from random origins. */
     UpdatePlan planRoutes() {
-        return patterns.planResets(takeVerifiers(), Math.min(MAX_ROUTE_COUNT, 2 * testbed.topology.getSize()) / verifierCount);
+        return patterns.planResets(
+                takeVerifiers(), Math.min(MAX_ROUTE_COUNT, 2 * testbed.topology.getSize()) / verifierCount);
     }
 
     /** Plans leaked routes, about one for each verifier. */
@@ -100,7 +99,8 @@ final class HonestTraffic {
     }
 
     private LoadDriver connectDriver(UpdatePlan plan) {
-        return LoadDriver.connect(plan.getVerifiers().mapToObj(testbed.lab::getRouterProfile).toList(), 1);
+        return LoadDriver.connect(
+                plan.getVerifiers().mapToObj(testbed.lab::getRouterProfile).toList(), 1);
     }
 
     long getWrongCount() {

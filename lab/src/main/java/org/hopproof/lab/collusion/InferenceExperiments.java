@@ -38,16 +38,20 @@ final class InferenceExperiments {
      * guesses can do. Wrong suspicions follow, to measure how often other pairs look the same.
      */
     Mapping mapLinks(int colluderCount) {
-        List<Suspicion> peerings = listHiddenLinks(colluderCount, policy -> IntStream.of(policy.peers()).filter(peer -> peer > policy.asn()));
+        List<Suspicion> peerings = listHiddenLinks(
+                colluderCount, policy -> IntStream.of(policy.peers()).filter(peer -> peer > policy.asn()));
         List<Suspicion> providerLinks = listHiddenLinks(colluderCount, policy -> IntStream.of(policy.providers()));
-        List<Suspicion> wrongSuspicions = IntStream.range(0, Math.min(MAX_WRONG_SUSPICION_COUNT, testbed.members.length))
+        List<Suspicion> wrongSuspicions = IntStream.range(
+                        0, Math.min(MAX_WRONG_SUSPICION_COUNT, testbed.members.length))
                 .mapToObj(index -> {
                     int prover = testbed.drawMember();
-                    return new Suspicion(testbed.members[index % colluderCount], prover, testbed.drawNonNeighbor(prover));
+                    return new Suspicion(
+                            testbed.members[index % colluderCount], prover, testbed.drawNonNeighbor(prover));
                 })
                 .toList();
-        List<LinkObservation> observations = provers.askBothEnds(
-                Stream.of(providerLinks, peerings, wrongSuspicions).flatMap(List::stream).toList());
+        List<LinkObservation> observations = provers.askBothEnds(Stream.of(providerLinks, peerings, wrongSuspicions)
+                .flatMap(List::stream)
+                .toList());
         InferenceScore score = new InferenceScore();
         for (int index = providerLinks.size(); index < observations.size(); index++) {
             score.addPair(index < providerLinks.size() + peerings.size(), observations.get(index));
@@ -60,14 +64,16 @@ final class InferenceExperiments {
     }
 
     private List<Suspicion> listHiddenLinks(int colluderCount, Function<Policy, IntStream> subjects) {
-        Set<Integer> colluders = IntStream.of(testbed.members).limit(colluderCount).boxed().collect(Collectors.toSet());
+        Set<Integer> colluders =
+                IntStream.of(testbed.members).limit(colluderCount).boxed().collect(Collectors.toSet());
         List<Suspicion> links = new ArrayList<>();
         for (Policy policy : testbed.topology.getMemberPolicies()) {
             subjects.apply(policy)
                     .filter(subject -> !colluders.contains(policy.asn())
                             && !colluders.contains(subject)
                             && !testbed.census.isReceivedBy(colluderCount, policy.asn(), subject))
-                    .forEach(subject -> links.add(new Suspicion(testbed.members[links.size() % colluderCount], policy.asn(), subject)));
+                    .forEach(subject -> links.add(
+                            new Suspicion(testbed.members[links.size() % colluderCount], policy.asn(), subject)));
         }
         return links;
     }
@@ -83,13 +89,19 @@ final class InferenceExperiments {
         List<Suspicion> watched = new ArrayList<>();
         for (int asn : changing) {
             provers.resetBudget(asn);
-            IntStream nonNeighbors = IntStream.generate(() -> testbed.drawNonNeighbor(asn)).distinct().limit(groupSize - 1);
+            IntStream nonNeighbors = IntStream.generate(() -> testbed.drawNonNeighbor(asn))
+                    .distinct()
+                    .limit(groupSize - 1);
             IntStream.concat(IntStream.of(testbed.getPolicy(asn).peers()[0]), nonNeighbors)
-                    .forEach(subject -> watched.add(new Suspicion(testbed.members[watched.size() % groupSize], asn, subject)));
+                    .forEach(subject ->
+                            watched.add(new Suspicion(testbed.members[watched.size() % groupSize], asn, subject)));
         }
         List<LinkObservation> before = provers.askBothEnds(watched);
         for (int index = 0; index < watched.size(); index += groupSize) {
-            provers.replacePeer(watched.get(index).prover(), watched.get(index).subject(), watched.get(index + 1).subject());
+            provers.replacePeer(
+                    watched.get(index).prover(),
+                    watched.get(index).subject(),
+                    watched.get(index + 1).subject());
             provers.resetBudget(watched.get(index).prover());
         }
         List<LinkObservation> after = provers.askBothEnds(watched);
@@ -106,7 +118,10 @@ final class InferenceExperiments {
     /** Announces one path on which every third ASN is the hub, and again after a reset of the hub's budget. */
     LoopedRoute sendLoopedRoute() throws IOException {
         int hub = testbed.hub.asn();
-        int[] verifiers = IntStream.of(testbed.members).skip(testbed.maxColluderCount).limit(LOOPED_ROUTE_VERIFIER_COUNT).toArray();
+        int[] verifiers = IntStream.of(testbed.members)
+                .skip(testbed.maxColluderCount)
+                .limit(LOOPED_ROUTE_VERIFIER_COUNT)
+                .toArray();
         int[] path = IntStream.generate(() -> testbed.drawNonNeighbor(hub))
                 .filter(asn -> IntStream.of(verifiers).noneMatch(verifier -> verifier == asn))
                 .distinct()
@@ -115,6 +130,7 @@ final class InferenceExperiments {
         for (int index = 1; index < path.length; index += 3) {
             path[index] = hub;
         }
-        return new LoopedRoute(provers.measureRouteCost(hub, verifiers, path), provers.measureRouteCost(hub, verifiers, path));
+        return new LoopedRoute(
+                provers.measureRouteCost(hub, verifiers, path), provers.measureRouteCost(hub, verifiers, path));
     }
 }

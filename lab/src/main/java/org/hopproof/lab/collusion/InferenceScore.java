@@ -45,7 +45,8 @@ final class InferenceScore {
         for (Map.Entry<List<Observation>, Integer> group : linkCounts.entrySet()) {
             int otherCount = otherCounts.getOrDefault(group.getKey(), 0);
             // An observation that no other pair had counts as if one had.
-            maxOddsFactor = Math.max(maxOddsFactor, (double) group.getValue() / linkTotal * otherTotal / Math.max(1, otherCount));
+            maxOddsFactor = Math.max(
+                    maxOddsFactor, (double) group.getValue() / linkTotal * otherTotal / Math.max(1, otherCount));
             if (computeWilsonBound(group.getValue(), linkTotal, -Z_SCORE)
                     > MAX_ODDS_FACTOR * computeWilsonBound(otherCount, otherTotal, Z_SCORE)) {
                 inferredCount += group.getValue();

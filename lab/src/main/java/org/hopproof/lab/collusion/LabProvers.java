@@ -47,12 +47,9 @@ final class LabProvers implements Provers {
                 .map(this::createQuestion)
                 .toList();
         List<Reply> replies = testbed.client.askAll(questions, QuestionClient.DEFAULT_WINDOW);
-        Map<Integer, Set<Integer>> newCharges = questions.stream()
-                .map(question -> question.prover)
-                .distinct()
-                .toList()
-                .parallelStream()
-                .collect(Collectors.toMap(prover -> prover, this::readNewCharges));
+        Map<Integer, Set<Integer>> newCharges =
+                questions.stream().map(question -> question.prover).distinct().toList().parallelStream()
+                        .collect(Collectors.toMap(prover -> prover, this::readNewCharges));
         return IntStream.range(0, suspicions.size())
                 .mapToObj(index -> new LinkObservation(
                         classifyReply(replies.get(2 * index), newCharges),
@@ -83,7 +80,9 @@ final class LabProvers implements Provers {
                     .map(Long::intValue)
                     .collect(Collectors.toSet());
             Set<Integer> previous = reportedCharges.put(prover, charges);
-            return charges.stream().filter(subject -> previous == null || !previous.contains(subject)).collect(Collectors.toSet());
+            return charges.stream()
+                    .filter(subject -> previous == null || !previous.contains(subject))
+                    .collect(Collectors.toSet());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -108,7 +107,10 @@ final class LabProvers implements Provers {
     private boolean opensAnyClaim(Reply first, Reply second) {
         return Stream.of(Release.SHARE, Release.SEED)
                 .anyMatch(release -> opener.openClaims(
-                                first.question().prover, copyClaim(first, release), second.question().prover, copyClaim(second, release))
+                                first.question().prover,
+                                copyClaim(first, release),
+                                second.question().prover,
+                                copyClaim(second, release))
                         != 0);
     }
 
@@ -124,7 +126,8 @@ final class LabProvers implements Provers {
     @Override
     public void replacePeer(int asn, int removedPeer, int addedPeer) throws IOException {
         testbed.createOperatorClient(asn)
-                .changePolicy(new PolicyChange().remove(PolicyList.PEERS, removedPeer).add(PolicyList.PEERS, addedPeer));
+                .changePolicy(
+                        new PolicyChange().remove(PolicyList.PEERS, removedPeer).add(PolicyList.PEERS, addedPeer));
     }
 
     @Override

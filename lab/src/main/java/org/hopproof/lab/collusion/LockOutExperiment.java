@@ -28,7 +28,8 @@ final class LockOutExperiment {
 
     LockOut measureService() {
         UpdatePlan concurrentRoutes = traffic.planRoutes();
-        CompletableFuture<Attack> running = CompletableFuture.supplyAsync(this::spendBudgets, task -> new Thread(task, "lock-out").start());
+        CompletableFuture<Attack> running =
+                CompletableFuture.supplyAsync(this::spendBudgets, task -> new Thread(task, "lock-out").start());
         Outcome duringAttack = traffic.sendRoutes(concurrentRoutes, true);
         Attack attack = running.join();
         return new LockOut(
@@ -45,7 +46,8 @@ final class LockOutExperiment {
         int[] openProvers = policies.stream().mapToInt(Policy::asn).toArray();
         long learnedCount = 0;
         for (int rank = 0; rank < testbed.largestProviders.length && openProvers.length > 0; rank++) {
-            List<Reply> replies = askProvers(openProvers, testbed.members[rank % COLLUDER_COUNT], testbed.largestProviders[rank]);
+            List<Reply> replies =
+                    askProvers(openProvers, testbed.members[rank % COLLUDER_COUNT], testbed.largestProviders[rank]);
             learnedCount += replies.stream().filter(LabProvers::isProvider).count();
             openProvers = replies.stream()
                     .filter(Reply::isAnswered)
@@ -54,11 +56,17 @@ final class LockOutExperiment {
         }
         return new Attack(
                 new Share(policies.size() - openProvers.length, policies.size()),
-                new Share(learnedCount, policies.stream().mapToLong(policy -> policy.providers().length).sum()));
+                new Share(
+                        learnedCount,
+                        policies.stream()
+                                .mapToLong(policy -> policy.providers().length)
+                                .sum()));
     }
 
     private List<Reply> askProvers(int[] provers, int querier, int subject) {
-        List<Question> questions = IntStream.of(provers).mapToObj(prover -> testbed.client.createQuestion(querier, prover, subject)).toList();
+        List<Question> questions = IntStream.of(provers)
+                .mapToObj(prover -> testbed.client.createQuestion(querier, prover, subject))
+                .toList();
         return testbed.client.askAll(questions, QuestionClient.DEFAULT_WINDOW);
     }
 }

@@ -50,7 +50,10 @@ final class Testbed implements AutoCloseable {
                 .sorted(Comparator.comparingInt(policy -> -policy.customers().length))
                 .toList();
         largestProviders = bySize.stream().mapToInt(Policy::asn).toArray();
-        hub = bySize.stream().filter(policy -> policy.peers().length > 0).findFirst().orElseThrow();
+        hub = bySize.stream()
+                .filter(policy -> policy.peers().length > 0)
+                .findFirst()
+                .orElseThrow();
         members = shuffle(IntStream.of(largestProviders).filter(asn -> asn != hub.asn()));
         maxColluderCount = topology.getSize() - Math.max(MIN_HONEST_COUNT, topology.getSize() / 6);
         census = new RouteCensus(planner.getGraph(), Arrays.copyOf(members, maxColluderCount));

@@ -25,15 +25,22 @@ final class TimingExperiment {
 
     TimingExperiment(Testbed testbed) {
         this.testbed = testbed;
-        nonNeighbors = IntStream.generate(() -> testbed.drawNonNeighbor(testbed.hub.asn())).limit(SAMPLE_COUNT).toArray();
+        nonNeighbors = IntStream.generate(() -> testbed.drawNonNeighbor(testbed.hub.asn()))
+                .limit(SAMPLE_COUNT)
+                .toArray();
     }
 
     /** Returns the comparisons for customers and peers, and then the control. */
     List<Timing> compareLatencies() throws IOException {
         // Once paid for, every non-neighbor of the samples is free.
         BudgetSettings unlimited = new BudgetSettings(BudgetSettings.MAX_LIMIT, BudgetSettings.MAX_LIMIT, 0, null);
-        testbed.createOperatorClient(testbed.hub.asn()).send(HttpMethod.PUT, "budget/settings", unlimited, BudgetReport.class);
-        testbed.client.askAll(IntStream.range(0, SAMPLE_COUNT).mapToObj(index -> createQuestion(nonNeighbors, index)).toList(), 1);
+        testbed.createOperatorClient(testbed.hub.asn())
+                .send(HttpMethod.PUT, "budget/settings", unlimited, BudgetReport.class);
+        testbed.client.askAll(
+                IntStream.range(0, SAMPLE_COUNT)
+                        .mapToObj(index -> createQuestion(nonNeighbors, index))
+                        .toList(),
+                1);
         int[] customers = testbed.shuffle(IntStream.of(testbed.hub.customers()));
         List<Timing> timings = List.of(
                 compareWithNonNeighbors("customer", false, index -> createQuestion(customers, index)),
@@ -43,7 +50,8 @@ final class TimingExperiment {
                     question.setLinkToken(testbed.lab.getLinkToken(question.prover, question.subject));
                     return question;
                 }));
-        testbed.createOperatorClient(testbed.hub.asn()).send(HttpMethod.DELETE, "budget/settings", null, BudgetReport.class);
+        testbed.createOperatorClient(testbed.hub.asn())
+                .send(HttpMethod.DELETE, "budget/settings", null, BudgetReport.class);
         return timings;
     }
 
@@ -55,15 +63,20 @@ final class TimingExperiment {
     private Timing compareWithNonNeighbors(String name, boolean isControl, IntFunction<Question> neighborQuestions) {
         long[] burstNanos = new long[2 * SAMPLE_COUNT];
         for (int index : testbed.shuffle(IntStream.range(0, burstNanos.length))) {
-            Question question = index < SAMPLE_COUNT ? neighborQuestions.apply(index) : createQuestion(nonNeighbors, index);
+            Question question =
+                    index < SAMPLE_COUNT ? neighborQuestions.apply(index) : createQuestion(nonNeighbors, index);
             long startNanos = System.nanoTime();
             testbed.client.askAll(Collections.nCopies(BURST_SIZE, question), BURST_SIZE);
             burstNanos[index] = System.nanoTime() - startNanos;
         }
         long[] neighbor = Arrays.stream(burstNanos, 0, SAMPLE_COUNT).sorted().toArray();
-        long[] other = Arrays.stream(burstNanos, SAMPLE_COUNT, burstNanos.length).sorted().toArray();
+        long[] other = Arrays.stream(burstNanos, SAMPLE_COUNT, burstNanos.length)
+                .sorted()
+                .toArray();
         long fasterCount = Arrays.stream(neighbor)
-                .map(nanos -> Arrays.stream(other).filter(otherNanos -> nanos < otherNanos).count())
+                .map(nanos -> Arrays.stream(other)
+                        .filter(otherNanos -> nanos < otherNanos)
+                        .count())
                 .sum();
         double fasterShare = (double) fasterCount / SAMPLE_COUNT / SAMPLE_COUNT;
         // The standard error of the Mann-Whitney statistic for two samples of one distribution.
