@@ -1,5 +1,6 @@
 package org.hopproof.cli;
 
+import org.hopproof.gateway.Polling;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.cli.CommandOutput.parseLines;
 import static org.hopproof.cli.CommandOutput.runCommand;
@@ -44,7 +45,7 @@ class VerifyCommandTest {
     }
 
     @BeforeAll
-    static void startFederation() throws IOException {
+    static void startFederation() throws Exception {
         int[] none = {};
         List<Policy> policies = List.of(
                 createPolicy(1, new int[] {2}, none),
@@ -66,14 +67,13 @@ class VerifyCommandTest {
         }
         // On a starved machine a cold request can miss the deadline. Afterwards its answers are cached.
         Path input = writeFile(VALID_PATH + "\n" + LEAKED_PATH + "\n1 0\n");
-        while (runVerify("--input", input).out().contains("unknown")) {
-            Thread.onSpinWait();
-        }
-        do {
-            Path evidence = writeFile("");
-            runVerify("--input", input, "--evidence", evidence);
-            savedEvidence = Files.readString(evidence);
-        } while (savedEvidence.contains("\"timeout\"") || savedEvidence.contains("\"overloaded\""));
+        savedEvidence = Polling.waitUntil(
+                () -> {
+                    Path evidence = writeFile("");
+                    runVerify("--input", input, "--evidence", evidence);
+                    return Files.readString(evidence);
+                },
+                text -> !text.contains("\"unknown\"") && !text.contains("\"overloaded\""));
     }
 
     @AfterAll
@@ -177,6 +177,7 @@ class VerifyCommandTest {
                 "\"evidence\": | \"ignored\": | has no proof",
                 "\"type\":\"up\" | \"type\":\"down\" | contradicts its citations",
                 "\"as_path\":.3,2,1 | \"as_path\":[3,2,4 | not those of as_path",
+                "\"leak_proven\":false | \"leak_proven\":true | and leak_proven false",
                 "\"verifier\":5 | \"verifier\":4 | verifier's commitment"
             })
     void auditRejectsAlteredEvidence(String pattern, String replacement, String expectedMessage) throws IOException {

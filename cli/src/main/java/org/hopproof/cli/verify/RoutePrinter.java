@@ -35,11 +35,11 @@ final class RoutePrinter {
             generator.writeStartObject();
             finishJson(route, result);
         } else if (route.number == 0) {
-            printLines("", ResultText.explain(result));
-        } else if (result.verdict == Verdict.INVALID) {
-            printLines(describeRoute(route), ResultText.explain(result));
+            printLines("", ResultText.explain(result, route.getStatedRole()));
+        } else if (result.leakProven) {
+            printLines(describeRoute(route), ResultText.explain(result, route.getStatedRole()));
         } else {
-            output.write(describeRoute(route) + ResultText.summarize(result) + "\n");
+            output.write(describeRoute(route) + ResultText.summarize(result, route.getStatedRole()) + "\n");
         }
     }
 
@@ -56,13 +56,16 @@ final class RoutePrinter {
 
     private void finishJson(Route route, Result result) throws IOException {
         ResultJson.writeFields(generator, result);
+        ResultJson.writeExplanationFields(generator, result, route.getStatedRole());
         if (route.number != 0) {
             generator.writeNumberField("line", route.number);
         }
         if (route.request != null) {
             generator.writeNumberField(
                     "verifier", Asn.toLong(route.request.profile().asn()));
-            UpdateJson.writeRouteFields(generator, route.request.update());
+        }
+        if (route.update != null) {
+            UpdateJson.writeRouteFields(generator, route.update);
         }
         generator.writeEndObject();
         JsonLines.endLine(generator);
@@ -70,8 +73,8 @@ final class RoutePrinter {
 
     private static String describeRoute(Route route) {
         StringBuilder text = new StringBuilder().append(route.number).append(':');
-        if (route.request != null) {
-            Update update = route.request.update();
+        Update update = route.update;
+        if (update != null) {
             if (update.ipVersion != 0) {
                 text.append(' ').append(PrefixText.format(update));
             }

@@ -83,6 +83,7 @@ public final class VerifyCommand implements Callable<Integer> {
 
     private final Int2ObjectMap<ClientProfile> profiles = new Int2ObjectOpenHashMap<>();
     private final long[] verdictCounts = new long[Verdict.values().length];
+    private long unknownLeakCount;
     private Role role = Role.UNSPECIFIED;
     private @Nullable LabTarget linkTokenSource;
     private @Nullable Result lastFailure;
@@ -179,7 +180,7 @@ public final class VerifyCommand implements Callable<Integer> {
             pipeline.addRoute(
                     error == null
                             ? createRoute(record, record.verifier != 0 ? record.verifier : defaultVerifier)
-                            : new Route(record.number, Result.refuse(Reason.MALFORMED_PATH, error)));
+                            : new Route(record.number, record.error == null ? record.update.copy() : null, Result.refuse(Reason.MALFORMED_PATH, error)));
             if (!reader.isReady()) {
                 pipeline.sendBatch();
             }
@@ -196,7 +197,7 @@ public final class VerifyCommand implements Callable<Integer> {
         if (asn == 0) {
             if (update.role != Role.UNSPECIFIED && update.role != Role.OBSERVER) {
                 String problem = "verifier is missing, and --as is not given";
-                return new Route(record.number, Result.refuse(Reason.MALFORMED_PATH, describeLine(record, problem)));
+                return new Route(record.number, update, Result.refuse(Reason.MALFORMED_PATH, describeLine(record, problem)));
             }
             // A path with no hop to the verifier gets the same verdict from any member.
             update.role = Role.OBSERVER;
@@ -209,7 +210,7 @@ public final class VerifyCommand implements Callable<Integer> {
             return new Route(record.number, createRequest(profiles.get(asn), update));
         } catch (BadInputException e) {
             String detail = describeLine(record, String.valueOf(e.getMessage()));
-            return new Route(record.number, Result.refuse(Reason.UNREACHABLE, detail));
+            return new Route(record.number, update, Result.refuse(Reason.UNREACHABLE, detail));
         }
     }
 
@@ -232,6 +233,7 @@ public final class VerifyCommand implements Callable<Integer> {
         for (Route route : routes) {
             Result result = requireNonNull(route.result);
             verdictCounts[result.verdict.ordinal()]++;
+            unknownLeakCount += result.leakProven && result.verdict != Verdict.INVALID ? 1 : 0;
             if (route.request != null && result.verdict == Verdict.REFUSED && result.reason != Reason.MALFORMED_PATH) {
                 lastFailure = result;
             }
@@ -254,11 +256,11 @@ public final class VerifyCommand implements Callable<Integer> {
         String counts = Arrays.stream(Verdict.values())
                 .map(verdict -> getCount(verdict) + " " + Labels.format(verdict))
                 .collect(Collectors.joining(", "));
-        spec.commandLine().getErr().println(Arrays.stream(verdictCounts).sum() + " routes: " + counts);
+        spec.commandLine().getErr().println(Arrays.stream(verdictCounts).sum() + " routes: " + counts + (unknownLeakCount == 0 ? "" : "; " + unknownLeakCount + " of the unknown are proven leaks"));
         if (lastFailure != null) {
             spec.commandLine()
                     .getErr()
-                    .println("error: not every route was verified: " + ResultText.describeCause(lastFailure));
+                    .println("error: not every route was verified: " + ResultText.describeCause(lastFailure, role));
         }
     }
 }

@@ -37,14 +37,18 @@ import org.hopproof.net.Json;
  */
 public final class EvidenceAudit {
     /** The value of the {@code version} field of each line of an evidence file. */
-    public static final int FORMAT_VERSION = 1;
+    public static final int FORMAT_VERSION = 2;
+
+    /** Version 1 has no {@code leak_proven}, and omits the last hop of a neighbor that is not in the policy. */
+    private static final int FIRST_FORMAT_VERSION = 1;
 
     /**
      * @param confirmedCount the results whose proofs and verdict are right
      * @param unprovenCount the refused results, and the Unknown ones with no citation, which claim nothing
+     * @param aspaCount the results that are right if their public ASPA records are, which the log cannot show
      * @param failures one message for each of the other results
      */
-    public record Report(long confirmedCount, long unprovenCount, long proofCount, List<String> failures) {}
+    public record Report(long confirmedCount, long unprovenCount, long aspaCount, long proofCount, List<String> failures) {}
 
     private static final class MismatchException extends Exception {
         private static final long serialVersionUID = 1;
@@ -59,7 +63,9 @@ public final class EvidenceAudit {
     private final List<String> failures = new ArrayList<>();
     private long resultCount;
     private long unprovenCount;
+    private long aspaCount;
     private long proofCount;
+    private int lineVersion;
 
     private EvidenceAudit(LogHistory history) {
         this.history = history;
@@ -72,8 +78,8 @@ public final class EvidenceAudit {
         if (audit.resultCount == 0) {
             throw new BadInputException(file + " holds no result");
         }
-        long confirmedCount = audit.resultCount - audit.unprovenCount - audit.failures.size();
-        return new Report(confirmedCount, audit.unprovenCount, audit.proofCount, audit.failures);
+        long confirmedCount = audit.resultCount - audit.unprovenCount - audit.aspaCount - audit.failures.size();
+        return new Report(confirmedCount, audit.unprovenCount, audit.aspaCount, audit.proofCount, audit.failures);
     }
 
     private void checkLine(String line) {
@@ -83,22 +89,24 @@ public final class EvidenceAudit {
         for (int hop = 0; hop < result.hopCount; hop++) {
             hasCitation |= result.getSenderAnswer(hop) != Answer.NONE || result.getReceiverAnswer(hop) != Answer.NONE;
         }
-        if (!result.verdict.isDecided() && !hasCitation) {
+        if (!result.verdict.isDecided() && !result.leakProven && !hasCitation) {
             unprovenCount++;
             return;
         }
         try {
             checkResult(UpdateJson.parseLine(line), result);
+            aspaCount += result.hasAspaAnswers ? 1 : 0;
         } catch (MismatchException e) {
             failures.add("result " + resultCount + ": " + e.getMessage());
         }
     }
 
-    private static JsonNode parseObject(String line) {
+    private JsonNode parseObject(String line) {
         try {
             JsonNode object = Json.MAPPER.readTree(line);
-            if (object.path("version").asInt() != FORMAT_VERSION) {
-                throw new BadInputException("version '" + object.path("version").asText() + "' is not " + FORMAT_VERSION
+            lineVersion = object.path("version").asInt();
+            if (lineVersion < FIRST_FORMAT_VERSION || lineVersion > FORMAT_VERSION) {
+                throw new BadInputException("version '" + object.path("version").asText() + "' is not " + FIRST_FORMAT_VERSION + " or " + FORMAT_VERSION
                         + "; expected a file written by 'verify --evidence'");
             }
             return object;
@@ -127,11 +135,10 @@ public final class EvidenceAudit {
         if (hasOwnHop) {
             require(
                     path.role != Role.OBSERVER
-                            && result.asns[path.length] == route.verifier
-                            && result.getReceiverAnswer(hopCount) != Answer.NONE,
+                            && result.asns[path.length] == route.verifier,
                     "the last hop does not cite the verifier's commitment");
         } else {
-            require(path.role == Role.OBSERVER || path.role == Role.UNSPECIFIED, "the hop to the verifier is missing");
+            require(path.role == Role.OBSERVER || (path.role == Role.UNSPECIFIED && lineVersion == FIRST_FORMAT_VERSION), "the hop to the verifier is missing");
         }
         Int2IntMap epochs = new Int2IntOpenHashMap();
         for (int hop = 0; hop < result.hopCount; hop++) {
@@ -159,15 +166,15 @@ public final class EvidenceAudit {
         if (type == HopType.DOWN) {
             return receiver == Answer.PROVIDER;
         }
-        if (isOwnHop) {
+        if (isOwnHop && type != HopType.UNPROVEN) {
             return receiver == (type == HopType.PEER ? Answer.PEER : Answer.NOT_PROVIDER);
         }
         return type == VerdictRules.getHopType(result.getSenderAnswer(hop), receiver);
     }
 
-    private static String describeVerdict(Result result) {
+    private String describeVerdict(Result result) {
         String reason = result.verdict == Verdict.VALID ? "" : " (" + Labels.format(result.reason) + ")";
-        return Labels.format(result.verdict) + reason + " with ramp_check " + Labels.format(result.rampCheck);
+        return Labels.format(result.verdict) + reason + " with ramp_check " + Labels.format(result.rampCheck) + (lineVersion == FIRST_FORMAT_VERSION ? "" : " and leak_proven " + result.leakProven);
     }
 
     private void checkCitation(Result result, Int2IntMap epochs, int asn, int subject, Answer answer, int epoch)
@@ -184,7 +191,7 @@ public final class EvidenceAudit {
         }
         int subjectIndex = history.getDirectory().findIndex(subject);
         if (subjectIndex < 0 || subjectIndex >= commitment.leafCount()) {
-            require(answer == Answer.NOT_PROVIDER, name + " must be not_provider, as the subject was listed later");
+            require(lineVersion == FIRST_FORMAT_VERSION && answer == Answer.NOT_PROVIDER, name + " has no leaf in that commitment");
             return;
         }
         Evidence proof = result.evidence.stream()

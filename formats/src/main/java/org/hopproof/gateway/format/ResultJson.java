@@ -1,5 +1,7 @@
 package org.hopproof.gateway.format;
 
+import org.hopproof.core.path.Role;
+import org.hopproof.core.verdict.VerdictRules;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.SerializableString;
 import com.fasterxml.jackson.core.io.SerializedString;
@@ -20,12 +22,16 @@ import org.hopproof.core.verdict.Result;
 import org.hopproof.core.verdict.Verdict;
 import org.hopproof.net.Json;
 
-/** The JSON form of a result. {@code detail} and {@code evidence} (base64) appear only when the result has them. */
+/**
+ * The JSON form of a result. {@code lacks_link_token}, {@code detail}, {@code evidence} (base64) and a hop's {@code
+ * aspa_citations} appear only when the result has them.
+ */
 public final class ResultJson {
     // Names and labels are encoded once: a batch writes about 50 of them for each route.
     private static final SerializableString VERDICT = new SerializedString("verdict");
     private static final SerializableString REASON = new SerializedString("reason");
     private static final SerializableString RAMP_CHECK = new SerializedString("ramp_check");
+    private static final SerializableString LEAK_PROVEN = new SerializedString("leak_proven");
     private static final SerializableString HOPS = new SerializedString("hops");
     private static final SerializableString FROM = new SerializedString("from");
     private static final SerializableString TO = new SerializedString("to");
@@ -75,6 +81,11 @@ public final class ResultJson {
             generator.writeString(REASONS[result.reason.ordinal()]);
         }
         writeLabel(generator, RAMP_CHECK, VERDICTS[result.rampCheck.ordinal()]);
+        generator.writeFieldName(LEAK_PROVEN);
+        generator.writeBoolean(result.leakProven);
+        if (result.lacksLinkToken) {
+            generator.writeBooleanField("lacks_link_token", true);
+        }
         generator.writeFieldName(HOPS);
         generator.writeStartArray();
         for (int hop = 0; hop < result.hopCount; hop++) {
@@ -93,13 +104,23 @@ public final class ResultJson {
         }
     }
 
-    /** Writes {@code explanation}, and for a leak the index {@code leak_hop} and its sender {@code leaker}. */
-    public static void writeExplanationFields(JsonGenerator generator, Result result) throws IOException {
-        generator.writeStringField("explanation", ResultText.describeCause(result));
-        int leakHop = ResultText.findLeakHop(result);
-        if (leakHop >= 0) {
-            generator.writeNumberField("leak_hop", leakHop);
-            generator.writeNumberField("leaker", Asn.toLong(result.asns[leakHop]));
+    /**
+     * Writes {@code role} and {@code explanation}. A proven leak adds the indices {@code leak_hops}, the first of them
+     * as {@code leak_hop}, and {@code leaker}.
+     *
+     * @param statedRole the role of the update
+     */
+    public static void writeExplanationFields(JsonGenerator generator, Result result, Role statedRole) throws IOException {
+        if (result.verdict != Verdict.REFUSED) {
+            generator.writeStringField("role", ResultText.formatRole(result, statedRole));
+        }
+        generator.writeStringField("explanation", ResultText.describeCause(result, statedRole));
+        int[] leakHops = VerdictRules.findLeakHops(result, statedRole);
+        if (leakHops.length > 0) {
+            generator.writeNumberField("leak_hop", leakHops[0]);
+            generator.writeFieldName("leak_hops");
+            generator.writeArray(leakHops, 0, leakHops.length);
+            generator.writeNumberField("leaker", Asn.toLong(ResultText.findLeaker(result, leakHops[0])));
         }
     }
 
@@ -113,7 +134,22 @@ public final class ResultJson {
         writeCitation(generator, result.asns[hop], result.getSenderEpoch(hop), result.getSenderAnswer(hop));
         writeCitation(generator, result.asns[hop + 1], result.getReceiverEpoch(hop), result.getReceiverAnswer(hop));
         generator.writeEndArray();
+        if (result.getAspaCode(hop) != 0) {
+            generator.writeArrayFieldStart("aspa_citations");
+            writeAspaCitation(generator, result.asns[hop], result.getSenderAspaAnswer(hop));
+            writeAspaCitation(generator, result.asns[hop + 1], result.getReceiverAspaAnswer(hop));
+            generator.writeEndArray();
+        }
         generator.writeEndObject();
+    }
+
+    private static void writeAspaCitation(JsonGenerator generator, int asn, Answer answer) throws IOException {
+        if (answer != Answer.NONE) {
+            generator.writeStartObject();
+            writeUnsigned(generator, ASN, asn);
+            writeLabel(generator, ANSWER, ANSWERS[answer.ordinal()]);
+            generator.writeEndObject();
+        }
     }
 
     private static void writeCitation(JsonGenerator generator, int asn, int epoch, Answer answer) throws IOException {
@@ -164,6 +200,8 @@ public final class ResultJson {
         result.verdict = readLabel(Verdict.class, object, "verdict");
         result.reason = object.hasNonNull("reason") ? readLabel(Reason.class, object, "reason") : Reason.NONE;
         result.rampCheck = readLabel(Verdict.class, object, "ramp_check");
+        result.leakProven = object.path("leak_proven").asBoolean(result.verdict == Verdict.INVALID);
+        result.lacksLinkToken = object.path("lacks_link_token").asBoolean();
         result.detail = object.path("detail").textValue();
         for (int hop = 0; hop < hops.size(); hop++) {
             readHop(hops.get(hop), result, hop);
@@ -187,16 +225,28 @@ public final class ResultJson {
         Answer[] answers = {Answer.NONE, Answer.NONE};
         int[] epochs = new int[2];
         for (JsonNode citation : object.path("citations")) {
-            int asn = JsonValues.readAsn("asn", citation.path("asn"));
-            int end = asn == sender ? 0 : 1;
-            if ((asn != sender && asn != receiver) || answers[end] != Answer.NONE) {
-                throw new BadInputException(
-                        "hops[" + hop + "] cites " + Asn.format(asn) + " twice, or it is neither end of the hop");
-            }
-            answers[end] = readLabel(Answer.class, citation, "answer");
-            epochs[end] = readEpoch(citation);
+            epochs[readAnswer(citation, result, hop, answers)] = readEpoch(citation);
         }
         result.setHop(hop, readLabel(HopType.class, object, "type"), answers[0], epochs[0], answers[1], epochs[1]);
+        Answer[] aspaAnswers = {Answer.NONE, Answer.NONE};
+        for (JsonNode citation : object.path("aspa_citations")) {
+            if (answers[readAnswer(citation, result, hop, aspaAnswers)] != Answer.NONE) {
+                throw new BadInputException("hops[" + hop + "] cites the ASPA record of a network that answered");
+            }
+        }
+        result.setAspaAnswers(hop, aspaAnswers[0], aspaAnswers[1]);
+    }
+
+    /** Stores the answer of {@code citation} in {@code answers} and returns its index: 0 for the sender, else 1. */
+    private static int readAnswer(JsonNode citation, Result result, int hop, Answer[] answers) {
+        int asn = JsonValues.readAsn("asn", citation.path("asn"));
+        int end = asn == result.asns[hop] ? 0 : 1;
+        if (asn != result.asns[hop + end] || answers[end] != Answer.NONE) {
+            throw new BadInputException(
+                    "hops[" + hop + "] cites " + Asn.format(asn) + " twice, or it is neither end of the hop");
+        }
+        answers[end] = readLabel(Answer.class, citation, "answer");
+        return end;
     }
 
     private static Evidence readEvidence(JsonNode object) {

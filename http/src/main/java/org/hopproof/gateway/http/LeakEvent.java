@@ -19,7 +19,7 @@ record LeakEvent(long sequence, long wallMillis, int verifierAsn, Update route, 
         generator.writeNumberField("verifier", Asn.toLong(verifierAsn));
         UpdateJson.writeRouteFields(generator, route);
         ResultJson.writeFields(generator, result);
-        ResultJson.writeExplanationFields(generator, result);
+        ResultJson.writeExplanationFields(generator, result, route.role);
         generator.writeEndObject();
     }
 }

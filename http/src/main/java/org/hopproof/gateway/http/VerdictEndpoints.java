@@ -94,7 +94,7 @@ final class VerdictEndpoints implements AutoCloseable {
                 .thenApplyAsync(
                         ignored -> JsonValues.buildObject(generator -> {
                             ResultJson.writeFields(generator, results[0]);
-                            ResultJson.writeExplanationFields(generator, results[0]);
+                            ResultJson.writeExplanationFields(generator, results[0], update.role);
                         }),
                         workers);
     }

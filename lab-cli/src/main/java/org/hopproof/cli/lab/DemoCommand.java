@@ -141,7 +141,7 @@ public final class DemoCommand implements Callable<Integer> {
                     .collect(Collectors.joining(" "));
             output.println(title);
             output.println("   verify --as " + VERIFIER + " --role " + Labels.format(update.role) + " " + path);
-            ResultText.explain(result).forEach(line -> output.println("   " + line));
+            ResultText.explain(result, update.role).forEach(line -> output.println("   " + line));
             output.println();
         }
     }
