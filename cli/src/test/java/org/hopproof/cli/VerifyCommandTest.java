@@ -1,5 +1,11 @@
 package org.hopproof.cli;
 
+import org.hopproof.core.path.Update;
+import org.hopproof.core.path.Role;
+import org.hopproof.core.path.LinkTokens;
+import org.hopproof.gateway.format.JsonValues;
+import org.hopproof.gateway.format.UpdateJson;
+import org.hopproof.node.budget.BudgetState;
 import org.hopproof.gateway.Polling;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.cli.CommandOutput.parseLines;
@@ -30,7 +36,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** AS2 and AS3 are peers. AS1 is a customer of AS2, AS4 of both, and the verifier AS5 of AS3. */
 @Timeout(180)
 class VerifyCommandTest {
-    private static final String VALID_PATH = "3 2 1";
+    private static final String VALID_PATH = "3 4";
     private static final String LEAKED_PATH = "3 4 2 1";
     private static PrivateFederation federation;
     private static Path profile;
@@ -66,7 +72,7 @@ class VerifyCommandTest {
             }
         }
         // On a starved machine a cold request can miss the deadline. Afterwards its answers are cached.
-        Path input = writeFile(VALID_PATH + "\n" + LEAKED_PATH + "\n1 0\n");
+        Path input = writeFile(formatPeeringUpdate() + "\n" + LEAKED_PATH + "\n1 0\n");
         savedEvidence = Polling.waitUntil(
                 () -> {
                     Path evidence = writeFile("");
@@ -74,6 +80,19 @@ class VerifyCommandTest {
                     return Files.readString(evidence);
                 },
                 text -> !text.contains("\"unknown\"") && !text.contains("\"overloaded\""));
+    }
+
+    /** Returns the path over the peering, with the link tokens that its two ends attach. */
+    private static String formatPeeringUpdate() {
+        Update update = Update.of(Role.UNSPECIFIED, 3, 2, 1);
+        LinkTokens.attachToken(update, 2, LinkTokens.EXPORT_MARKER, createLinkToken(2, 3));
+        LinkTokens.attachToken(update, 3, LinkTokens.IMPORT_MARKER, createLinkToken(3, 2));
+        return JsonValues.buildObject(generator -> UpdateJson.writeFields(generator, update)).toString();
+    }
+
+    private static long createLinkToken(int asn, int neighborAsn) {
+        return BudgetState.derive(federation.getNetworks().get(asn - 1).keys().toBytes())
+                .createLinkTokens(asn, new int[] {neighborAsn})[0];
     }
 
     @AfterAll
@@ -100,6 +119,14 @@ class VerifyCommandTest {
     }
 
     @Test
+    void namesTheRoleThatItUsed() throws IOException {
+        assertThat(runVerify(VALID_PATH).out()).contains("[role: provider]");
+        assertThat(runVerify("--role", "observer", VALID_PATH).out()).contains("[role: observer]");
+        JsonNode unlisted = parseLines(runVerify("--json", "1", "2").out()).get(0);
+        assertThat(unlisted.path("role").asText()).isEqualTo("unlisted");
+    }
+
+    @Test
     void exitsWithTwoForAMalformedPathAndWithOneForAWrongCredential() throws IOException {
         assertThat(runVerify("3", "0", "1").status()).isEqualTo(2);
         ClientProfile own = ClientProfile.load(profile);
@@ -114,7 +141,7 @@ class VerifyCommandTest {
     @Test
     void refusesOnlyTheMalformedLinesOfAFile() throws IOException {
         Path input = writeFile("""
-                {"as_path": [3, 2, 1], "neighbor_role": "provider", "prefix": "192.0.2.0/24"}
+                {"as_path": [3, 4], "neighbor_role": "provider", "prefix": "192.0.2.0/24"}
 
                 {"as_path": [3, "x"]}
                 {"as_path": [3, 2, 1], "verifier": 9}
