@@ -1,12 +1,5 @@
 package org.hopproof.cli;
 
-import org.hopproof.core.path.Update;
-import org.hopproof.core.path.Role;
-import org.hopproof.core.path.LinkTokens;
-import org.hopproof.gateway.format.JsonValues;
-import org.hopproof.gateway.format.UpdateJson;
-import org.hopproof.node.budget.BudgetState;
-import org.hopproof.gateway.Polling;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.cli.CommandOutput.parseLines;
 import static org.hopproof.cli.CommandOutput.runCommand;
@@ -18,12 +11,19 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.hopproof.core.path.LinkTokens;
+import org.hopproof.core.path.Role;
+import org.hopproof.core.path.Update;
 import org.hopproof.core.policy.Policy;
+import org.hopproof.gateway.Polling;
 import org.hopproof.gateway.client.ClientProfile;
 import org.hopproof.gateway.daemon.PrivateFederation;
+import org.hopproof.gateway.format.JsonValues;
+import org.hopproof.gateway.format.UpdateJson;
 import org.hopproof.log.directory.Block;
 import org.hopproof.log.storage.HistoryFormat;
 import org.hopproof.net.Environment;
+import org.hopproof.node.budget.BudgetState;
 import org.hopproof.node.verifier.VerifierSettings;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -87,7 +87,8 @@ class VerifyCommandTest {
         Update update = Update.of(Role.UNSPECIFIED, 3, 2, 1);
         LinkTokens.attachToken(update, 2, LinkTokens.EXPORT_MARKER, createLinkToken(2, 3));
         LinkTokens.attachToken(update, 3, LinkTokens.IMPORT_MARKER, createLinkToken(3, 2));
-        return JsonValues.buildObject(generator -> UpdateJson.writeFields(generator, update)).toString();
+        return JsonValues.buildObject(generator -> UpdateJson.writeFields(generator, update))
+                .toString();
     }
 
     private static long createLinkToken(int asn, int neighborAsn) {

@@ -84,7 +84,8 @@ public final class AuditCommand implements Callable<Integer> {
             return "";
         }
         return "\nEvidence: " + evidence.confirmedCount() + " results confirmed with " + evidence.proofCount()
-                + " proofs, " + evidence.unprovenCount() + " refused or without citations, " + evidence.aspaCount() + " with public ASPA records that the log cannot confirm, "
+                + " proofs, " + evidence.unprovenCount() + " refused or without citations, " + evidence.aspaCount()
+                + " with public ASPA records that the log cannot confirm, "
                 + evidence.failures().size() + " failed."
                 + evidence.failures().stream().map(failure -> "\n  " + failure).collect(Collectors.joining());
     }

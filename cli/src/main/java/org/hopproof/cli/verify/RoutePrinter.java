@@ -8,7 +8,6 @@ import java.io.Writer;
 import org.hopproof.core.path.Asn;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Result;
-import org.hopproof.core.verdict.Verdict;
 import org.hopproof.gateway.evidence.EvidenceAudit;
 import org.hopproof.gateway.format.JsonLines;
 import org.hopproof.gateway.format.PrefixText;

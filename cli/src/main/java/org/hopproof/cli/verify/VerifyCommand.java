@@ -180,7 +180,10 @@ public final class VerifyCommand implements Callable<Integer> {
             pipeline.addRoute(
                     error == null
                             ? createRoute(record, record.verifier != 0 ? record.verifier : defaultVerifier)
-                            : new Route(record.number, record.error == null ? record.update.copy() : null, Result.refuse(Reason.MALFORMED_PATH, error)));
+                            : new Route(
+                                    record.number,
+                                    record.error == null ? record.update.copy() : null,
+                                    Result.refuse(Reason.MALFORMED_PATH, error)));
             if (!reader.isReady()) {
                 pipeline.sendBatch();
             }
@@ -197,7 +200,8 @@ public final class VerifyCommand implements Callable<Integer> {
         if (asn == 0) {
             if (update.role != Role.UNSPECIFIED && update.role != Role.OBSERVER) {
                 String problem = "verifier is missing, and --as is not given";
-                return new Route(record.number, update, Result.refuse(Reason.MALFORMED_PATH, describeLine(record, problem)));
+                return new Route(
+                        record.number, update, Result.refuse(Reason.MALFORMED_PATH, describeLine(record, problem)));
             }
             // A path with no hop to the verifier gets the same verdict from any member.
             update.role = Role.OBSERVER;
@@ -256,7 +260,10 @@ public final class VerifyCommand implements Callable<Integer> {
         String counts = Arrays.stream(Verdict.values())
                 .map(verdict -> getCount(verdict) + " " + Labels.format(verdict))
                 .collect(Collectors.joining(", "));
-        spec.commandLine().getErr().println(Arrays.stream(verdictCounts).sum() + " routes: " + counts + (unknownLeakCount == 0 ? "" : "; " + unknownLeakCount + " of the unknown are proven leaks"));
+        spec.commandLine()
+                .getErr()
+                .println(Arrays.stream(verdictCounts).sum() + " routes: " + counts
+                        + (unknownLeakCount == 0 ? "" : "; " + unknownLeakCount + " of the unknown are proven leaks"));
         if (lastFailure != null) {
             spec.commandLine()
                     .getErr()

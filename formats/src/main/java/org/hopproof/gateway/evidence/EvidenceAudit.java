@@ -48,7 +48,8 @@ public final class EvidenceAudit {
      * @param aspaCount the results that are right if their public ASPA records are, which the log cannot show
      * @param failures one message for each of the other results
      */
-    public record Report(long confirmedCount, long unprovenCount, long aspaCount, long proofCount, List<String> failures) {}
+    public record Report(
+            long confirmedCount, long unprovenCount, long aspaCount, long proofCount, List<String> failures) {}
 
     private static final class MismatchException extends Exception {
         private static final long serialVersionUID = 1;
@@ -106,8 +107,9 @@ public final class EvidenceAudit {
             JsonNode object = Json.MAPPER.readTree(line);
             lineVersion = object.path("version").asInt();
             if (lineVersion < FIRST_FORMAT_VERSION || lineVersion > FORMAT_VERSION) {
-                throw new BadInputException("version '" + object.path("version").asText() + "' is not " + FIRST_FORMAT_VERSION + " or " + FORMAT_VERSION
-                        + "; expected a file written by 'verify --evidence'");
+                throw new BadInputException(
+                        "version '" + object.path("version").asText() + "' is not " + FIRST_FORMAT_VERSION + " or "
+                                + FORMAT_VERSION + "; expected a file written by 'verify --evidence'");
             }
             return object;
         } catch (JacksonException e) {
@@ -134,11 +136,13 @@ public final class EvidenceAudit {
                 "the hops are not those of as_path");
         if (hasOwnHop) {
             require(
-                    path.role != Role.OBSERVER
-                            && result.asns[path.length] == route.verifier,
+                    path.role != Role.OBSERVER && result.asns[path.length] == route.verifier,
                     "the last hop does not cite the verifier's commitment");
         } else {
-            require(path.role == Role.OBSERVER || (path.role == Role.UNSPECIFIED && lineVersion == FIRST_FORMAT_VERSION), "the hop to the verifier is missing");
+            require(
+                    path.role == Role.OBSERVER
+                            || (path.role == Role.UNSPECIFIED && lineVersion == FIRST_FORMAT_VERSION),
+                    "the hop to the verifier is missing");
         }
         Int2IntMap epochs = new Int2IntOpenHashMap();
         for (int hop = 0; hop < result.hopCount; hop++) {
@@ -174,7 +178,8 @@ public final class EvidenceAudit {
 
     private String describeVerdict(Result result) {
         String reason = result.verdict == Verdict.VALID ? "" : " (" + Labels.format(result.reason) + ")";
-        return Labels.format(result.verdict) + reason + " with ramp_check " + Labels.format(result.rampCheck) + (lineVersion == FIRST_FORMAT_VERSION ? "" : " and leak_proven " + result.leakProven);
+        return Labels.format(result.verdict) + reason + " with ramp_check " + Labels.format(result.rampCheck)
+                + (lineVersion == FIRST_FORMAT_VERSION ? "" : " and leak_proven " + result.leakProven);
     }
 
     private void checkCitation(Result result, Int2IntMap epochs, int asn, int subject, Answer answer, int epoch)
@@ -191,7 +196,9 @@ public final class EvidenceAudit {
         }
         int subjectIndex = history.getDirectory().findIndex(subject);
         if (subjectIndex < 0 || subjectIndex >= commitment.leafCount()) {
-            require(lineVersion == FIRST_FORMAT_VERSION && answer == Answer.NOT_PROVIDER, name + " has no leaf in that commitment");
+            require(
+                    lineVersion == FIRST_FORMAT_VERSION && answer == Answer.NOT_PROVIDER,
+                    name + " has no leaf in that commitment");
             return;
         }
         Evidence proof = result.evidence.stream()

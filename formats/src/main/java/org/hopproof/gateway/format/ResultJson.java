@@ -1,7 +1,5 @@
 package org.hopproof.gateway.format;
 
-import org.hopproof.core.path.Role;
-import org.hopproof.core.verdict.VerdictRules;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.SerializableString;
 import com.fasterxml.jackson.core.io.SerializedString;
@@ -14,12 +12,14 @@ import java.util.Base64;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.Labels;
 import org.hopproof.core.path.Asn;
+import org.hopproof.core.path.Role;
 import org.hopproof.core.verdict.Answer;
 import org.hopproof.core.verdict.Evidence;
 import org.hopproof.core.verdict.HopType;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.core.verdict.Verdict;
+import org.hopproof.core.verdict.VerdictRules;
 import org.hopproof.net.Json;
 
 /**
@@ -110,7 +110,8 @@ public final class ResultJson {
      *
      * @param statedRole the role of the update
      */
-    public static void writeExplanationFields(JsonGenerator generator, Result result, Role statedRole) throws IOException {
+    public static void writeExplanationFields(JsonGenerator generator, Result result, Role statedRole)
+            throws IOException {
         if (result.verdict != Verdict.REFUSED) {
             generator.writeStringField("role", ResultText.formatRole(result, statedRole));
         }

@@ -48,7 +48,9 @@ public final class ResultText {
         for (int hop = 0; hop < result.hopCount; hop++) {
             width = Math.max(width, formatEnds(result, hop).length());
         }
-        List<Integer> leakHops = IntStream.of(VerdictRules.findLeakHops(result, statedRole)).boxed().toList();
+        List<Integer> leakHops = IntStream.of(VerdictRules.findLeakHops(result, statedRole))
+                .boxed()
+                .toList();
         for (int hop = 0; hop < result.hopCount; hop++) {
             String ends = formatEnds(result, hop);
             lines.add("  %s%s  %-8s  %s%s"
@@ -139,8 +141,12 @@ public final class ResultText {
     }
 
     private static boolean isProvenNotToAscend(Result result, int hop) {
-        Answer answer = result.getSenderAnswer(hop) == Answer.NONE ? result.getSenderAspaAnswer(hop) : result.getSenderAnswer(hop);
-        return answer == Answer.NOT_PROVIDER || answer == Answer.PEER || result.getReceiverAnswer(hop) == Answer.PROVIDER;
+        Answer answer = result.getSenderAnswer(hop) == Answer.NONE
+                ? result.getSenderAspaAnswer(hop)
+                : result.getSenderAnswer(hop);
+        return answer == Answer.NOT_PROVIDER
+                || answer == Answer.PEER
+                || result.getReceiverAnswer(hop) == Answer.PROVIDER;
     }
 
     private static String describeNeighbor(HopType type, HopType providerType) {

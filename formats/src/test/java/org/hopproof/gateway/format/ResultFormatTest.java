@@ -1,13 +1,13 @@
 package org.hopproof.gateway.format;
 
-import org.hopproof.core.path.Role;
-import com.fasterxml.jackson.databind.JsonNode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import org.hopproof.core.BadInputException;
+import org.hopproof.core.path.Role;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.net.Json;
@@ -56,7 +56,7 @@ class ResultFormatTest {
                         "  AS2 -> AS4294967295  down      AS2 answers not_provider (epoch 1),"
                                 + " AS4294967295 answers provider (epoch 7)",
                         "  AS4294967295 -> AS4  up        AS4294967295 answers provider (epoch 7),"
- + " AS4 answers not_provider (epoch 1)  <- leak",
+                                + " AS4 answers not_provider (epoch 1)  <- leak",
                         "  AS4 -> AS5           peer      AS4 answers peer (epoch 1), AS5 answers peer (epoch 2)");
     }
 
@@ -93,7 +93,9 @@ class ResultFormatTest {
         Result poisoned = parseResult(LEAK.replaceAll("(from|to|asn)\": 4\\b", "$1\": 2"));
         JsonNode fields = JsonValues.buildObject(
                 generator -> ResultJson.writeExplanationFields(generator, poisoned, Role.OBSERVER));
-        assertThat(fields.path("explanation").asText()).startsWith("AS2 occurs twice").contains("poisoning");
+        assertThat(fields.path("explanation").asText())
+                .startsWith("AS2 occurs twice")
+                .contains("poisoning");
         assertThat(fields.path("leaker").asInt()).isEqualTo(2);
     }
 
