@@ -35,6 +35,7 @@ import picocli.CommandLine.ScopeType;
             org.hopproof.cli.member.RestoreCommand.class,
             org.hopproof.cli.member.MoveCommand.class,
             org.hopproof.cli.member.RotateCommand.class,
+            org.hopproof.cli.member.StandbyCommand.class,
             CommandLine.HelpCommand.class,
             org.hopproof.cli.verify.VerifyCommand.class,
             org.hopproof.cli.node.NodeCommand.class,

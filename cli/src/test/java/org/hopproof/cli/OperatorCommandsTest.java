@@ -93,7 +93,6 @@ class OperatorCommandsTest {
     void badInputExitsWith2AndChangesNothing() throws IOException {
         assertThat(runCommand(2, "policy set")).contains("give a policy file");
         assertThat(runCommand(2, "policy add --peers 4,x")).contains("--peers: 'x' is not an ASN");
-        assertThat(runCommand(2, "policy add --peers 99")).contains("AS99");
         assertThat(runCommand(2, "policy add --peers 4 --as 1")).contains("not for AS1");
         assertThat(runCommand(2, "policy set " + directory.resolve("absent"))).contains("no such file");
         assertThat(client.getPolicy()).isEqualTo(INITIAL);

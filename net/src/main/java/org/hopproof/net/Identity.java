@@ -66,12 +66,17 @@ public record Identity(PrivateKey privateKey, X509Certificate certificate) {
     }
 
     public void save(Path file) throws IOException {
+        DurableFiles.writeSecret(file, toPem().getBytes(US_ASCII));
+    }
+
+    /** Returns the private key and the certificate. */
+    public String toPem() throws IOException {
         StringWriter text = new StringWriter();
         try (JcaPEMWriter writer = new JcaPEMWriter(text)) {
             writer.writeObject(new JcaPKCS8Generator(privateKey, null));
             writer.writeObject(certificate);
         }
-        DurableFiles.writeSecret(file, text.toString().getBytes(US_ASCII));
+        return text.toString();
     }
 
     public Fingerprint getFingerprint() {

@@ -3,7 +3,11 @@ package org.hopproof.cli.member;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
 import org.hopproof.node.store.Backup;
@@ -17,9 +21,11 @@ import picocli.CommandLine.Option;
 /** The {@code backup} command. */
 @Command(
         name = "backup",
-        description = "Saves a node's keys and policy to one secret, unencrypted file. The node may be running.")
+        description = "Saves a node's keys, policy and configuration to one encrypted file. The node may be running.")
 public final class BackupCommand implements Callable<Integer> {
-    private record Report(String output, int networkCount) {}
+    static final String CONFIG_ROLE = "config";
+
+    private record Report(String output, int networkCount, String passphraseFile) {}
 
     @Mixin
     private ConfigOption config;
@@ -34,6 +40,9 @@ public final class BackupCommand implements Callable<Integer> {
     private boolean isReplacing;
 
     @Mixin
+    private PassphraseOption passphrase;
+
+    @Mixin
     private ReportOptions report;
 
     @Override
@@ -43,18 +52,48 @@ public final class BackupCommand implements Callable<Integer> {
                     "--output " + outputFile + " already exists; name another file or give --replace");
         }
         NodeFiles files = config.loadFiles();
+        Map<String, Path> settingFiles = new HashMap<>(files.mapSettingFiles());
+        settingFiles.put(CONFIG_ROLE, config.getFile());
         Backup backup;
         try (NodeStore store = files.openStore()) {
-            backup = store.createBackup(Files.readAllBytes(files.getHostKeyFile()));
+            backup = new Backup(
+                    Files.readAllBytes(files.getHostKeyFile()),
+                    store.loadNetworks(),
+                    readExisting(settingFiles),
+                    readExisting(listLedgerFiles(files.getLedgerDirectory())));
         }
         if (asnText != null) {
             backup = backup.selectNetwork(Asn.parse(asnText));
         }
-        backup.save(outputFile);
+        passphrase.createDefaultIfMissing(config.getFile());
+        backup.save(outputFile, passphrase.readPassphrase(config.getFile()));
+        Path passphraseFile = passphrase.getFile(config.getFile());
         report.printReport(
-                new Report(outputFile.toString(), backup.networks().size()),
-                "Saved " + backup.networks().size() + " network(s) to " + outputFile
-                        + ". It holds private keys and the policy. Repeat this after each policy change or rotation.");
+                new Report(outputFile.toString(), backup.networks().size(), passphraseFile.toString()),
+                "Saved " + backup.networks().size() + " network(s) to " + outputFile + ", encrypted."
+                        + "\nKeep a copy of " + passphraseFile
+                        + " off this machine and apart from the backup, which cannot be restored without it."
+                        + "\nRepeat the backup after each change of the policy, the budget, the secrets or the hosts.");
         return ExitCode.OK;
+    }
+
+    private static Map<String, Path> listLedgerFiles(Path directory) throws IOException {
+        if (!Files.isDirectory(directory)) {
+            return Map.of();
+        }
+        try (Stream<Path> files = Files.list(directory)) {
+            return files.collect(Collectors.toMap(file -> String.valueOf(file.getFileName()), file -> file));
+        }
+    }
+
+    private static Map<String, byte[]> readExisting(Map<String, Path> files) throws IOException {
+        Map<String, byte[]> contents = new HashMap<>();
+        for (Map.Entry<String, Path> file : files.entrySet()) {
+            // A name with a leading dot is a temporary file of the running node.
+            if (Files.isRegularFile(file.getValue()) && !file.getKey().startsWith(".")) {
+                contents.put(file.getKey(), Files.readAllBytes(file.getValue()));
+            }
+        }
+        return contents;
     }
 }

@@ -9,6 +9,10 @@ final class ConfigOption {
     @Option(names = "--config", required = true, paramLabel = "FILE", description = "The node's configuration.")
     private Path configFile;
 
+    Path getFile() {
+        return configFile;
+    }
+
     NodeFiles loadFiles() throws IOException {
         return NodeFiles.load(configFile);
     }

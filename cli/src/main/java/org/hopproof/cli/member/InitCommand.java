@@ -9,10 +9,8 @@ import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.gateway.daemon.NodeConfig;
-import org.hopproof.gateway.http.HttpSettings;
 import org.hopproof.gateway.input.PolicyReader;
 import org.hopproof.log.directory.Federation;
-import org.hopproof.net.Address;
 import org.hopproof.net.DurableFiles;
 import org.hopproof.net.Identity;
 import org.hopproof.node.store.Access;
@@ -28,9 +26,6 @@ import picocli.CommandLine.Option;
 /** The {@code init} command. It contacts nothing and overwrites nothing. */
 @Command(name = "init", description = "Creates a member's keys, credentials, configuration and admission request.")
 public final class InitCommand implements Callable<Integer> {
-    private static final String CONFIG_NAME = "node.toml";
-    private static final String ADMISSION_NAME = "admission.json";
-
     private record Report(
             long asn, String config, String admissionRequest, String routerProfile, String operatorProfile) {}
 
@@ -57,30 +52,8 @@ public final class InitCommand implements Callable<Integer> {
             description = "A policy file to commit after the admission. Default: none until 'policy set'.")
     private @Nullable Path policyFile;
 
-    @Option(
-            names = "--peer-listen",
-            paramLabel = "HOST:PORT",
-            description = "Where to accept other members' questions. Default: 127.0.0.1:" + NodeConfig.DEFAULT_PEER_PORT
-                    + ".")
-    private @Nullable String peerListen;
-
-    @Option(
-            names = "--peer-address",
-            paramLabel = "HOST:PORT",
-            description = "The address that other members connect to. Default: that of --peer-listen.")
-    private @Nullable String peerAddress;
-
-    @Option(
-            names = "--stream-listen",
-            paramLabel = "HOST:PORT",
-            description = "The stream protocol's listener. Default: 127.0.0.1:" + NodeConfig.DEFAULT_STREAM_PORT + ".")
-    private @Nullable String streamListen;
-
-    @Option(
-            names = "--http-listen",
-            paramLabel = "HOST:PORT",
-            description = "The HTTP API's listener. Default: 127.0.0.1:" + HttpSettings.DEFAULT_PORT + ".")
-    private @Nullable String httpListen;
+    @Mixin
+    private ListenOptions listenOptions;
 
     @Mixin
     private ReportOptions report;
@@ -94,26 +67,25 @@ public final class InitCommand implements Callable<Integer> {
                 ? null
                 : PolicyReader.readPolicyFile(policyFile, asn)
                         .apply(new Policy(asn, new int[0], new int[0], new int[0]));
-        NodeConfig config = createConfig();
+        NodeConfig config = new NodeConfig();
+        listenOptions.applyTo(config);
         checkDirectory(config);
 
         DurableFiles.createSecretDirectory(directory);
         if (!Files.exists(directory.resolve(config.federationFile))) {
             federation.save(directory.resolve(config.federationFile));
         }
-        Path configFile = directory.resolve(CONFIG_NAME);
+        Path configFile = directory.resolve(NodeFiles.CONFIG_NAME);
         config.save(configFile);
         NodeFiles files = NodeFiles.load(configFile);
-        try (NodeStore store = NodeStore.create(files.getDataDirectory())) {
-            store.addNetworks(List.of(network.toStored(policy)), List.of());
-        }
+        NodeStore.create(files.getDataDirectory(), List.of(network.toStored(policy)));
         Identity.generate().save(files.getHostKeyFile());
         Path routerFile = files.getProfileFile(Access.ROUTER);
         Path operatorFile = files.getProfileFile(Access.OPERATOR);
         files.createProfile(asn, network.routerCredential()).save(routerFile);
         files.createProfile(asn, network.operatorCredential()).save(operatorFile);
         // Written last: a request exists only for keys that are on disk.
-        Path admissionFile = directory.resolve(ADMISSION_NAME);
+        Path admissionFile = directory.resolve(NodeFiles.ADMISSION_NAME);
         network.admission().save(admissionFile);
 
         report.printReport(
@@ -135,44 +107,8 @@ public final class InitCommand implements Callable<Integer> {
         return ExitCode.OK;
     }
 
-    private NodeConfig createConfig() {
-        NodeConfig config = new NodeConfig();
-        config.peerListen = parseAddress("--peer-listen", peerListen, config.peerListen);
-        config.streamListen = parseAddress("--stream-listen", streamListen, config.streamListen);
-        config.http = HttpSettings.of(parseAddress("--http-listen", httpListen, config.http.listen()));
-        Address published = parseAddress("--peer-address", peerAddress, config.peerListen);
-        if (NodeFiles.isWildcard(published)) {
-            throw new BadInputException("other members cannot connect to " + published
-                    + "; give --peer-address with this machine's name or address");
-        }
-        config.peerAddress = peerAddress == null ? null : published;
-        return config;
-    }
-
-    private static Address parseAddress(String option, @Nullable String text, Address defaultAddress) {
-        Address address = text == null ? defaultAddress : Address.parse(text);
-        if (address.port() == 0) {
-            throw new BadInputException(option + " " + text + ": port 0 cannot be given to clients");
-        }
-        return address;
-    }
-
     private void checkDirectory(NodeConfig config) throws IOException {
-        if (Files.exists(directory) && !Files.isDirectory(directory)) {
-            throw new BadInputException("--directory " + directory + " is not a directory");
-        }
-        NodeFiles files = new NodeFiles(config);
-        for (Path name : List.of(
-                Path.of(CONFIG_NAME),
-                Path.of(ADMISSION_NAME),
-                files.getHostKeyFile(),
-                files.getDataDirectory().resolve(NodeStore.FILE_NAME),
-                files.getProfileFile(Access.ROUTER),
-                files.getProfileFile(Access.OPERATOR))) {
-            if (Files.exists(directory.resolve(name))) {
-                throw new BadInputException(directory.resolve(name) + " already exists; choose another --directory");
-            }
-        }
+        NodeFiles.checkUnused(directory, config);
         Path copy = directory.resolve(config.federationFile);
         if (Files.exists(copy) && Files.mismatch(copy, federationFile) >= 0) {
             throw new BadInputException(copy + " already exists and differs from " + federationFile);

@@ -8,6 +8,7 @@ import java.util.concurrent.Callable;
 import org.hopproof.gateway.client.ClientProfile;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.net.Identity;
+import org.hopproof.node.replication.RejoinFile;
 import org.hopproof.node.store.Access;
 import org.hopproof.node.store.DataDirectoryLock;
 import org.hopproof.node.store.NodeStore;
@@ -46,13 +47,14 @@ public final class MoveCommand implements Callable<Integer> {
             if (asnText == null) {
                 // With the old host's key, both hosts would answer, each from its own budget.
                 Identity.generate().save(files.getHostKeyFile());
+                Files.deleteIfExists(files.config().resolvePath(RejoinFile.FILE_NAME));
             }
             updateProfiles(files);
-            Fingerprint fingerprint = Identity.load(files.getHostKeyFile()).getFingerprint();
+            Fingerprint fingerprint = files.loadFingerprint();
             report.printReport(
                     new Report(networks.size(), fingerprint),
                     "Start the node to take over " + networks.size()
-                            + " network(s); the previous host then stops answering."
+                            + " network(s); their other hosts then stop answering. Add any standbys again."
                             + "\nCopies of the profiles need this node's addresses and host_fingerprint = \""
                             + fingerprint + "\".");
         }

@@ -1,28 +1,123 @@
 package org.hopproof.cli.member;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.function.Predicate;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
 import org.hopproof.gateway.client.ClientProfile;
 import org.hopproof.gateway.daemon.NodeConfig;
 import org.hopproof.net.Address;
+import org.hopproof.net.Fingerprint;
 import org.hopproof.net.Identity;
+import org.hopproof.node.prover.ProverGroup;
+import org.hopproof.node.replication.RejoinFile;
 import org.hopproof.node.store.Access;
+import org.hopproof.node.store.DataDirectoryLock;
+import org.hopproof.node.store.NetworkSecrets;
 import org.hopproof.node.store.NodeStore;
+import org.hopproof.node.store.SecretsRequest;
 import org.hopproof.node.store.StoredNetwork;
 import org.jspecify.annotations.Nullable;
 
 /** The files of a node on this machine, found through its configuration. */
 record NodeFiles(NodeConfig config) {
+    static final String CONFIG_NAME = "node.toml";
+    static final String ADMISSION_NAME = "admission.json";
+
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
+    private static final long POLL_INTERVAL_MILLIS = 100;
+
     static NodeFiles load(Path configFile) throws IOException {
         return new NodeFiles(NodeConfig.load(configFile));
     }
 
     Path getDataDirectory() {
         return config.resolvePath(config.dataDirectory);
+    }
+
+    /** Rejects a {@code directory} that holds any file of a node. */
+    static void checkUnused(Path directory, NodeConfig config) {
+        if (Files.exists(directory) && !Files.isDirectory(directory)) {
+            throw new BadInputException("--directory " + directory + " is not a directory");
+        }
+        NodeFiles files = new NodeFiles(config);
+        for (Path name : List.of(
+                Path.of(CONFIG_NAME),
+                Path.of(ADMISSION_NAME),
+                Path.of(RejoinFile.FILE_NAME),
+                files.getHostKeyFile(),
+                files.getDataDirectory().resolve(NodeStore.FILE_NAME),
+                files.getProfileFile(Access.ROUTER),
+                files.getProfileFile(Access.OPERATOR))) {
+            if (Files.exists(directory.resolve(name))) {
+                throw new BadInputException(directory.resolve(name) + " already exists; choose another --directory");
+            }
+        }
+    }
+
+    Path getFederationFile() {
+        return config.resolvePath(config.federationFile);
+    }
+
+    Path getLedgerDirectory() {
+        return getDataDirectory().resolve(ProverGroup.LEDGER_DIRECTORY);
+    }
+
+    /** Returns the files that a backup holds beside the configuration, by the name of their role. */
+    Map<String, Path> mapSettingFiles() {
+        return Map.of(
+                "federation", getFederationFile(),
+                "router", getProfileFile(Access.ROUTER),
+                "operator", getProfileFile(Access.OPERATOR));
+    }
+
+    Fingerprint loadFingerprint() throws IOException {
+        return Identity.load(getHostKeyFile()).getFingerprint();
+    }
+
+    /**
+     * Leaves {@code request} for the node. If that runs, it waits until the log holds the change and returns true.
+     *
+     * @param isApplied whether secrets show the change
+     */
+    boolean submitRequest(NodeStore store, int asn, SecretsRequest request, Predicate<NetworkSecrets> isApplied)
+            throws IOException, InterruptedException {
+        SecretsRequest.Queued queued = store.addRequest(asn, request);
+        if (!DataDirectoryLock.isHeld(getDataDirectory())) {
+            return false;
+        }
+        if (!isApplied.test(waitForSecrets(store, asn, queued::isIncludedIn, REQUEST_TIMEOUT))) {
+            throw new IOException("a change on another host of the network replaced this one; run the command again");
+        }
+        return true;
+    }
+
+    static NetworkSecrets waitForSecrets(
+            NodeStore store, int asn, Predicate<NetworkSecrets> condition, Duration timeout)
+            throws IOException, InterruptedException {
+        long startNanos = System.nanoTime();
+        NetworkSecrets secrets = store.loadNetwork(asn).secrets();
+        while (!condition.test(secrets)) {
+            if (System.nanoTime() - startNanos > timeout.toNanos()) {
+                throw new IOException("the node did not finish the change in " + timeout.toSeconds()
+                        + " s. It stays requested, and takes effect once the node is admitted and reaches the log");
+            }
+            Thread.sleep(POLL_INTERVAL_MILLIS);
+            secrets = store.loadNetwork(asn).secrets();
+        }
+        return secrets;
+    }
+
+    /** Ends the sentence that reports a change from {@link #submitRequest}. */
+    static String describeEffect(boolean isInEffect) {
+        return (isInEffect ? "." : "; this takes effect when the node starts.")
+                + " Earlier backups are then outdated: run 'hopproof backup'.";
     }
 
     Path getHostKeyFile() {
@@ -44,7 +139,7 @@ record NodeFiles(NodeConfig config) {
                 asn,
                 getClientAddress(config.streamListen),
                 getClientAddress(config.http.listen()),
-                Identity.load(getHostKeyFile()).getFingerprint(),
+                loadFingerprint(),
                 credential);
     }
 

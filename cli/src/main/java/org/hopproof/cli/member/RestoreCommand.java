@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import org.hopproof.core.BadInputException;
@@ -25,7 +27,7 @@ import picocli.CommandLine.Option;
 /** The {@code restore} command. It deletes nothing. */
 @Command(
         name = "restore",
-        description = "Adds the networks of a backup to a stopped node, or to an empty data directory.")
+        description = "Restores a node onto an empty disk, or adds the networks of a backup to a stopped node.")
 public final class RestoreCommand implements Callable<Integer> {
     private record Report(
             int networkCount, boolean needsMove, @Nullable String replacedFiles) {}
@@ -40,17 +42,35 @@ public final class RestoreCommand implements Callable<Integer> {
     private boolean isReplacing;
 
     @Mixin
+    private PassphraseOption passphrase;
+
+    @Mixin
     private ReportOptions report;
 
     @Override
     public Integer call() throws IOException {
+        Backup backup = Backup.load(inputFile, () -> passphrase.readPassphrase(config.getFile()));
+        restoreMissing(config.getFile(), backup.files().get(BackupCommand.CONFIG_ROLE));
+        if (!Files.exists(config.getFile())) {
+            throw new BadInputException(config.getFile() + " does not exist, and " + inputFile
+                    + " is a backup of version 1 or of one network, which holds no configuration. Put node.toml and"
+                    + " federation.toml there first; an empty node.toml gives the default addresses");
+        }
         NodeFiles files = config.loadFiles();
-        Backup backup = Backup.load(inputFile);
         DurableFiles.createSecretDirectory(files.getDataDirectory());
         try (DataDirectoryLock ignored = DataDirectoryLock.acquire(files.getDataDirectory())) {
             Path replaced = isReplacing ? moveFilesAside(files, backup) : null;
             addNetworks(files, backup);
             boolean needsMove = !restoreHostKey(files.getHostKeyFile(), backup.hostKey());
+            for (Map.Entry<String, Path> file : files.mapSettingFiles().entrySet()) {
+                restoreMissing(file.getValue(), backup.files().get(file.getKey()));
+            }
+            if (!needsMove && !Files.exists(files.getLedgerDirectory())) {
+                for (Map.Entry<String, byte[]> file : backup.ledgerFiles().entrySet()) {
+                    Path name = Path.of(file.getKey()).getFileName();
+                    restoreMissing(files.getLedgerDirectory().resolve(name), file.getValue());
+                }
+            }
             report.printReport(
                     new Report(backup.networks().size(), needsMove, replaced == null ? null : replaced.toString()),
                     "Restored " + backup.networks().size() + " network(s)."
@@ -58,10 +78,18 @@ public final class RestoreCommand implements Callable<Integer> {
                             + (needsMove
                                     ? "\nThe host key is not the backup's. To run them here, use 'hopproof move'."
                                     : "")
-                            + "\nStart the node. If the policy changed after the backup, run 'hopproof policy set'."
-                            + "\nIf the budget ledger was lost, run 'hopproof budget reset'.");
+                            + "\nStart the node. 'hopproof status' then says what has changed since the backup, and"
+                            + " what to do about it.");
         }
         return ExitCode.OK;
+    }
+
+    private static void restoreMissing(Path file, byte @Nullable [] content) throws IOException {
+        if (content != null && !Files.exists(file)) {
+            DurableFiles.createSecretDirectory(
+                    Objects.requireNonNull(file.toAbsolutePath().getParent()));
+            DurableFiles.writeSecret(file, content);
+        }
     }
 
     private static Path moveFilesAside(NodeFiles files, Backup backup) throws IOException {
@@ -78,8 +106,11 @@ public final class RestoreCommand implements Callable<Integer> {
 
     private static void addNetworks(NodeFiles files, Backup backup) throws IOException {
         Path dataDirectory = files.getDataDirectory();
-        boolean exists = Files.exists(dataDirectory.resolve(NodeStore.FILE_NAME));
-        try (NodeStore store = exists ? files.openStore() : NodeStore.create(dataDirectory)) {
+        if (!Files.exists(dataDirectory.resolve(NodeStore.FILE_NAME))) {
+            NodeStore.create(dataDirectory, backup.networks());
+            return;
+        }
+        try (NodeStore store = files.openStore()) {
             Set<Integer> present =
                     store.loadNetworks().stream().map(StoredNetwork::asn).collect(toSet());
             for (StoredNetwork network : backup.networks()) {
@@ -88,7 +119,7 @@ public final class RestoreCommand implements Callable<Integer> {
                             + ", possibly newer than the backup; give --replace to restore anyway");
                 }
             }
-            store.addNetworks(backup.networks(), backup.commitments());
+            store.saveNetworks(backup.networks());
         }
     }
 

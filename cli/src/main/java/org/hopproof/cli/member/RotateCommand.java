@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
 import org.hopproof.gateway.client.ClientProfile;
@@ -11,23 +13,23 @@ import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.node.store.Access;
 import org.hopproof.node.store.Credentials;
 import org.hopproof.node.store.NodeStore;
+import org.hopproof.node.store.SecretsRequest;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** The {@code rotate} commands. They write to the store, which a running node reloads. */
-@Command(
-        name = "rotate",
-        description = "Replaces a network's keys or one of its credentials. For the host key, see 'move'.")
+/** The {@code rotate} commands. They leave a request in the store, which the node records in the log. */
+@Command(name = "rotate", description = "Replaces a network's keys or credentials. For the host key, see 'move'.")
 public final class RotateCommand {
-    private static final long POLL_INTERVAL_MILLIS = 200;
     private static final String ASN_DESCRIPTION = "The network, if the node runs several.";
 
     private record KeyReport(long asn, boolean isFinished) {}
 
-    private record CredentialReport(long asn, String profile) {}
+    private record CredentialReport(long asn, String profile, boolean isInEffect) {}
+
+    private record RevocationReport(long asn, boolean isInEffect) {}
 
     @Command(
             name = "keys",
@@ -49,29 +51,20 @@ public final class RotateCommand {
         }
         try (NodeStore store = config.loadFiles().openStore()) {
             int asn = NodeFiles.selectNetwork(store, asnText).asn();
-            store.requestKeyRotation(asn, NetworkKeys.generate());
+            SecretsRequest.Queued queued = store.addRequest(asn, SecretsRequest.rotateKeys(NetworkKeys.generate()));
             if (timeoutSeconds > 0) {
                 report.printProgress("Waiting for the node to publish the new keys, which takes about 10 s...");
-                waitForRotation(store, asn, Duration.ofSeconds(timeoutSeconds));
+                NodeFiles.waitForSecrets(
+                        store,
+                        asn,
+                        secrets -> queued.isIncludedIn(secrets) && secrets.nextKeys() == null,
+                        Duration.ofSeconds(timeoutSeconds));
             }
             report.printReport(
                     new KeyReport(Asn.toLong(asn), timeoutSeconds > 0),
                     Asn.format(asn)
                             + (timeoutSeconds > 0 ? " has new keys." : " will rotate its keys while the node runs.")
-                            + " Earlier backups no longer work: run 'hopproof backup'.");
-        }
-    }
-
-    private static void waitForRotation(NodeStore store, int asn, Duration timeout)
-            throws IOException, InterruptedException {
-        long startNanos = System.nanoTime();
-        while (NodeFiles.selectNetwork(store, Asn.format(asn)).nextKeys() != null) {
-            if (System.nanoTime() - startNanos > timeout.toNanos()) {
-                throw new IOException(
-                        "the rotation did not finish in " + timeout.toSeconds()
-                                + " s. It stays requested, and finishes once the node runs and reaches the log; run 'hopproof backup' now");
-            }
-            Thread.sleep(POLL_INTERVAL_MILLIS);
+                            + " Earlier backups then no longer work: run 'hopproof backup'.");
         }
     }
 
@@ -90,23 +83,69 @@ public final class RotateCommand {
                     @Nullable
                     Path outputFile,
             @Mixin ReportOptions report)
-            throws IOException {
+            throws IOException, InterruptedException {
         NodeFiles files = config.loadFiles();
         Path file = outputFile == null ? files.getProfileFile(access) : outputFile;
         try (NodeStore store = files.openStore()) {
             int asn = NodeFiles.selectNetwork(store, asnText).asn();
-            if (Files.exists(file) && ClientProfile.load(file).asn() != asn) {
-                throw new BadInputException(
-                        file + " is the profile of another network; name another file with --output");
-            }
-            String credential = Credentials.generate();
-            // The profile is written first, so that an unwritable file leaves the old credential in effect.
-            files.createProfile(asn, credential).save(file);
-            store.saveCredential(asn, access, credential);
+            String credential = writeNewProfile(files, asn, file);
+            boolean isInEffect = files.submitRequest(
+                    store,
+                    asn,
+                    SecretsRequest.replaceCredential(access, credential),
+                    secrets -> secrets.authenticate(credential) == access);
             report.printReport(
-                    new CredentialReport(Asn.toLong(asn), file.toString()),
+                    new CredentialReport(Asn.toLong(asn), file.toString(), isInEffect),
                     "Wrote the new credential of " + Asn.format(asn) + " to " + file
-                            + ". Earlier backups hold the old one.");
+                            + NodeFiles.describeEffect(isInEffect));
+        }
+    }
+
+    /** Called before the request, so that an unwritable file leaves the old credential in effect. */
+    private static String writeNewProfile(NodeFiles files, int asn, Path file) throws IOException {
+        if (Files.exists(file) && ClientProfile.load(file).asn() != asn) {
+            throw new BadInputException(file + " is the profile of another network; name another with --output");
+        }
+        String credential = Credentials.generate();
+        files.createProfile(asn, credential).save(file);
+        return credential;
+    }
+
+    @Command(
+            name = "all",
+            description = "For a node whose status is secrets_outdated, if no newer backup exists. Replaces both"
+                    + " credentials and the token key, removes all standbys, and sets guess_limit to 0.")
+    void rotateAll(
+            @Mixin ConfigOption config,
+            @Option(names = "--as", paramLabel = "ASN", description = ASN_DESCRIPTION) @Nullable String asnText,
+            @Option(
+                            names = "--output",
+                            paramLabel = "DIR",
+                            description = "Where to write the two profiles. Default: where 'init' wrote them.")
+                    @Nullable
+                    Path outputDirectory,
+            @Mixin ReportOptions report)
+            throws IOException, InterruptedException {
+        NodeFiles files = config.loadFiles();
+        try (NodeStore store = files.openStore()) {
+            int asn = NodeFiles.selectNetwork(store, asnText).asn();
+            List<String> credentials = new ArrayList<>();
+            for (Access access : List.of(Access.ROUTER, Access.OPERATOR)) {
+                Path file = files.getProfileFile(access);
+                credentials.add(writeNewProfile(
+                        files, asn, outputDirectory == null ? file : outputDirectory.resolve(file.getFileName())));
+            }
+            boolean isInEffect = files.submitRequest(
+                    store,
+                    asn,
+                    SecretsRequest.revokeAll(credentials.get(0), credentials.get(1)),
+                    secrets -> secrets.authenticate(credentials.get(1)) == Access.OPERATOR);
+            report.printReport(
+                    new RevocationReport(Asn.toLong(asn), isInEffect),
+                    "Replaced the credentials and the token key of " + Asn.format(asn)
+                            + NodeFiles.describeEffect(isInEffect)
+                            + "\nBefore that, repeat any 'budget block', give the routers the new profile and the output of"
+                            + " 'tokens export', and set your limits with 'budget set'.");
         }
     }
 }

@@ -29,6 +29,7 @@ import org.hopproof.net.Address;
 import org.hopproof.net.Clock;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.net.Identity;
+import org.hopproof.node.budget.BudgetReport;
 import org.hopproof.node.budget.BudgetSettings;
 import org.hopproof.node.prover.Prover;
 import org.hopproof.node.prover.ProverGroup;
@@ -130,11 +131,15 @@ class MemberCommandsTest {
     }
 
     private Path restoreOnAnotherMachine() throws IOException {
-        Path target = Files.createDirectory(root.resolve("replacement"));
-        for (String name : List.of("node.toml", "router.toml")) {
-            Files.copy(home.resolve(name), target.resolve(name));
-        }
-        runCommand(new RestoreCommand(), "--config", getConfig(target), "--input", backupFile);
+        Path target = root.resolve("replacement");
+        runCommand(
+                new RestoreCommand(),
+                "--config",
+                getConfig(target),
+                "--input",
+                backupFile,
+                "--passphrase-file",
+                home.resolve("backup.passphrase"));
         return target;
     }
 
@@ -189,6 +194,56 @@ class MemberCommandsTest {
         assertThat(restored.getPolicy()).isEqualTo(POLICY);
         assertThat(restored.getStatus().epoch()).isEqualTo(1);
         assertThat(log.getDirectory().getHostCount()).isEqualTo(1);
+        assertThat(restored.getBudget().createReport().parseStatus()).isEqualTo(BudgetReport.Status.OPEN);
+        for (String name : List.of("node.toml", "federation.toml", "router.toml", "operator.toml")) {
+            assertThat(root.resolve("replacement").resolve(name)).hasSameBinaryContentAs(home.resolve(name));
+        }
+    }
+
+    @Test
+    void restoresOnlyWithThePassphraseHoweverItsFileWasSaved() throws IOException {
+        Path passphraseFile = Files.writeString(root.resolve("passphrase"), "caf\u00e9 au lait");
+        runCommand(
+                new BackupCommand(),
+                "--config",
+                getConfig(home),
+                "--output",
+                backupFile,
+                "--passphrase-file",
+                passphraseFile);
+        assertThat(Files.readString(backupFile, ISO_8859_1)).doesNotContain("networks");
+        Object[] arguments = {
+            "--config", getConfig(root.resolve("new")), "--input", backupFile, "--passphrase-file", passphraseFile
+        };
+        assertThatThrownBy(() -> runCommand(new RestoreCommand(), Arrays.copyOf(arguments, 4)))
+                .hasMessageContaining("give --passphrase-file");
+        Files.writeString(passphraseFile, "another");
+        assertThatThrownBy(() -> runCommand(new RestoreCommand(), arguments)).hasMessageContaining("does not open");
+        assertThat(root.resolve("new")).doesNotExist();
+
+        Files.writeString(passphraseFile, "\uFEFFcafe\u0301 au lait \r\n");
+        runCommand(new RestoreCommand(), arguments);
+        assertThat(startNode(root.resolve("new")).getStatus().state()).isEqualTo(State.NO_POLICY);
+    }
+
+    @Test
+    void recoversFromABackupThatIsOlderThanARotation() throws IOException {
+        startNode(home).setPolicy(POLICY).join();
+        saveBackup();
+        String revoked = ClientProfile.load(home.resolve("router.toml")).credential();
+        runCommand(new RotateCommand(), "credential", "router", "--config", getConfig(home));
+        stopNodes();
+        Path target = restoreOnAnotherMachine();
+        Prover restored = startNode(target);
+        assertThat(restored.getStatus().state()).isEqualTo(State.SECRETS_OUTDATED);
+        assertThat(restored.authenticate(revoked)).isNull();
+
+        runCommand(new RotateCommand(), "all", "--config", getConfig(target));
+        assertThat(restored.getPolicy()).isEqualTo(POLICY);
+        assertThat(restored.authenticate(revoked)).isNull();
+        assertThat(restored.authenticate(
+                        ClientProfile.load(target.resolve("router.toml")).credential()))
+                .isEqualTo(Access.ROUTER);
     }
 
     @Test
@@ -210,7 +265,7 @@ class MemberCommandsTest {
                         NodeStore.open(files.filter(file -> file.toString().contains("replaced-"))
                                 .findFirst()
                                 .orElseThrow())) {
-            assertThat(replaced.loadCommitments().get(0).policy()).isEqualTo(POLICY);
+            assertThat(replaced.loadNetwork(ASN).commitments().get(0).policy()).isEqualTo(POLICY);
         }
     }
 
@@ -224,7 +279,7 @@ class MemberCommandsTest {
             byte[] mutated = intact.clone();
             mutated[position] ^= (byte) (1 + random.nextInt(255));
             Files.write(backupFile, i % 2 == 0 ? mutated : Arrays.copyOf(intact, position));
-            assertThatThrownBy(() -> Backup.load(backupFile)).isInstanceOf(BadInputException.class);
+            assertThatThrownBy(() -> Backup.load(backupFile, () -> "unused")).isInstanceOf(BadInputException.class);
         }
     }
 

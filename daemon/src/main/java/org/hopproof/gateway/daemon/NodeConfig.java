@@ -44,6 +44,9 @@ public final class NodeConfig {
     /** The address that the host publishes in the directory; null for {@link #peerListen}. */
     public @Nullable Address peerAddress;
 
+    /** Where this host accepts the other hosts of its networks; null for the address that 'standby add' gave it. */
+    public @Nullable Address replicationListen;
+
     public Address streamListen = new Address("127.0.0.1", DEFAULT_STREAM_PORT);
 
     /** The number of event loops for verifiers and questions; 0 means three for every four processors. */

@@ -29,6 +29,8 @@ import org.hopproof.net.Transport;
 import org.hopproof.node.host.Host;
 import org.hopproof.node.host.HostSettings;
 import org.hopproof.node.host.Node;
+import org.hopproof.node.replication.RejoinFile;
+import org.hopproof.node.replication.Replicator;
 import org.hopproof.node.store.NodeStore;
 import org.hopproof.node.store.StoredNetwork;
 import org.hopproof.node.verifier.Verifier;
@@ -71,6 +73,12 @@ public final class NodeDaemon implements Closeable {
         resources.push(warmUp);
         host = Host.start(settings, logClient, environment, warmUp::start);
         resources.push(host);
+        host.getProvers()
+                .startReplication(new Replicator.Settings(
+                        identity,
+                        environment.interceptor(),
+                        config.replicationListen,
+                        config.resolvePath(RejoinFile.FILE_NAME)));
         Transport streamTransport = Transport.createPaced(
                 "stream", Math.max(1, threadCount / VERIFIER_LOOPS_PER_STREAM_LOOP), environment.interceptor());
         resources.push(streamTransport);
@@ -87,15 +95,17 @@ public final class NodeDaemon implements Closeable {
         }
     }
 
-    /** Opens every listener and returns without waiting for the log. A failed start leaves nothing open. */
+    /** Opens every listener and returns without waiting for the log. A host with an empty data directory first waits for its partners. A failed start leaves nothing open. */
     public static NodeDaemon start(NodeConfig config, Environment environment) throws IOException {
         Path dataDirectory = config.resolvePath(config.dataDirectory);
         Federation federation = Federation.load(config.resolvePath(config.federationFile));
+        Path identityFile = dataDirectory.resolve(NodeConfig.IDENTITY_FILE_NAME);
+        RejoinFile.restoreIfEmpty(
+                config.resolvePath(RejoinFile.FILE_NAME), dataDirectory, identityFile, environment.interceptor());
         Map<Integer, NetworkKeys> keys;
         try (NodeStore store = NodeStore.open(dataDirectory)) {
             keys = store.loadNetworks().stream().collect(Collectors.toMap(StoredNetwork::asn, StoredNetwork::keys));
         }
-        Path identityFile = dataDirectory.resolve(NodeConfig.IDENTITY_FILE_NAME);
         if (!Files.exists(identityFile)) {
             throw new BadInputException(identityFile + " does not exist; restore the host key from a backup");
         }

@@ -14,6 +14,7 @@ import org.hopproof.gateway.client.VerifyClient;
 import org.hopproof.net.Environment;
 import org.hopproof.node.store.Access;
 import org.hopproof.node.store.NodeStore;
+import org.hopproof.node.store.SecretsRequest;
 import org.hopproof.node.verifier.VerifierSettings;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -42,7 +43,7 @@ class CredentialRotationTest {
             waitUntil(() -> verifyRoute(routerClient, router) == Verdict.VALID);
             waitUntil(() -> verifyRoute(operatorClient, operator) == Verdict.VALID);
 
-            store.saveCredential(1, Access.ROUTER, "replacement");
+            store.addRequest(1, SecretsRequest.replaceCredential(Access.ROUTER, "replacement"));
 
             waitUntil(() -> routerClient
                     .openSession(router)

@@ -87,8 +87,7 @@ record PolicyEndpoints(ProverGroup provers) {
             throw new BadInputException(Asn.format(prover.getAsn())
                     + " has no policy to edit yet; the first one must set providers, if only to the empty list");
         }
-        if (status.state() == ProverStatus.State.COMMITMENT_LOST
-                || status.state() == ProverStatus.State.INITIAL_POLICY_REJECTED) {
+        if (status.state() == ProverStatus.State.COMMITMENT_LOST) {
             throw new BadInputException(Asn.format(prover.getAsn())
                     + " has no readable policy to edit; set providers, peers and customers together");
         }
@@ -99,7 +98,6 @@ record PolicyEndpoints(ProverGroup provers) {
         ProverStatus status = node.getProver().getStatus();
         Policy base = findBasePolicy(node.getProver(), status, change);
         Policy proposed = change.apply(base);
-        provers.checkListed(proposed);
         return node.getVerifier()
                 .previewPolicy(proposed, maxRouteCount)
                 .thenApplyAsync(preview -> addPreview(createReport(base, change, status.epoch(), true), preview));

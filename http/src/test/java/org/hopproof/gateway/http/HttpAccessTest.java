@@ -19,6 +19,7 @@ import org.hopproof.net.Identity;
 import org.hopproof.net.PinnedTls;
 import org.hopproof.node.store.Access;
 import org.hopproof.node.store.NodeStore;
+import org.hopproof.node.store.SecretsRequest;
 import org.junit.jupiter.api.Test;
 
 class HttpAccessTest extends HttpTestBase {
@@ -157,7 +158,7 @@ class HttpAccessTest extends HttpTestBase {
         try (BufferedReader routerEvents = router.openLines("events");
                 BufferedReader operatorEvents = fixture.createOperator(VERIFIER).openLines("events");
                 NodeStore store = NodeStore.open(directory)) {
-            store.saveCredential(VERIFIER, Access.ROUTER, "replacement");
+            store.addRequest(VERIFIER, SecretsRequest.replaceCredential(Access.ROUTER, "replacement"));
             assertThatThrownBy(routerEvents::readLine)
                     .isInstanceOf(IOException.class)
                     .hasMessageContaining("closed");

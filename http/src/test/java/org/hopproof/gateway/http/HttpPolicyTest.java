@@ -77,11 +77,6 @@ class HttpPolicyTest extends HttpTestBase {
         assertThatThrownBy(() -> client.changePolicy(new PolicyChange().add(PolicyList.PEERS, 64502)))
                 .isInstanceOf(BadInputException.class)
                 .hasMessageContaining("both providers and peers");
-        for (boolean isDryRun : new boolean[] {false, true}) {
-            assertThatThrownBy(() -> client.sendPolicyChange(new PolicyChange().add(PolicyList.PEERS, 7), isDryRun))
-                    .isInstanceOf(BadInputException.class)
-                    .hasMessageContaining("AS7, which the directory does not list");
-        }
         assertThat(client.getPolicy()).isEqualTo(original);
         assertThat(client.getNetworkStatus().epoch()).isEqualTo(1);
     }

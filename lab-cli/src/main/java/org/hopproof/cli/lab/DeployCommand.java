@@ -56,6 +56,12 @@ public final class DeployCommand {
         int replicaCount = 3;
 
         @Option(
+                names = "--standbys",
+                paramLabel = "S",
+                description = "Further hosts of each network: 0 to 2 (default: 0).")
+        int standbyCount;
+
+        @Option(
                 names = "--listen",
                 paramLabel = "IP",
                 description = "The address to bind, such as 0.0.0.0 (default: each machine's listed address).")
@@ -87,6 +93,7 @@ public final class DeployCommand {
         Deployment.Settings settings = new Deployment.Settings();
         settings.networkCount = options.networkCount;
         settings.seed = options.seed;
+        settings.standbyCount = options.standbyCount;
         settings.replicaCount = options.replicaCount;
         settings.listenHost = options.listenHost;
         settings.hostConfigurer = hostOptions.createConfigurer();

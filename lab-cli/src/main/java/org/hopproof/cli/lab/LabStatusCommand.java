@@ -1,9 +1,12 @@
 package org.hopproof.cli.lab;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.hopproof.core.path.Asn;
 import org.hopproof.lab.cluster.Lab;
+import org.hopproof.lab.cluster.ProcessStatus;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -21,17 +24,17 @@ final class LabStatusCommand implements Callable<Integer> {
     @Mixin
     private LabCommand.CommonOptions common;
 
-    @Option(names = "--as", paramLabel = "ASN", description = "Lists only the host of this network.")
+    @Option(names = "--as", paramLabel = "ASN", description = "Lists only the hosts of this network, standbys last.")
     private @Nullable String asn;
 
     @Override
     public Integer call() throws IOException {
         Lab lab = Lab.open(common.directory);
-        String name = asn == null ? Lab.ANY_PROCESS : lab.getHostName(Asn.parse(asn));
-        ProcessTable.print(
-                ProcessTable.selectProcess(lab, name),
-                common.isJson,
-                spec.commandLine().getOut());
+        List<ProcessStatus> processes = new ArrayList<>();
+        for (String name : asn == null ? List.of(Lab.ANY_PROCESS) : lab.getHostNames(Asn.parse(asn))) {
+            processes.addAll(ProcessTable.selectProcess(lab, name));
+        }
+        ProcessTable.print(processes, common.isJson, spec.commandLine().getOut());
         return ExitCode.OK;
     }
 }

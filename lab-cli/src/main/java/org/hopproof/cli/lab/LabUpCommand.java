@@ -35,6 +35,9 @@ final class LabUpCommand implements Callable<Integer> {
     @Option(names = "--log-replicas", paramLabel = "R", description = "Log replicas: 3 or 5 (default: 3).")
     private int replicaCount = 3;
 
+    @Option(names = "--standbys", paramLabel = "S", description = "Further hosts of each network: 0 to 2 (default: 0).")
+    private int standbyCount;
+
     @Option(names = "--jvm-option", paramLabel = "OPTION", description = "An extra JVM option for every process.")
     private List<String> jvmOptions = new ArrayList<>();
 
@@ -49,6 +52,7 @@ final class LabUpCommand implements Callable<Integer> {
         LabOptions options = new LabOptions();
         options.hostCount = hostCount;
         options.replicaCount = replicaCount;
+        options.standbyCount = standbyCount;
         options.jvmOptions = jvmOptions;
         options.isDetached = true;
         options.progress = spec.commandLine().getErr()::println;

@@ -2,11 +2,15 @@ package org.hopproof.lab.cluster;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.List;
 import org.hopproof.core.crypto.Sha256;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.gateway.client.ClientProfile;
+import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.net.Address;
 import org.hopproof.net.Fingerprint;
@@ -15,25 +19,61 @@ import org.hopproof.node.store.StoredNetwork;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One provisioned host. The keys and credentials of its networks derive from {@code secret}, which opens nothing on
- * any other host.
+ * One provisioned host. The keys and credentials of its own networks derive from {@code secret}, which opens no other
+ * network.
+ *
+ * @param asns the networks whose first host it is
+ * @param standbyCount how many standbys each of those networks has
+ * @param standbyHosts the hosts over which those standbys are spread
  */
 public record HostSpec(
         String name,
         Address peerAddress,
         Address streamAddress,
         Address httpAddress,
+        Address replicationAddress,
         Fingerprint fingerprint,
         int[] asns,
-        byte[] secret) {
+        byte[] secret,
+        int standbyCount,
+        List<Endpoint> standbyHosts) {
     private static final int DERIVATION_INPUT_LENGTH = 52;
 
+    /** The public part of a host. */
+    public record Endpoint(
+            String name,
+            Address streamAddress,
+            Address httpAddress,
+            Address replicationAddress,
+            Fingerprint fingerprint) {}
+
+    /** Returns the hosts of one of {@link #asns}: this one, then its standbys. */
+    public List<Endpoint> listHosts(int asn) {
+        List<Endpoint> hosts = new ArrayList<>(
+                List.of(new Endpoint(name, streamAddress, httpAddress, replicationAddress, fingerprint)));
+        int offset = HashCommon.murmurHash3(asn) >>> 1;
+        for (int standby = 0; standby < standbyCount; standby++) {
+            hosts.add(standbyHosts.get((offset % standbyHosts.size() + standby) % standbyHosts.size()));
+        }
+        return hosts;
+    }
+
     public ClientProfile createOperatorProfile(int asn) {
-        return createProfile(asn, "operator");
+        return createOperatorProfiles(asn).get(0);
     }
 
     public ClientProfile createRouterProfile(int asn) {
-        return createProfile(asn, "router");
+        return createRouterProfiles(asn).get(0);
+    }
+
+    /** Returns a profile for each of {@link #listHosts}. */
+    public List<ClientProfile> createOperatorProfiles(int asn) {
+        return createProfiles(asn, "operator");
+    }
+
+    /** Returns a profile for each of {@link #listHosts}. */
+    public List<ClientProfile> createRouterProfiles(int asn) {
+        return createProfiles(asn, "router");
     }
 
     public NetworkKeys deriveKeys(int asn) {
@@ -49,17 +89,24 @@ public record HostSpec(
     }
 
     StoredNetwork createStoredNetwork(int asn, @Nullable Policy initialPolicy) {
-        return StoredNetwork.create(
+        StoredNetwork network = StoredNetwork.create(
                 asn,
                 deriveKeys(asn),
                 createRouterProfile(asn).credential(),
                 createOperatorProfile(asn).credential(),
                 initialPolicy);
+        List<HostRecord> hosts = listHosts(asn).stream()
+                .map(host -> new HostRecord(host.replicationAddress(), host.fingerprint()))
+                .toList();
+        return network.withSecrets(network.secrets().withHosts(hosts), null);
     }
 
-    private ClientProfile createProfile(int asn, String purpose) {
+    private List<ClientProfile> createProfiles(int asn, String purpose) {
         String credential = HexFormat.of().formatHex(deriveSecret(asn, purpose));
-        return new ClientProfile(asn, streamAddress, httpAddress, fingerprint, credential);
+        return listHosts(asn).stream()
+                .map(host -> new ClientProfile(
+                        asn, host.streamAddress(), host.httpAddress(), host.fingerprint(), credential))
+                .toList();
     }
 
     /** Every input has the same length, which rules out length extension. */

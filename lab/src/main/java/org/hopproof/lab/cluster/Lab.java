@@ -181,6 +181,12 @@ public final class Lab implements Cluster, AutoCloseable {
         return isLocal(asn) ? getHost(asn).deriveLinkTokens(asn, neighborAsn)[0] : 0;
     }
 
+    /** Returns the names of the network's first host and of its standbys. */
+    public List<String> getHostNames(int asn) {
+        return getHost(asn).listHosts(asn).stream().map(HostSpec.Endpoint::name).toList();
+    }
+
+    /** Returns the network's first host. */
     public HostSpec getHost(int asn) {
         HostSpec host = hostsByAsn.get(asn);
         if (host == null) {

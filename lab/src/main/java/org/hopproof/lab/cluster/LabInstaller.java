@@ -33,14 +33,14 @@ record LabInstaller(LabFiles files, LabOptions options) {
             throw new BadInputException(
                     "the host count " + options.hostCount + " exceeds a lab's limit of " + MAX_HOST_COUNT);
         }
-        Provisioner.checkCounts(topology, getHostCount(topology, options), options.replicaCount);
-        return 3 * getHostCount(topology, options) + options.replicaCount;
+        Provisioner.checkCounts(topology, getHostCount(topology, options), options.replicaCount, options.standbyCount);
+        return 4 * getHostCount(topology, options) + options.replicaCount;
     }
 
     private static int getHostCount(Topology topology, LabOptions options) {
         return options.hostCount != 0
                 ? options.hostCount
-                : Math.min(topology.getMemberCount(), CORE_COUNT >= 8 ? 4 : 2);
+                : Math.min(topology.getMemberCount(), Math.max(options.standbyCount + 1, CORE_COUNT >= 8 ? 4 : 2));
     }
 
     /** Deletes a stopped lab from the directory and keeps any other file in it. */
@@ -72,15 +72,15 @@ record LabInstaller(LabFiles files, LabOptions options) {
 
     void installTopology(Topology topology, PortBlock ports) throws IOException {
         int hostCount = getHostCount(topology, options);
-        List<HostAddresses> hosts = Stream.generate(
-                        () -> new HostAddresses(takeAddress(ports), takeAddress(ports), takeAddress(ports)))
+        List<HostAddresses> hosts = Stream.generate(() -> new HostAddresses(
+                        takeAddress(ports), takeAddress(ports), takeAddress(ports), takeAddress(ports)))
                 .limit(hostCount)
                 .toList();
         List<Address> replicas = Stream.generate(() -> takeAddress(ports))
                 .limit(options.replicaCount)
                 .toList();
         TopologyFiles.writePolicies(topology, files.getTopologyFile());
-        Roster roster = new Provisioner(files.directory(), topology, null, (host, config) -> {
+        Roster roster = new Provisioner(files.directory(), topology, options.standbyCount, null, (host, config) -> {
                     config.threads = options.hostThreadCount;
                     config.warmUpSeconds = !options.hasWarmUp
                             ? 0
@@ -121,8 +121,9 @@ record LabInstaller(LabFiles files, LabOptions options) {
         for (String name : names) {
             ProcessKind kind = ProcessKind.ofName(name);
             boolean isHost = kind == ProcessKind.HOST;
-            int networkCount =
-                    isHost ? files.getProcessDirectory(name).readHostSpec().asns().length : 0;
+            int networkCount = isHost
+                    ? files.getProcessDirectory(name).readHostSpec().asns().length * (1 + roster.standbyCount())
+                    : 0;
             int coreCount =
                     (int) (isHost ? Math.max(1, CORE_COUNT / hostCount) : Math.min(MAX_REPLICA_CORE_COUNT, CORE_COUNT));
             launches.add(new Launch(

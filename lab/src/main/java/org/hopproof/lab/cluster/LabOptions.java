@@ -12,6 +12,9 @@ public final class LabOptions {
 
     public int replicaCount = 3;
 
+    /** The further hosts of each network. */
+    public int standbyCount;
+
     /** The event loops of each host; 0 divides the machine's cores among the hosts. */
     public int hostThreadCount;
 

@@ -35,12 +35,13 @@ public final class LabProcess {
     private volatile boolean hasStarted;
     private Faults faults = Faults.NONE;
     private int committedCount;
+    private boolean isHostReady;
 
     private LabProcess(LabFiles files, String name) throws IOException {
         this.files = files;
         this.name = name;
         roster = Manifest.load(files).roster();
-        injector = new FaultInjector(name, roster.mapProcessNames());
+        injector = new FaultInjector(name, roster.mapAllAddresses());
     }
 
     /** Takes the lab's directory and the name of the process. It never returns. */
@@ -130,9 +131,12 @@ public final class LabProcess {
                         .filter(index -> directory.getLastEpoch(index) > 0)
                         .count();
             }
-            boolean isReady = hasStarted && committedCount >= roster.memberCount();
+            isHostReady = isHostReady
+                    || (hasStarted
+                            && committedCount >= roster.memberCount()
+                            && host.getHost().getProvers().isSettled());
             int connectedCount = host.getHost().getConnectedHostCount();
-            return new Report(self, isReady, 0, committedCount, connectedCount, faults.generation());
+            return new Report(self, isHostReady, 0, committedCount, connectedCount, faults.generation());
         }
         boolean isReady = hasStarted && log != null && log.isReady();
         long leaderTerm = log != null && log.isLeader() ? log.getTerm() : 0;

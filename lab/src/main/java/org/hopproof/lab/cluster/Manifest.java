@@ -10,7 +10,7 @@ import org.hopproof.net.Json;
 
 /** What a lab consists of. It holds no secret. On one machine of a deployment, it launches only part of the roster. */
 record Manifest(int version, Roster roster, List<Launch> launches) {
-    static final int FORMAT_VERSION = 1;
+    static final int FORMAT_VERSION = 2;
 
     /** How one process is started. {@code javaCommand} ends with the main class. */
     record Launch(String name, List<String> javaCommand, boolean detached) {}

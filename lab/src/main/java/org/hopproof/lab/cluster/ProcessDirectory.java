@@ -4,15 +4,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import org.hopproof.core.policy.Policy;
 import org.hopproof.gateway.daemon.NodeConfig;
 import org.hopproof.net.DurableFiles;
 import org.hopproof.net.Json;
+import org.hopproof.node.replication.RejoinFile;
 import org.hopproof.node.store.NodeStore;
 import org.hopproof.node.store.StoredNetwork;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that one process reads: configuration, keys and {@code data/}. All paths in it are relative, so it can be
@@ -51,23 +49,25 @@ public record ProcessDirectory(Path path) {
         return path.resolve("host.json");
     }
 
-    /** Creates a host's data directory with its networks' keys and the policies that they commit first. */
-    void installNetworks(HostSpec host, IntFunction<@Nullable Policy> initialPolicies) throws IOException {
-        List<StoredNetwork> networks = IntStream.of(host.asns())
-                .parallel()
-                .mapToObj(asn -> host.createStoredNetwork(asn, initialPolicies.apply(asn)))
-                .toList();
-        try (NodeStore store = NodeStore.create(getDataDirectory())) {
-            store.addNetworks(networks, List.of());
-        }
+    /** Creates a host's data directory. */
+    void installNetworks(List<StoredNetwork> networks) throws IOException {
+        NodeStore.create(getDataDirectory(), networks);
         DurableFiles.writeSecret(
                 getDataDirectory().resolve(NodeConfig.IDENTITY_FILE_NAME), Files.readAllBytes(getIdentityFile()));
     }
 
-    /** Puts a host's keys back after its data directory was emptied. Policies and budget ledgers stay lost. */
+    /**
+     * Puts a host's keys back after its data directory was emptied; policies and budget ledgers stay lost. A host with
+     * partners needs no help.
+     */
     void restoreLostKeys() throws IOException {
-        if (!Files.exists(getDataDirectory().resolve(NodeStore.FILE_NAME))) {
-            installNetworks(readHostSpec(), asn -> null);
+        if (!Files.exists(getDataDirectory().resolve(NodeStore.FILE_NAME))
+                && !Files.exists(path.resolve(RejoinFile.FILE_NAME))) {
+            HostSpec host = readHostSpec();
+            installNetworks(IntStream.of(host.asns())
+                    .parallel()
+                    .mapToObj(asn -> host.createStoredNetwork(asn, null))
+                    .toList());
         }
     }
 }

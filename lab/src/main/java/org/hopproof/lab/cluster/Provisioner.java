@@ -5,7 +5,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -14,6 +16,7 @@ import org.hopproof.core.crypto.Secrets;
 import org.hopproof.gateway.daemon.NodeConfig;
 import org.hopproof.gateway.http.HttpSettings;
 import org.hopproof.lab.topology.Topology;
+import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.Federation;
 import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.directory.SigningKey;
@@ -21,30 +24,45 @@ import org.hopproof.log.replica.LogReplica;
 import org.hopproof.log.replica.ReplicaConfig;
 import org.hopproof.net.Address;
 import org.hopproof.net.DurableFiles;
+import org.hopproof.net.Fingerprint;
 import org.hopproof.net.Identity;
+import org.hopproof.node.store.StoredNetwork;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Creates a new federation for a topology: one {@link ProcessDirectory} for each process, named like it. A host's
  * directory has the secrets and policies of its own networks only.
  *
+ * @param standbyCount the further hosts of each network
  * @param listenHost the address that every process binds, or null for the one at which others reach it
  * @param hostConfigurer edits each host's configuration before it is saved; called from several threads
  */
 public record Provisioner(
         Path directory,
         Topology topology,
+        int standbyCount,
         @Nullable String listenHost,
         BiConsumer<HostSpec, NodeConfig> hostConfigurer) {
     private static final int SECRET_LENGTH = 32;
 
-    /** The addresses at which others reach a host. */
-    public record HostAddresses(Address peer, Address stream, Address http) {}
+    /** A lost host's load is spread over this many others, each of which costs a connection and a heartbeat. */
+    private static final int MAX_STANDBY_HOST_COUNT = 4;
 
-    public static void checkCounts(Topology topology, int hostCount, int replicaCount) {
+    /** The addresses at which others reach a host. */
+    public record HostAddresses(Address peer, Address stream, Address http, Address replication) {}
+
+    public static void checkCounts(Topology topology, int hostCount, int replicaCount, int standbyCount) {
+        if (standbyCount < 0 || standbyCount >= Directory.SLOT_COUNT) {
+            throw new BadInputException(
+                    "the standby count " + standbyCount + " is outside the range 0 to " + (Directory.SLOT_COUNT - 1));
+        }
         if (hostCount < 1 || hostCount > topology.getMemberCount()) {
             throw new BadInputException("the host count " + hostCount + " is outside the range 1 to "
                     + topology.getMemberCount() + ", the number of member networks");
+        }
+        if (standbyCount >= hostCount) {
+            throw new BadInputException("the standby count " + standbyCount + " needs at least " + (standbyCount + 1)
+                    + " hosts, not " + hostCount);
         }
         if (replicaCount < 1 || replicaCount > Federation.MAX_REPLICA_COUNT || replicaCount % 2 == 0) {
             throw new BadInputException("the log replica count " + replicaCount + " is not an odd number from 1 to "
@@ -61,19 +79,26 @@ public record Provisioner(
             int asn = topology.getAsn(index);
             asnsByHost.get(topology.getHostIndex(asn, hostAddresses.size())).add(asn);
         }
-        List<HostSpec> hosts = IntStream.range(0, hostAddresses.size())
-                .parallel()
-                .mapToObj(index -> {
-                    try {
-                        int[] asns = asnsByHost.get(index).toIntArray();
-                        return provisionHost(federation, index, hostAddresses.get(index), asns);
-                    } catch (IOException e) {
-                        throw new UncheckedIOException(e);
-                    }
-                })
+        List<Identity> identities = hostAddresses.parallelStream()
+                .map(unused -> Identity.generate())
                 .toList();
+        List<HostSpec> hosts = createHostSpecs(hostAddresses, identities, asnsByHost);
+        Map<Fingerprint, List<StoredNetwork>> networks = createNetworks(hosts);
+        IntStream.range(0, hosts.size()).parallel().forEach(index -> {
+            try {
+                HostSpec host = hosts.get(index);
+                provisionHost(
+                        federation,
+                        index,
+                        host,
+                        identities.get(index),
+                        networks.getOrDefault(host.fingerprint(), List.of()));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
         new Enrollment(createDirectory(ProcessKind.LOG, 0)).write(federation, federationKey, topology, hosts);
-        return Roster.of(topology, hosts.stream().map(HostSpec::peerAddress).toList(), replicaAddresses);
+        return Roster.of(topology, hosts, replicaAddresses);
     }
 
     private Federation provisionReplicas(SigningKey federationKey, List<Address> addresses) throws IOException {
@@ -98,26 +123,71 @@ public record Provisioner(
         return federation;
     }
 
-    private HostSpec provisionHost(Federation federation, int index, HostAddresses addresses, int[] asns)
-            throws IOException {
-        Identity identity = Identity.generate();
-        byte[] secret = Secrets.generateBytes(SECRET_LENGTH);
-        HostSpec host = new HostSpec(
-                ProcessKind.HOST.formatName(index),
-                addresses.peer,
-                addresses.stream,
-                addresses.http,
-                identity.getFingerprint(),
-                asns,
-                secret);
+    /** The standbys of a host's networks are on the hosts that follow it. */
+    private List<HostSpec> createHostSpecs(
+            List<HostAddresses> addresses, List<Identity> identities, List<IntArrayList> asnsByHost) {
+        int hostCount = addresses.size();
+        List<HostSpec.Endpoint> endpoints = IntStream.range(0, hostCount)
+                .mapToObj(index -> new HostSpec.Endpoint(
+                        ProcessKind.HOST.formatName(index),
+                        addresses.get(index).stream,
+                        addresses.get(index).http,
+                        addresses.get(index).replication,
+                        identities.get(index).getFingerprint()))
+                .toList();
+        int standbyHostCount = standbyCount == 0 ? 0 : Math.min(MAX_STANDBY_HOST_COUNT, hostCount - 1);
+        return IntStream.range(0, hostCount)
+                .mapToObj(index -> {
+                    HostSpec.Endpoint host = endpoints.get(index);
+                    return new HostSpec(
+                            host.name(),
+                            addresses.get(index).peer,
+                            host.streamAddress(),
+                            host.httpAddress(),
+                            host.replicationAddress(),
+                            host.fingerprint(),
+                            asnsByHost.get(index).toIntArray(),
+                            Secrets.generateBytes(SECRET_LENGTH),
+                            standbyCount,
+                            IntStream.rangeClosed(1, standbyHostCount)
+                                    .mapToObj(offset -> endpoints.get((index + offset) % hostCount))
+                                    .toList());
+                })
+                .toList();
+    }
 
+    /** Returns the networks of each host, those of which it is a standby included. */
+    private Map<Fingerprint, List<StoredNetwork>> createNetworks(List<HostSpec> hosts) {
+        Map<Fingerprint, List<StoredNetwork>> networks = new HashMap<>();
+        for (HostSpec host : hosts) {
+            List<StoredNetwork> ownNetworks = IntStream.of(host.asns())
+                    .parallel()
+                    .mapToObj(asn -> host.createStoredNetwork(asn, topology.getPolicy(topology.findIndex(asn))))
+                    .toList();
+            for (StoredNetwork network : ownNetworks) {
+                host.listHosts(network.asn())
+                        .forEach(endpoint -> networks.computeIfAbsent(endpoint.fingerprint(), key -> new ArrayList<>())
+                                .add(network));
+            }
+        }
+        return networks;
+    }
+
+    private void provisionHost(
+            Federation federation, int index, HostSpec host, Identity identity, List<StoredNetwork> networks)
+            throws IOException {
         NodeConfig config = new NodeConfig();
         config.dataDirectory = ProcessDirectory.DATA_NAME;
         config.federationFile = ProcessDirectory.FEDERATION_NAME;
-        config.peerListen = toListenAddress(addresses.peer);
-        config.peerAddress = addresses.peer;
-        config.streamListen = toListenAddress(addresses.stream);
-        config.http = new HttpSettings(toListenAddress(addresses.http), null, null, List.of(addresses.http.host()));
+        config.peerListen = toListenAddress(host.peerAddress());
+        config.peerAddress = host.peerAddress();
+        config.replicationListen = standbyCount == 0 ? null : toListenAddress(host.replicationAddress());
+        config.streamListen = toListenAddress(host.streamAddress());
+        config.http = new HttpSettings(
+                toListenAddress(host.httpAddress()),
+                null,
+                null,
+                List.of(host.httpAddress().host()));
         hostConfigurer.accept(host, config);
 
         ProcessDirectory target = createDirectory(ProcessKind.HOST, index);
@@ -125,8 +195,7 @@ public record Provisioner(
         federation.save(target.getFederationFile());
         identity.save(target.getIdentityFile());
         target.writeHostSpec(host);
-        target.installNetworks(host, asn -> topology.getPolicy(topology.findIndex(asn)));
-        return host;
+        target.installNetworks(networks);
     }
 
     private ProcessDirectory createDirectory(ProcessKind kind, int index) throws IOException {

@@ -11,10 +11,32 @@ import org.hopproof.net.Address;
  *
  * @param hosts the peer address of {@code host-0}, {@code host-1} and so on
  * @param replicas the address of {@code log-0}, {@code log-1} and so on
+ * @param replicationAddresses where each host accepts the other hosts of its networks
  */
-public record Roster(List<Address> hosts, List<Address> replicas, int memberCount, int listedAsnCount) {
-    static Roster of(Topology topology, List<Address> hosts, List<Address> replicas) {
-        return new Roster(hosts, replicas, topology.getMemberCount(), topology.getSize());
+public record Roster(
+        List<Address> hosts,
+        List<Address> replicas,
+        List<Address> replicationAddresses,
+        int memberCount,
+        int listedAsnCount,
+        int standbyCount) {
+    static Roster of(Topology topology, List<HostSpec> hosts, List<Address> replicas) {
+        return new Roster(
+                hosts.stream().map(HostSpec::peerAddress).toList(),
+                replicas,
+                hosts.stream().map(HostSpec::replicationAddress).toList(),
+                topology.getMemberCount(),
+                topology.getSize(),
+                hosts.get(0).standbyCount());
+    }
+
+    /** Returns the name of each process by each address at which other processes reach it. */
+    public Map<Address, String> mapAllAddresses() {
+        Map<Address, String> names = mapProcessNames();
+        for (int index = 0; index < replicationAddresses.size(); index++) {
+            names.put(replicationAddresses.get(index), ProcessKind.HOST.formatName(index));
+        }
+        return names;
     }
 
     /** Returns the name of each process by its address: the hosts, then the replicas. */

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Deployment(
         int version, int networkCount, long seed, Roster roster, Map<String, List<String>> processNames) {
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
     private static final String FILE_NAME = "deployment.json";
 
     /** What {@link #create} writes. Not thread-safe. */
@@ -42,6 +42,9 @@ public record Deployment(
 
         /** If no machine has the role {@code log}, this many of the first machines get it too. */
         public int replicaCount = 3;
+
+        /** The further hosts of each network, each on another machine. */
+        public int standbyCount;
 
         /** The address that every process binds; null binds its machine's listed address. */
         public @Nullable String listenHost;
@@ -58,7 +61,11 @@ public record Deployment(
         List<Machine> hosts = selectMachines(machines, ProcessKind.HOST);
         List<Machine> replicas = selectMachines(machines, ProcessKind.LOG);
         Topology topology = TopologyGenerator.generate(settings.networkCount, settings.seed);
-        Provisioner.checkCounts(topology, hosts.size(), replicas.isEmpty() ? settings.replicaCount : replicas.size());
+        Provisioner.checkCounts(
+                topology,
+                hosts.size(),
+                replicas.isEmpty() ? settings.replicaCount : replicas.size(),
+                settings.standbyCount);
         if (replicas.isEmpty()) {
             if (machines.size() < settings.replicaCount) {
                 throw new BadInputException(
@@ -68,7 +75,8 @@ public record Deployment(
         }
         createEmptyDirectory(directory);
 
-        Roster roster = new Provisioner(directory, topology, settings.listenHost, settings.hostConfigurer)
+        Roster roster = new Provisioner(
+                        directory, topology, settings.standbyCount, settings.listenHost, settings.hostConfigurer)
                 .provision(
                         hosts.stream().map(Machine::getHostAddresses).toList(),
                         replicas.stream().map(Machine::getReplicaAddress).toList());

@@ -15,13 +15,13 @@ import org.hopproof.lab.cluster.Provisioner.HostAddresses;
 import org.hopproof.net.Address;
 
 /**
- * One line of a machine list: {@code ADDRESS[:PORT] [host] [log]}. The machine uses four consecutive ports.
+ * One line of a machine list: {@code ADDRESS[:PORT] [host] [log]}. The machine uses five consecutive ports.
  *
  * @param id the first field as written, by which commands select the machine
  */
 public record Machine(String id, Address firstAddress, List<ProcessKind> kinds) {
     private static final int DEFAULT_FIRST_PORT = 8471;
-    private static final int PORT_COUNT = 4;
+    private static final int PORT_COUNT = 5;
     private static final int MAX_MACHINE_COUNT = 100_000;
 
     public static List<Machine> readList(Path file) throws IOException {
@@ -68,7 +68,7 @@ public record Machine(String id, Address firstAddress, List<ProcessKind> kinds) 
     }
 
     HostAddresses getHostAddresses() {
-        return new HostAddresses(getAddress(1), getAddress(2), getAddress(3));
+        return new HostAddresses(getAddress(1), getAddress(2), getAddress(3), getAddress(4));
     }
 
     private Address getAddress(int portOffset) {

@@ -59,12 +59,8 @@ public final class StoredLinkTokens implements LinkTokenSource {
     private Int2ObjectMap<NetworkTokens> readStore(String hostName) {
         Int2ObjectMap<NetworkTokens> networks = new Int2ObjectOpenHashMap<>();
         try (NodeStore store = NodeStore.open(lab.getDataDirectory(hostName))) {
-            Int2ObjectMap<Policy> latestPolicies = new Int2ObjectOpenHashMap<>();
-            store.loadCommitments()
-                    .forEach(
-                            commitment -> latestPolicies.put(commitment.policy().asn(), commitment.policy()));
             for (StoredNetwork network : store.loadNetworks()) {
-                Policy policy = latestPolicies.getOrDefault(network.asn(), network.initialPolicy());
+                Policy policy = network.findLatestPolicy();
                 if (policy != null) {
                     networks.put(network.asn(), createTokens(network, policy));
                 }

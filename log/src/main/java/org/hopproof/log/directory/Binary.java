@@ -99,14 +99,14 @@ public final class Binary {
         return elements;
     }
 
-    static <T> void writeOptional(ByteBuf output, @Nullable T value, BiConsumer<T, ByteBuf> writer) {
+    public static <T> void writeOptional(ByteBuf output, @Nullable T value, BiConsumer<T, ByteBuf> writer) {
         output.writeBoolean(value != null);
         if (value != null) {
             writer.accept(value, output);
         }
     }
 
-    static <T> @Nullable T readOptional(ByteBuf input, Function<ByteBuf, T> reader) {
+    public static <T> @Nullable T readOptional(ByteBuf input, Function<ByteBuf, T> reader) {
         return input.readBoolean() ? reader.apply(input) : null;
     }
 

@@ -12,7 +12,7 @@ public enum Method {
     READ_BLOCKS,
     /** The response is a {@link ReplicaStatus}. */
     STATUS,
-    // The remaining methods are for replicas only.
+    // These methods are for replicas only.
     /** A Raft message; the response is the receiver's vote token. */
     RAFT,
     /** Verified commands for the leader to replicate; the response is a list of outcomes. */
@@ -22,5 +22,10 @@ public enum Method {
     /** The incarnation of a recovering replica; the response is the receiver's term and log position. */
     PROBE,
     /** The response is the receiver's whole Raft state. */
-    READ_IMAGE
+    READ_IMAGE,
+    // The remaining methods are between the hosts of one network.
+    /** Copies of networks and of the sender's budget ledger. */
+    REPLICATE,
+    /** The response is every network that the two hosts share. */
+    READ_NETWORKS
 }

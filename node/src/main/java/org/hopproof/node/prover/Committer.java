@@ -1,37 +1,40 @@
 package org.hopproof.node.prover;
 
 import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toList;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.EnumMap;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.atomic.AtomicLong;
-import org.hopproof.core.path.Asn;
+import java.util.concurrent.TimeUnit;
 import org.hopproof.log.client.LogMirror;
+import org.hopproof.log.client.LogView;
 import org.hopproof.log.directory.Command;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.directory.Outcome;
 import org.hopproof.net.Clock;
+import org.hopproof.net.Fingerprint;
 import org.hopproof.node.prover.NetworkState.Change;
-import org.hopproof.node.prover.NetworkState.Round;
 import org.hopproof.node.prover.NetworkState.Step;
 import org.hopproof.node.store.NodeStore;
-import org.hopproof.node.store.StoredCommitment;
+import org.hopproof.node.store.SecretsRequest;
 import org.hopproof.node.store.StoredNetwork;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Executes the steps of all networks of a host in rounds: build trees in parallel, save them in one transaction, then
- * append their roots in one request. Confined to the group's thread; its methods block.
+ * Executes the steps of all networks of a host in rounds: it builds trees in parallel, saves them in one transaction,
+ * and appends in one request. Confined to the group's thread. Its methods block on the disk and the log, but never on
+ * another host, which may be waiting for this one.
  */
 final class Committer {
     private static final Logger LOGGER = LoggerFactory.getLogger(Committer.class);
@@ -39,58 +42,107 @@ final class Committer {
     /** Limit on the trees that one round builds, so that a first start publishes its progress. */
     private static final int MAX_BATCH_SIZE = 2048;
 
+    /** How often the timers of all networks are checked while the directory does not change. */
+    private static final long SCAN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private record Task(NetworkState network, Step step) {}
+
     private final Int2ObjectMap<NetworkState> networks = new Int2ObjectLinkedOpenHashMap<>();
+
+    /** The networks that the next round reconciles. */
+    private final Set<NetworkState> active = new LinkedHashSet<>();
+
     private final NodeStore store;
     private final LogMirror mirror;
     private final HostRecord host;
     private final Clock clock;
     private Directory directory;
     private KeyDirectory keyDirectory;
-    private final AtomicLong reloadCount = new AtomicLong();
-    private long dataVersion;
-    private boolean isIdle;
+    private long dataVersion = -1;
+    private long nextScanNanos;
+    private boolean isAddressConfirmed;
+    private volatile boolean isReplaced;
 
-    /** {@code dataVersion} is that of the store before the provers' networks were loaded. */
-    Committer(List<Prover> provers, NodeStore store, long dataVersion, LogMirror mirror, HostRecord host, Clock clock) {
+    Committer(List<Prover> provers, NodeStore store, LogMirror mirror, HostRecord host, Clock clock) {
         this.store = store;
-        this.dataVersion = dataVersion;
         this.mirror = mirror;
         this.host = host;
         this.clock = clock;
         provers.forEach(prover -> networks.put(prover.getAsn(), new NetworkState(prover)));
         directory = Directory.createEmpty(mirror.getClient().getFederation());
         keyDirectory = new KeyDirectory(directory, provers.size());
+        nextScanNanos = clock.getMonotonicNanos();
     }
 
-    void addRequest(PolicyRequest request) {
-        networks.get(request.asn()).addRequest(request);
-        isIdle = false;
+    void addRequest(ChangeRequest request) {
+        NetworkState network = networks.get(request.asn());
+        network.getRequests().add(request, clock.getMonotonicNanos());
+        active.add(network);
     }
 
     void failRequests(String cause) {
-        networks.values().forEach(network -> network.failRequests(cause));
+        networks.values().forEach(network -> network.getRequests().failAll(cause));
     }
 
-    /** Stops all provers while the log denies this host, which then cannot read the revocation or move behind that. */
-    boolean stopIfDenied() {
-        boolean isDenied = mirror.isDenied();
-        if (isDenied) {
-            networks.values().forEach(network -> network.stopAnswering(ProverStatus.State.ACCESS_DENIED));
-            isIdle = false;
+    /** May be called on any thread. */
+    void markReplaced() {
+        isReplaced = true;
+    }
+
+    /**
+     * Stops all provers if a copy of this host has started since, or while the log denies this host, which then cannot
+     * read the revocation or move behind that.
+     */
+    boolean stopIfExcluded() {
+        boolean isExcluded = isReplaced || mirror.isDenied();
+        if (isExcluded) {
+            ProverStatus.State state = isReplaced ? ProverStatus.State.MOVED : ProverStatus.State.ACCESS_DENIED;
+            networks.values().forEach(network -> network.stopAnswering(state));
+            active.addAll(networks.values());
         }
-        return isDenied;
+        return isExcluded;
     }
 
     /** Rebuilds the stored trees in parallel. The mirror must be synced. */
-    void rebuildTrees() throws IOException {
+    void rebuildTrees() {
+        buildTrees(networks.values(), startRound());
+    }
+
+    private static void buildTrees(Collection<NetworkState> owners, Round round) {
+        Thread thread = Thread.currentThread();
+        List.copyOf(owners).parallelStream()
+                .filter(network -> !thread.isInterrupted())
+                .forEach(network -> network.buildTrees(round));
+    }
+
+    /** Saves what the copies from another host add, and answers from them at once. */
+    void mergeCopies(Fingerprint sender, List<StoredNetwork> copies) throws IOException {
         Round round = startRound();
-        Map<Integer, List<StoredCommitment>> rows = store.loadCommitments().stream()
-                .collect(groupingBy(row -> row.policy().asn()));
-        Thread owner = Thread.currentThread();
-        List.copyOf(networks.values()).parallelStream()
-                .filter(network -> !owner.isInterrupted())
-                .forEach(network -> network.rebuildTrees(
-                        rows.getOrDefault(network.getProver().getAsn(), List.of()), round));
+        Map<NetworkState, StoredNetwork> changed = new LinkedHashMap<>();
+        for (StoredNetwork copy : copies) {
+            NetworkState network = networks.get(copy.asn());
+            if (network != null) {
+                StoredNetwork local = network.getProver().getNetwork();
+                StoredNetwork merged = network.mergeCopy(local, copy, sender, round);
+                if (!merged.equals(local)) {
+                    changed.put(network, merged);
+                }
+            }
+        }
+        saveNetworks(changed);
+        changed.keySet().forEach(network -> network.getProver().copyToPartnersExcept(sender));
+        buildTrees(changed.keySet(), round);
+        active.addAll(changed.keySet());
+        if (!stopIfExcluded()) {
+            reconcileNetworks(round);
+        }
+    }
+
+    private void saveNetworks(Map<NetworkState, StoredNetwork> rows) throws IOException {
+        if (!rows.isEmpty()) {
+            store.saveNetworks(List.copyOf(rows.values()));
+            rows.forEach(NetworkState::setSaved);
+        }
     }
 
     /**
@@ -99,76 +151,100 @@ final class Committer {
      */
     boolean runRound() throws IOException, InterruptedException {
         Round round = startRound();
-        // Read after the directory: keys are stored before they are appended, so the store is never the older of the
-        // two.
-        if (store.readDataVersion() != dataVersion) {
-            reloadNetworks();
-        }
-        if (stopIfDenied() || isIdle) {
+        loadStoreRequests();
+        if (stopIfExcluded()) {
             return false;
         }
-        Map<Step, List<NetworkState>> steps = networks.values().stream()
-                .collect(groupingBy(network -> network.reconcile(round), () -> new EnumMap<>(Step.class), toList()));
-        steps.remove(Step.NONE);
-        isIdle = steps.isEmpty();
-        steps.remove(Step.WAIT);
-
-        List<Command> commands = new ArrayList<>();
-        for (Step step : List.of(Step.BIND_HOST, Step.ROTATE_KEYS, Step.APPEND_ROOT)) {
-            commands.addAll(signCommands(steps.getOrDefault(step, List.of()), step, round));
-        }
+        List<Task> tasks = reconcileNetworks(round);
+        List<Command> commands = new ArrayList<>(signCommands(tasks, round));
         try {
+            savePromotedSecrets();
+            List<NetworkState> changed = saveChanges(tasks, round);
             commands.addAll(signCommands(
-                    saveChanges(steps.getOrDefault(Step.PREPARE_CHANGE, List.of()), round), Step.APPEND_ROOT, round));
-            finishOperations(
-                    steps.getOrDefault(Step.FINISH_MOVE, List.of()),
-                    steps.getOrDefault(Step.FINISH_ROTATION, List.of()));
+                    changed.stream()
+                            .map(network -> new Task(network, network.reconcile(round, isAddressConfirmed)))
+                            .toList(),
+                    round));
+            finishMoves(tasks);
         } finally {
             // A full disk must not hold back roots that are already saved.
             appendCommands(commands);
         }
-        return !steps.isEmpty();
+        return !tasks.isEmpty();
     }
 
     private Round startRound() {
-        Directory newest = mirror.getView().directory();
+        LogView view = mirror.getView();
+        Directory newest = view.directory();
+        long nowNanos = clock.getMonotonicNanos();
         if (!newest.sharesNetworks(directory)) {
             keyDirectory = keyDirectory.update(newest);
-            isIdle = false;
+            nextScanNanos = nowNanos;
+        }
+        if (nowNanos - nextScanNanos >= 0) {
+            nextScanNanos = nowNanos + SCAN_INTERVAL_NANOS;
+            active.addAll(networks.values());
         }
         directory = newest;
-        return new Round(directory, keyDirectory, host, clock.getMonotonicNanos());
-    }
-
-    private void reloadNetworks() throws IOException {
-        long version = store.readDataVersion();
-        for (StoredNetwork stored : store.loadNetworks()) {
-            NetworkState network = networks.get(stored.asn());
-            if (network != null) {
-                network.getProver().setNetwork(stored);
-            }
+        // The address is announced once per start, so another one after that is of a copy with this host's key.
+        int hostIndex = directory.findHostIndex(host.fingerprint());
+        boolean isOwnAddress = hostIndex >= 0 && Objects.equals(directory.findHostAddress(hostIndex), host.address());
+        if (isAddressConfirmed && !isOwnAddress) {
+            isReplaced = true;
         }
-        dataVersion = version;
-        reloadCount.incrementAndGet();
-        isIdle = false;
+        isAddressConfirmed |= isOwnAddress;
+        return new Round(directory, keyDirectory, host, view.syncSendMonotonicNanos(), nowNanos, clock.getWallMillis());
     }
 
-    /** Returns how often the provers' networks have been reloaded from the store. May be called on any thread. */
-    long getReloadCount() {
-        return reloadCount.get();
+    private void loadStoreRequests() throws IOException {
+        long version = store.readDataVersion();
+        if (version != dataVersion) {
+            Map<Integer, List<SecretsRequest.Queued>> requests =
+                    store.loadRequests().stream().collect(groupingBy(SecretsRequest.Queued::asn));
+            Set<Integer> moves = store.loadMoveRequests();
+            networks.forEach((asn, network) ->
+                    network.setStoreRequests(requests.getOrDefault(asn, List.of()), moves.contains(asn)));
+            active.addAll(networks.values());
+            dataVersion = version;
+        }
     }
 
-    /** Returns the networks that now have a root to append. */
-    private List<NetworkState> saveChanges(List<NetworkState> candidates, Round round) throws IOException {
-        List<Change> changes = candidates.subList(0, Math.min(candidates.size(), MAX_BATCH_SIZE)).parallelStream()
-                .map(network -> network.prepareChange(round))
+    /** Returns the steps that can be executed now. */
+    private List<Task> reconcileNetworks(Round round) {
+        List<Task> tasks = new ArrayList<>();
+        active.removeIf(network -> {
+            Step step = network.reconcile(round, isAddressConfirmed);
+            if (step != Step.NONE && step != Step.WAIT) {
+                tasks.add(new Task(network, step));
+            }
+            return step == Step.NONE && !network.isUnsaved();
+        });
+        return tasks;
+    }
+
+    private void savePromotedSecrets() throws IOException {
+        Map<NetworkState, StoredNetwork> rows = new LinkedHashMap<>();
+        active.stream()
+                .filter(NetworkState::isUnsaved)
+                .forEach(network -> rows.put(network, network.getProver().getNetwork()));
+        saveNetworks(rows);
+    }
+
+    /** Returns the networks that have changed. */
+    private List<NetworkState> saveChanges(List<Task> tasks, Round round) throws IOException {
+        List<Change> changes = tasks.stream()
+                .filter(task -> task.step().compareTo(Step.SERVE_REQUEST) >= 0)
+                .limit(MAX_BATCH_SIZE)
+                .toList()
+                .parallelStream()
+                .map(task -> task.network().prepareChange(task.step(), round))
                 .filter(Objects::nonNull)
                 .toList();
         if (changes.isEmpty()) {
             return List.of();
         }
         try {
-            store.saveCommitments(changes.stream().map(Change::row).toList());
+            store.saveNetworks(changes.stream().map(Change::network).toList());
         } catch (IOException e) {
             for (Change change : changes) {
                 if (change.request() != null) {
@@ -181,33 +257,27 @@ final class Committer {
             }
             throw e;
         }
-        changes.forEach(change -> change.owner().applyChange(change, round.directory()));
-        return changes.stream()
-                .filter(change -> change.tree() != null)
-                .map(Change::owner)
-                .toList();
+        changes.forEach(change -> change.owner().applyChange(change, round));
+        return changes.stream().map(Change::owner).toList();
     }
 
-    private void finishOperations(List<NetworkState> moved, List<NetworkState> rotated) throws IOException {
+    private void finishMoves(List<Task> tasks) throws IOException {
+        List<NetworkState> moved = tasks.stream()
+                .filter(task -> task.step() == Step.FINISH_MOVE)
+                .map(Task::network)
+                .toList();
         if (!moved.isEmpty()) {
             store.setMoveRequested(
                     moved.stream().map(network -> network.getProver().getAsn()).toList(), false);
+            moved.forEach(NetworkState::finishMove);
             LOGGER.info("{} networks moved to this host", moved.size());
-        }
-        for (NetworkState network : rotated) {
-            store.finishKeyRotation(network.getProver().getAsn());
-            LOGGER.info(
-                    "{} finished its key rotation; make a new backup",
-                    Asn.format(network.getProver().getAsn()));
-        }
-        if (!moved.isEmpty() || !rotated.isEmpty()) {
-            reloadNetworks();
         }
     }
 
-    private static List<Command> signCommands(List<NetworkState> signers, Step step, Round round) {
-        return signers.parallelStream()
-                .map(network -> network.createCommand(step, round))
+    private static List<Command> signCommands(List<Task> tasks, Round round) {
+        return tasks.parallelStream()
+                .map(task -> task.network().createCommand(task.step(), round))
+                .filter(Objects::nonNull)
                 .toList();
     }
 

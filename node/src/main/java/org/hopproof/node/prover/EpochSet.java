@@ -38,9 +38,15 @@ final class EpochSet {
         return !superseded.isEmpty();
     }
 
-    /** Adds a tree that is on disk. There must be no pending tree. */
-    void setPending(CommittedPolicy committed) {
+    /** Sets the tree that is on disk and not yet in the log; null if a takeover has voided it. */
+    void setPending(@Nullable CommittedPolicy committed) {
         pending = committed;
+        collectAll();
+    }
+
+    /** Sets the tree whose root the log holds. There must be no current tree. */
+    void setCurrent(CommittedPolicy committed) {
+        current = committed;
         collectAll();
     }
 

@@ -1,11 +1,8 @@
 package org.hopproof.node.prover;
 
-import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.commitment.Leaves;
 import org.hopproof.core.crypto.Secrets;
@@ -14,20 +11,23 @@ import org.hopproof.core.policy.Policy;
 import org.hopproof.log.directory.Command;
 import org.hopproof.log.directory.Commands;
 import org.hopproof.log.directory.Directory;
-import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.directory.NetworkKeys;
+import org.hopproof.net.Fingerprint;
 import org.hopproof.node.prover.ProverStatus.State;
+import org.hopproof.node.store.NetworkSecrets;
+import org.hopproof.node.store.SecretsRequest;
 import org.hopproof.node.store.StoredCommitment;
 import org.hopproof.node.store.StoredNetwork;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The commit state machine of one network. It compares the store with the directory and names the next step, which
- * the {@link Committer} executes in a batch. One thread uses it at a time.
+ * The state machine of one network on one host. It compares the store with the directory and names the next step,
+ * which the {@link Committer} executes in a batch. One thread uses it at a time.
  *
- * <p>A tree becomes current only when the directory shows its root, whatever an append returned. A pending tree is
- * appended again until the directory holds its epoch, and no other change starts before that. So a timeout, a lost
- * reply and a restart are all resolved by the same code.
+ * <p>A change of the tree or of the secrets is saved as pending, copied to the other hosts, and then appended. It
+ * becomes current only when the directory shows it, whatever an append returned. The committer appends it again until
+ * the directory shows it or a takeover, and starts no other change before that. So a timeout, a lost reply, a restart
+ * and a takeover are all resolved by the same code.
  */
 final class NetworkState {
     /**
@@ -38,291 +38,385 @@ final class NetworkState {
 
     enum Step {
         NONE,
-        /** Nothing to do until a timer expires. */
+        /** Nothing to do until a timer expires or another host replies. */
         WAIT,
-        BIND_HOST,
-        FINISH_MOVE,
+        /** Replaces all hosts with this one. */
+        MOVE_NETWORK,
+        /** Binds this host, or announces its address. */
+        ADD_HOST,
+        REMOVE_STANDBY,
+        TAKE_OVER,
         ROTATE_KEYS,
-        FINISH_ROTATION,
-        PREPARE_CHANGE,
-        APPEND_ROOT
+        APPEND_CHANGE,
+        FINISH_MOVE,
+        // Each of the remaining steps prepares a change.
+        SERVE_REQUEST,
+        /** Commits the initial policy, or the current one again. */
+        COMMIT_POLICY,
+        APPLY_QUEUED_REQUEST,
+        DROP_HOSTS,
+        FINISH_ROTATION
     }
-
-    /** What all networks of a host see in one round. */
-    record Round(Directory directory, KeyDirectory keyDirectory, HostRecord host, long nowNanos) {}
 
     /** A change that is not on disk yet. {@code tree} is null if the epoch stays. */
     record Change(
             NetworkState owner,
-            StoredCommitment row,
+            StoredNetwork network,
             @Nullable CommittedPolicy tree,
-            @Nullable PolicyRequest request) {}
+            @Nullable ChangeRequest request) {}
 
     private final Prover prover;
-    private final EpochSet epochs = new EpochSet();
-    private final ArrayDeque<PolicyRequest> requests = new ArrayDeque<>(0);
-    private @Nullable PolicyRequest pendingRequest;
+    private final NetworkTrees trees;
+    private final RequestQueue requests;
+    private final RecommitTimer recommitTimer = new RecommitTimer();
+    private List<SecretsRequest.Queued> queuedRequests = List.of();
+    private boolean isMoveRequested;
+    private boolean isTakeoverNeeded;
+    private boolean isUnsaved;
+    private @Nullable Long pendingSinceNanos;
     private @Nullable Long rotationSeenNanos;
     private int epochAtRotation;
-    private boolean isAddressConfirmed;
 
     NetworkState(Prover prover) {
         this.prover = prover;
+        trees = new NetworkTrees(prover);
+        requests = new RequestQueue(prover);
     }
 
     Prover getProver() {
         return prover;
     }
 
-    void addRequest(PolicyRequest request) {
-        requests.removeIf(queued -> queued.result().isDone());
-        requests.add(request);
+    RequestQueue getRequests() {
+        return requests;
     }
 
-    /** Rebuilds the stored tree whose root the log holds, and the one that follows it. {@code rows} ascend by epoch. */
-    void rebuildTrees(List<StoredCommitment> rows, Round round) {
-        Directory directory = round.directory();
-        int index = directory.findIndex(prover.getAsn());
-        NetworkKeys keys = index < 0 ? null : prover.getNetwork().findKeys(directory.getSigningKey(index));
-        for (StoredCommitment row : rows) {
-            if (keys == null
-                    || row.leafCount() < 1
-                    || row.leafCount() > directory.getSize()
-                    || row.seed().length != Leaves.SEED_LENGTH) {
-                continue;
-            }
-            int lastEpoch = directory.getLastEpoch(index);
-            if (row.epoch() == lastEpoch + 1 || Arrays.equals(row.root(), directory.getRoot(index))) {
-                CommittedPolicy tree = new CommittedPolicy(
-                        row.policy(),
-                        row.epoch(),
-                        row.leafCount(),
-                        row.seed(),
-                        round.keyDirectory(),
-                        keys,
-                        epochs.getCurrent());
-                if (tree.hasRoot(row.root())) {
-                    prover.getBudget().setPolicy(row.policy());
-                    epochs.setPending(tree);
-                    epochs.followLog(lastEpoch, directory.getRoot(index), round.nowNanos());
-                }
-            }
+    /** Sets what commands have left in the store. */
+    void setStoreRequests(List<SecretsRequest.Queued> queued, boolean isMove) {
+        queuedRequests = queued;
+        isMoveRequested = isMove;
+    }
+
+    void finishMove() {
+        isMoveRequested = false;
+    }
+
+    /** Returns whether the log has made secrets current that the store still holds as pending. */
+    boolean isUnsaved() {
+        return isUnsaved;
+    }
+
+    /** Adopts {@code network}, which is on disk. */
+    void setSaved(StoredNetwork network) {
+        prover.setNetwork(network);
+        isUnsaved = false;
+    }
+
+    /** Builds the trees of the stored commitments that the log holds or may still accept. */
+    void buildTrees(Round round) {
+        LoggedNetwork logged = LoggedNetwork.find(round.directory(), prover.getAsn());
+        if (logged != null) {
+            promoteSecrets(logged);
+            trees.buildMissing(logged, round);
         }
+    }
+
+    /** Returns the stored network merged with another host's copy; an equal object if that adds nothing. */
+    StoredNetwork mergeCopy(StoredNetwork local, StoredNetwork copy, Fingerprint sender, Round round) {
+        LoggedNetwork logged = LoggedNetwork.find(round.directory(), prover.getAsn());
+        if (logged == null || (!logged.isHostedBy(sender) && local.secrets().findHostPosition(sender) < 0)) {
+            return local;
+        }
+        return logged.mergeCopy(local, copy, isCommitter(logged, round), trees.hasRoot(logged.getRoot()));
+    }
+
+    private void promoteSecrets(LoggedNetwork logged) {
+        StoredNetwork promoted = logged.promoteSecrets(prover.getNetwork());
+        if (!promoted.equals(prover.getNetwork())) {
+            prover.setNetwork(promoted);
+            isUnsaved = true;
+        }
+    }
+
+    private static boolean isCommitter(LoggedNetwork logged, Round round) {
+        return round.getFingerprint().equals(logged.findCommitter());
     }
 
     /** Publishes what the prover may answer under the round's directory, and returns the next step. */
-    Step reconcile(Round round) {
-        Directory directory = round.directory();
-        StoredNetwork network = prover.getNetwork();
-        int index = directory.findIndex(network.asn());
-        if (index < 0 || !directory.isMember(index)) {
+    Step reconcile(Round round, boolean isAddressConfirmed) {
+        LoggedNetwork logged = LoggedNetwork.find(round.directory(), prover.getAsn());
+        if (logged == null) {
             return stopAnswering(State.NOT_ADMITTED);
         }
-        NetworkKeys keys = network.findKeys(directory.getSigningKey(index));
+        promoteSecrets(logged);
+        StoredNetwork network = prover.getNetwork();
+        NetworkKeys keys = logged.findKeys(network);
+        boolean isOutdated = logged.isOutdated(network);
+        boolean isHosted = logged.isHostedBy(round.getFingerprint());
+        prover.applyLog(logged.findCommitter(), isOutdated);
+        if (isOutdated && (keys == null || findQueuedRequest(true) == null)) {
+            return stopAnswering(describeOutdated(keys != null, isHosted || isMoveRequested));
+        }
         if (keys == null) {
             return stopAnswering(State.KEYS_LOST);
         }
-        int hostIndex = directory.getHostIndex(index);
-        if (hostIndex < 0
-                || !directory
-                        .getHost(hostIndex)
-                        .fingerprint()
-                        .equals(round.host().fingerprint())) {
-            if (hostIndex >= 0 && !network.isMoveRequested()) {
-                return stopAnswering(State.MOVED);
-            }
-            prover.publish(ProverStatus.of(State.STARTING, 0), null, List.of());
-            return Step.BIND_HOST;
+        if (!isHosted) {
+            return selectBinding(logged, round);
         }
-        epochs.followLog(directory.getLastEpoch(index), directory.getRoot(index), round.nowNanos());
-        epochs.getAll().forEach(tree -> tree.refreshKeys(round.keyDirectory(), keys));
-        publishTrees(directory, index);
-        resolvePendingRequest();
-
-        // The address is announced once per start, so that two copies of one host key do not keep replacing it.
-        isAddressConfirmed |= directory.getHost(hostIndex).equals(round.host());
+        if (isOutdated) {
+            stopAnswering(State.SECRETS_OUTDATED);
+        } else {
+            trees.publish(logged, round, keys);
+        }
         if (!isAddressConfirmed) {
-            return Step.BIND_HOST;
+            return Step.ADD_HOST;
         }
-        return network.isMoveRequested() ? Step.FINISH_MOVE : selectStep(round, index, keys);
+        return selectStep(logged, round, keys);
     }
 
-    private Step selectStep(Round round, int index, NetworkKeys keys) {
-        if (epochs.getPending() != null) {
-            return Step.APPEND_ROOT;
+    private State describeOutdated(boolean hasKeys, boolean isHosted) {
+        if (isHosted && prover.hasPartners()) {
+            return State.CATCHING_UP;
         }
-        NetworkKeys nextKeys = prover.getNetwork().nextKeys();
-        if (nextKeys != keys) {
-            rotationSeenNanos = null;
-            if (nextKeys != null) {
-                return Step.ROTATE_KEYS;
+        if (!hasKeys) {
+            return State.KEYS_LOST;
+        }
+        return isHosted ? State.SECRETS_OUTDATED : State.MOVED;
+    }
+
+    private Step selectBinding(LoggedNetwork logged, Round round) {
+        int position = prover.getNetwork().secrets().findHostPosition(round.getFingerprint());
+        boolean hasCommitter = logged.findCommitter() != null;
+        if (hasCommitter && position < 0 && !isMoveRequested) {
+            return stopAnswering(State.MOVED);
+        }
+        prover.publish(ProverStatus.of(State.STARTING, 0), null, List.of());
+        if (isMoveRequested) {
+            return Step.MOVE_NETWORK;
+        }
+        // The first host to bind becomes the committer, so the standbys wait for it.
+        return (hasCommitter ? logged.hasEmptySlot() : position <= 0) ? Step.ADD_HOST : Step.NONE;
+    }
+
+    private Step selectStep(LoggedNetwork logged, Round round, NetworkKeys keys) {
+        StoredNetwork network = prover.getNetwork();
+        boolean isCommitter = isCommitter(logged, round);
+        boolean isPending = logged.hasPendingChange(network);
+        pendingSinceNanos = isPending ? Objects.requireNonNullElse(pendingSinceNanos, round.nowNanos()) : null;
+        if (requests.resolveActive(logged, round)) {
+            return Step.WAIT;
+        }
+        if (pendingSinceNanos != null) {
+            long elapsedNanos = round.nowNanos() - pendingSinceNanos;
+            if (isCommitter) {
+                return prover.isWaitingForCopies(elapsedNanos) ? Step.WAIT : Step.APPEND_CHANGE;
             }
-        } else if (rotationSeenNanos == null || round.nowNanos() - rotationSeenNanos < KEY_PROPAGATION_NANOS) {
+            if (prover.isWaitingForCommitter(elapsedNanos)) {
+                return requests.isEmpty() && queuedRequests.isEmpty() ? Step.NONE : Step.WAIT;
+            }
+        }
+        isTakeoverNeeded &= !isCommitter && !requests.isEmpty();
+        boolean isOutdated = logged.isOutdated(network);
+        if (findQueuedRequest(isOutdated) != null) {
+            return isCommitter ? Step.APPLY_QUEUED_REQUEST : Step.TAKE_OVER;
+        }
+        Step step = isCommitter ? selectMaintenance(logged, round, keys) : Step.NONE;
+        if (step != Step.NONE && step != Step.WAIT) {
+            return step;
+        }
+        if (!requests.isEmpty()) {
+            if (requests.needsNewerSync(round)) {
+                return Step.WAIT;
+            }
+            return isTakeoverNeeded ? Step.TAKE_OVER : Step.SERVE_REQUEST;
+        }
+        if (recommitTimer.isDue(trees.getCurrent(), round, isCommitter)) {
+            return isCommitter ? Step.COMMIT_POLICY : Step.TAKE_OVER;
+        }
+        if (isMoveRequested) {
+            return Step.FINISH_MOVE;
+        }
+        return step;
+    }
+
+    /** Returns the committer's next step that no operator waits for. */
+    private Step selectMaintenance(LoggedNetwork logged, Round round, NetworkKeys keys) {
+        NetworkSecrets secrets = prover.getNetwork().secrets();
+        if (!secrets.hosts().isEmpty() && secrets.findHostPosition(round.getFingerprint()) < 0) {
+            return Step.DROP_HOSTS;
+        }
+        if (logged.findRemovedStandby(secrets) != null) {
+            return Step.REMOVE_STANDBY;
+        }
+        if (prover.getStatus().state() == State.STARTING && requests.isEmpty()) {
+            return Step.COMMIT_POLICY;
+        }
+        if (secrets.nextKeys() != keys) {
+            rotationSeenNanos = null;
+            return secrets.nextKeys() == null ? Step.NONE : Step.ROTATE_KEYS;
+        }
+        if (rotationSeenNanos == null || round.nowNanos() - rotationSeenNanos < KEY_PROPAGATION_NANOS) {
             rotationSeenNanos = Objects.requireNonNullElse(rotationSeenNanos, round.nowNanos());
-            epochAtRotation = round.directory().getLastEpoch(index);
-        } else {
-            CommittedPolicy current = epochs.getCurrent();
-            return current != null && current.getEpoch() <= epochAtRotation
-                    ? Step.PREPARE_CHANGE
-                    : Step.FINISH_ROTATION;
+            epochAtRotation = logged.getLastEpoch();
+            return Step.WAIT;
         }
-        if (!requests.isEmpty() || prover.getStatus().state() == State.STARTING) {
-            return Step.PREPARE_CHANGE;
-        }
-        return epochs.hasSuperseded() || nextKeys != null ? Step.WAIT : Step.NONE;
+        CommittedPolicy current = trees.getCurrent();
+        return current != null && current.getEpoch() <= epochAtRotation ? Step.COMMIT_POLICY : Step.FINISH_ROTATION;
     }
 
-    private void publishTrees(Directory directory, int index) {
-        CommittedPolicy current = epochs.getCurrent();
-        Policy initialPolicy = prover.getNetwork().initialPolicy();
-        State state;
-        if (current != null) {
-            state = State.READY;
-        } else if (epochs.getPending() != null) {
-            state = State.STARTING;
-        } else if (directory.getEpoch(index) > 0) {
-            state = State.COMMITMENT_LOST;
-        } else if (initialPolicy == null || directory.getLastEpoch(index) > 0) {
-            state = State.NO_POLICY;
-        } else {
-            state = findUnlisted(initialPolicy, directory).length == 0 ? State.STARTING : State.INITIAL_POLICY_REJECTED;
+    private SecretsRequest.@Nullable Queued findQueuedRequest(boolean isOutdated) {
+        for (SecretsRequest.Queued queued : queuedRequests) {
+            if (!queued.isIncludedIn(prover.getNetwork().secrets())
+                    && (!isOutdated || queued.request().kind() == SecretsRequest.Kind.REVOKE_ALL)) {
+                return queued;
+            }
         }
-        prover.publish(ProverStatus.of(state, current == null ? 0 : current.getEpoch()), current, epochs.getAll());
-    }
-
-    private void resolvePendingRequest() {
-        if (pendingRequest == null || epochs.getPending() != null) {
-            return;
-        }
-        CommittedPolicy current = epochs.getCurrent();
-        if (current != null) {
-            pendingRequest.result().complete(current.getEpoch());
-        } else {
-            pendingRequest.result().completeExceptionally(prover.createUnavailable());
-        }
-        pendingRequest = null;
+        return null;
     }
 
     Step stopAnswering(State state) {
         ProverStatus status = ProverStatus.of(state, 0);
         prover.publish(status, null, List.of());
-        failRequests(status.describeCause());
+        requests.failAll(status.describeCause());
         return Step.NONE;
     }
 
-    void failRequests(String cause) {
-        if (pendingRequest != null) {
-            pendingRequest.result().completeExceptionally(prover.createIndeterminate(cause));
-            pendingRequest = null;
-        }
-        requests.forEach(request -> request.result().completeExceptionally(prover.createFailure(cause)));
-        requests.clear();
+    /** Returns the change of {@code step}, or null if the step makes none or is complete without a write. */
+    @Nullable
+    Change prepareChange(Step step, Round round) {
+        LoggedNetwork logged = getLogged(round);
+        NetworkSecrets secrets = prover.getNetwork().secrets();
+        return switch (step) {
+            case SERVE_REQUEST -> prepareRequest(logged, round);
+            case COMMIT_POLICY -> {
+                CommittedPolicy current = trees.getCurrent();
+                Policy policy =
+                        current != null ? current.policy() : prover.getNetwork().initialPolicy();
+                yield prepareTree(prover.getNetwork(), Objects.requireNonNull(policy), round, null);
+            }
+            case APPLY_QUEUED_REQUEST -> {
+                var queued = Objects.requireNonNull(findQueuedRequest(logged.isOutdated(prover.getNetwork())));
+                yield prepareSecrets(queued.request().applyTo(secrets), queued.timeMillis(), logged, null);
+            }
+            case DROP_HOSTS -> prepareSecrets(secrets.withHosts(List.of()), 0, logged, null);
+            case FINISH_ROTATION ->
+                prepareSecrets(secrets.withKeys(Objects.requireNonNull(secrets.nextKeys()), null), 0, logged, null);
+            default -> null;
+        };
     }
 
-    /**
-     * Prepares the oldest request. Without one, it prepares the initial policy or the epoch after a key rotation.
-     * Returns null if the request is complete without a write.
-     */
-    @Nullable
-    Change prepareChange(Round round) {
-        PolicyRequest request = requests.poll();
-        CommittedPolicy current = epochs.getCurrent();
+    private @Nullable Change prepareRequest(LoggedNetwork logged, Round round) {
+        ChangeRequest request = requests.peek();
         if (request == null) {
-            Policy policy =
-                    current != null ? current.policy() : prover.getNetwork().initialPolicy();
-            return buildChange(Objects.requireNonNull(policy), round, null);
-        }
-        if (request.result().isDone()) {
             return null;
         }
         try {
-            Policy policy = request.policy().get();
-            checkPolicy(policy, round.directory());
-            if (current == null || !current.policy().hasSameCommittedLists(policy)) {
-                return buildChange(policy, round, request);
+            StoredNetwork network = prover.getNetwork();
+            if (request instanceof ChangeRequest.OfPolicy change) {
+                return preparePolicy(change.policy().get(), logged, round, request);
             }
-            return new Change(this, current.toStored().withPolicy(policy), null, request);
+            isTakeoverNeeded = !isCommitter(logged, round);
+            return isTakeoverNeeded
+                    ? null
+                    : prepareSecrets(
+                            ((ChangeRequest.OfSecrets) request).update().apply(network.secrets()), 0, logged, request);
         } catch (RuntimeException e) {
             request.result().completeExceptionally(e);
             return null;
         }
     }
 
-    private Change buildChange(Policy policy, Round round, @Nullable PolicyRequest request) {
-        Directory directory = round.directory();
-        CommittedPolicy tree = new CommittedPolicy(
-                policy,
-                directory.getLastEpoch(directory.findIndex(policy.asn())) + 1,
-                directory.getSize(),
-                Secrets.generateBytes(Leaves.SEED_LENGTH),
-                round.keyDirectory(),
-                getKeys(directory),
-                epochs.getCurrent());
-        return new Change(this, tree.toStored(), tree, request);
-    }
-
-    private void checkPolicy(Policy policy, Directory directory) {
+    /** A change of customers alone needs no takeover, which the log would show. */
+    private @Nullable Change preparePolicy(Policy policy, LoggedNetwork logged, Round round, ChangeRequest request) {
         if (policy.asn() != prover.getAsn()) {
             throw new BadInputException(
                     "the policy is for " + Asn.format(policy.asn()) + ", not " + Asn.format(prover.getAsn()));
         }
-        checkListed(policy, directory);
-    }
-
-    static void checkListed(Policy policy, Directory directory) {
-        int[] unlisted = findUnlisted(policy, directory);
-        if (unlisted.length > 0) {
-            throw new BadInputException(
-                    "the policy names " + Asn.format(unlisted[0])
-                            + (unlisted.length > 1 ? " and " + (unlisted.length - 1) + " more" : "")
-                            + ", which the directory does not list; ask the federation operator to list a range of ASNs that includes it");
+        StoredNetwork network = prover.getNetwork();
+        CommittedPolicy current = trees.getCurrent();
+        StoredNetwork edited = network.withCustomerEdits(network.customerEdits()
+                .recordChange(current == null ? policy : current.policy(), policy.customers(), round.wallMillis()));
+        if (current != null && current.policy().hasSameCommittedLists(policy)) {
+            return new Change(this, edited, null, request);
         }
+        isTakeoverNeeded = !isCommitter(logged, round);
+        return isTakeoverNeeded ? null : prepareTree(edited, policy, round, request);
     }
 
-    private static int[] findUnlisted(Policy policy, Directory directory) {
-        return IntStream.of(policy.getNeighbors())
-                .filter(asn -> directory.findIndex(asn) < 0)
-                .toArray();
+    private Change prepareTree(StoredNetwork network, Policy policy, Round round, @Nullable ChangeRequest request) {
+        LoggedNetwork logged = getLogged(round);
+        CommittedPolicy tree = trees.buildTree(
+                policy,
+                logged.getLastEpoch() + 1,
+                round.directory().getSize(),
+                Secrets.generateBytes(Leaves.SEED_LENGTH),
+                round,
+                Objects.requireNonNull(logged.findKeys(network)));
+        return new Change(this, logged.replacePending(network, tree.toStored(), null), tree, request);
     }
 
-    /** Applies a change that is now on disk. A new tree becomes answerable here, before its root is appended. */
-    void applyChange(Change change, Directory directory) {
-        prover.getBudget().setPolicy(change.row().policy());
+    private Change prepareSecrets(
+            NetworkSecrets secrets, long requestMillis, LoggedNetwork logged, @Nullable ChangeRequest request) {
+        NetworkSecrets.Version version = secrets.version().createSuccessor(logged.getSequence(), requestMillis);
+        return new Change(
+                this, logged.replacePending(prover.getNetwork(), null, secrets.withVersion(version)), null, request);
+    }
+
+    /** Applies a change that is now on disk. A new tree is answerable before its root is appended. */
+    void applyChange(Change change, Round round) {
+        setSaved(change.network());
+        prover.copyToPartners();
+        pendingSinceNanos = null;
         if (change.tree() != null) {
-            epochs.setPending(change.tree());
-        } else {
-            Objects.requireNonNull(epochs.getCurrent())
-                    .replaceCustomers(change.row().policy());
+            trees.setPending(change.tree());
+            recommitTimer.reset();
         }
-        pendingRequest = change.request();
-        publishTrees(directory, directory.findIndex(prover.getAsn()));
-        resolvePendingRequest();
+        if (change.request() != null) {
+            requests.activate(change.request(), change.tree(), round);
+        }
     }
 
-    /** Signs the command of {@code step}, which must be one that appends. */
+    /** Signs the command of {@code step}, or returns null if it has none. */
+    @Nullable
     Command createCommand(Step step, Round round) {
         Directory directory = round.directory();
-        int asn = prover.getAsn();
-        NetworkKeys keys = getKeys(directory);
+        LoggedNetwork logged = getLogged(round);
+        StoredNetwork network = prover.getNetwork();
+        NetworkKeys keys = Objects.requireNonNull(logged.findKeys(network));
+        int asn = network.asn();
         return switch (step) {
-            case BIND_HOST -> Commands.bindHost(directory, asn, keys, round.host());
+            case MOVE_NETWORK -> Commands.bindHost(directory, asn, keys, round.host());
+            case ADD_HOST ->
+                Commands.addHost(
+                        directory,
+                        asn,
+                        keys,
+                        round.getFingerprint(),
+                        round.host().address());
+            case REMOVE_STANDBY ->
+                Commands.removeStandby(
+                        directory, asn, keys, Objects.requireNonNull(logged.findRemovedStandby(network.secrets())));
+            case TAKE_OVER -> Commands.takeOver(directory, asn, keys, round.getFingerprint());
             case ROTATE_KEYS ->
                 Commands.rotateKeys(
                         directory,
                         asn,
                         keys,
-                        Objects.requireNonNull(prover.getNetwork().nextKeys()));
-            case APPEND_ROOT -> {
-                StoredCommitment row =
-                        Objects.requireNonNull(epochs.getPending()).toStored();
-                yield Commands.commit(directory, asn, keys, row.epoch(), row.leafCount(), row.root());
+                        Objects.requireNonNull(network.secrets().nextKeys()));
+            case APPEND_CHANGE -> {
+                StoredCommitment row = logged.findPendingRow(network);
+                if (row != null) {
+                    yield Commands.commit(directory, asn, keys, row.epoch(), row.leafCount(), row.root());
+                }
+                NetworkSecrets.Version version = Objects.requireNonNull(logged.findPendingSecrets(network))
+                        .version();
+                yield Commands.raiseSecuritySequence(directory, asn, keys, logged.getSequence(), version.sequence());
             }
-            default -> throw new IllegalArgumentException("step " + step + " appends no command");
+            default -> null;
         };
     }
 
-    private NetworkKeys getKeys(Directory directory) {
-        byte[] signingKey = directory.getSigningKey(directory.findIndex(prover.getAsn()));
-        return Objects.requireNonNull(prover.getNetwork().findKeys(signingKey));
+    private LoggedNetwork getLogged(Round round) {
+        return Objects.requireNonNull(LoggedNetwork.find(round.directory(), prover.getAsn()));
     }
 }

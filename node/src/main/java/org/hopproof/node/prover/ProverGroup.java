@@ -4,12 +4,10 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -18,24 +16,28 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.hopproof.core.path.Asn;
-import org.hopproof.core.policy.Policy;
 import org.hopproof.log.client.LogMirror;
 import org.hopproof.log.client.LogView;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.net.Clock;
-import org.hopproof.node.budget.Budget;
+import org.hopproof.net.Fingerprint;
 import org.hopproof.node.budget.BudgetGroup;
 import org.hopproof.node.budget.BudgetSettings;
 import org.hopproof.node.budget.BudgetSpec;
 import org.hopproof.node.budget.BudgetState;
 import org.hopproof.node.prover.ProverStatus.State;
+import org.hopproof.node.replication.Partner;
+import org.hopproof.node.replication.PartnerTable;
+import org.hopproof.node.replication.Replicator;
 import org.hopproof.node.store.DataDirectoryLock;
 import org.hopproof.node.store.NodeStore;
+import org.hopproof.node.store.StoredNetwork;
 import org.hopproof.node.transport.AnswerWriter;
 import org.hopproof.node.transport.Question;
 import org.hopproof.node.transport.QuestionHandler;
@@ -53,6 +55,8 @@ public final class ProverGroup implements QuestionHandler, Closeable {
     private static final long RETRY_DELAY_MILLIS = 200;
     private static final String STOPPED = "the node stopped";
 
+    private record Delivery(Fingerprint sender, List<StoredNetwork> copies, CompletableFuture<Void> result) {}
+
     private final Path dataDirectory;
     private final HostRecord host;
     private final BudgetSettings budgetSettings;
@@ -63,13 +67,18 @@ public final class ProverGroup implements QuestionHandler, Closeable {
     private final List<Prover> provers;
     private final Int2ObjectOpenHashMap<Prover> proverByAsn = new Int2ObjectOpenHashMap<>(16, 0.5f);
     private final Committer committer;
+    private final PartnerTable partnerTable;
+    private final AtomicLong credentialVersion = new AtomicLong();
+    private final Queue<Delivery> deliveries = new ConcurrentLinkedQueue<>();
     private final Responder responder = new Responder();
-    private final Queue<PolicyRequest> requests = new ConcurrentLinkedQueue<>();
+    private final Queue<ChangeRequest> requests = new ConcurrentLinkedQueue<>();
     private final Semaphore wakeups = new Semaphore(0);
     private final Consumer<LogView> syncListener = this::wakeCommitter;
     private final CompletableFuture<Void> ready = new CompletableFuture<>();
     private final Thread thread = new DefaultThreadFactory("committer", true).newThread(this::runCommitter);
     private volatile @Nullable BudgetGroup budgets;
+    private volatile @Nullable Replicator replicator;
+    private volatile boolean hasLoggedLedger;
     private volatile boolean isStopped;
     private Map<State, Integer> loggedCounts = Map.of();
 
@@ -87,12 +96,12 @@ public final class ProverGroup implements QuestionHandler, Closeable {
         this.budgetSettings = budgetSettings;
         this.mirror = mirror;
         this.clock = clock;
-        long dataVersion = store.readDataVersion();
+        partnerTable = new PartnerTable(host.fingerprint());
         provers = store.loadNetworks().stream()
-                .map(network -> new Prover(network, this::submitRequest))
+                .map(network -> new Prover(network, this::submitRequest, partnerTable, credentialVersion))
                 .toList();
         provers.forEach(prover -> proverByAsn.put(prover.getAsn(), prover));
-        committer = new Committer(provers, store, dataVersion, mirror, host, clock);
+        committer = new Committer(provers, store, mirror, host, clock);
         lock = DataDirectoryLock.acquire(dataDirectory);
     }
 
@@ -120,9 +129,25 @@ public final class ProverGroup implements QuestionHandler, Closeable {
         return provers;
     }
 
-    /** Raises the {@code BadInputException} that committing {@code policy} would, if it names an unlisted ASN. */
-    public void checkListed(Policy policy) {
-        NetworkState.checkListed(policy, mirror.getView().directory());
+    /** Connects to the other hosts of the networks, now and whenever a standby is added. Call it once. */
+    public void startReplication(Replicator.Settings settings) throws IOException {
+        replicator = new Replicator(settings, partnerTable, new LocalNetworks(), store, mirror);
+    }
+
+    /** Returns the other hosts of this host's networks. */
+    public List<Partner> getPartners() {
+        return partnerTable.getPartners();
+    }
+
+    /** Returns the number of networks with a change that another of their hosts has not confirmed. */
+    public int countUnreplicated() {
+        return (int) provers.stream().filter(prover -> !prover.hasAllCopies()).count();
+    }
+
+    /** Stops all provers for good, because another process has started with this host's key. */
+    public void markReplaced() {
+        committer.markReplaced();
+        wakeups.release();
     }
 
     public @Nullable Prover findProver(int asn) {
@@ -131,7 +156,7 @@ public final class ProverGroup implements QuestionHandler, Closeable {
 
     /** Returns a number that changes after any network's credential has been replaced, and rarely otherwise. */
     public long getCredentialVersion() {
-        return committer.getReloadCount();
+        return credentialVersion.get();
     }
 
     /** Returns the budgets, or null before the first log sync. */
@@ -139,9 +164,18 @@ public final class ProverGroup implements QuestionHandler, Closeable {
         return budgets;
     }
 
-    /** Completes when each prover is either ready or waiting for its operator. Fails if the store or ledger does. */
+    /** Completes when the group {@link #isSettled} for the first time. Fails if the store or ledger does. */
     public CompletableFuture<Void> whenReady() {
         return ready.copy();
+    }
+
+    /** Returns whether each prover is ready, or waits for its operator or for a host that is down. */
+    public boolean isSettled() {
+        return provers.stream().noneMatch(prover -> {
+                    State state = prover.getStatus().state();
+                    return state == State.STARTING || (state == State.CATCHING_UP && prover.hasLivePartner());
+                })
+                && getPartners().stream().allMatch(partner -> partner.isUp() || partner.isDown());
     }
 
     /** Returns the number of provers in each state that has any. */
@@ -154,7 +188,8 @@ public final class ProverGroup implements QuestionHandler, Closeable {
     @Override
     public void handleQuestion(Question question, AnswerWriter writer) {
         Prover prover = proverByAsn.get(question.prover);
-        if (prover == null) {
+        // Without the log, this host cannot know of a revocation, a move or a change of the secrets.
+        if (prover == null || !mirror.getView().isUsable(clock)) {
             writer.writeRefusal(question.id, Refusal.UNAVAILABLE);
         } else {
             prover.receivedQuestionCount.increment();
@@ -166,7 +201,7 @@ public final class ProverGroup implements QuestionHandler, Closeable {
         wakeups.release();
     }
 
-    private void submitRequest(PolicyRequest request) {
+    private void submitRequest(ChangeRequest request) {
         requests.add(request);
         wakeups.release();
         if (isStopped) {
@@ -184,7 +219,8 @@ public final class ProverGroup implements QuestionHandler, Closeable {
             Thread.currentThread().interrupt();
         } catch (IOException | RuntimeException e) {
             if (!isStopped) {
-                LOGGER.error("the committer failed, so this host commits nothing until it restarts", e);
+                LOGGER.error("the committer failed, so this host answers and commits nothing until it restarts", e);
+                provers.forEach(prover -> prover.publish(ProverStatus.of(State.FAILED, 0), null, List.of()));
             }
             ready.completeExceptionally(e);
         } finally {
@@ -192,13 +228,14 @@ public final class ProverGroup implements QuestionHandler, Closeable {
             ready.completeExceptionally(new ProverUnavailableException(STOPPED));
             drainRequests();
             committer.failRequests(STOPPED);
+            deliveries.forEach(delivery -> delivery.result().completeExceptionally(new IOException(STOPPED)));
         }
     }
 
     private void waitForFirstSync() throws InterruptedException {
         while (!mirror.getView().isSynced()) {
             drainRequests();
-            committer.stopIfDenied();
+            committer.stopIfExcluded();
             wakeups.tryAcquire(POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         }
     }
@@ -215,38 +252,39 @@ public final class ProverGroup implements QuestionHandler, Closeable {
                 })
                 .toList();
         int hostIndex = directory.findHostIndex(host.fingerprint());
+        long loggedCheckpoint = hostIndex < 0 ? findMovedCheckpoint(directory) : directory.getLedgerSequence(hostIndex);
+        hasLoggedLedger = loggedCheckpoint > 0;
         BudgetGroup group = BudgetGroup.open(
-                dataDirectory.resolve(LEDGER_DIRECTORY),
-                clock,
-                specs,
-                hostIndex < 0 ? 0 : directory.getLedgerSequence(hostIndex),
-                this::updateBudgetState);
+                dataDirectory.resolve(LEDGER_DIRECTORY), clock, specs, loggedCheckpoint, this::updateBudgetState);
         budgets = group;
         provers.forEach(prover -> prover.setBudget(group.getBudget(prover.getAsn())));
-        group.startCheckpoints(mirror, host.fingerprint(), this::findCheckpointSigner);
+        group.startCheckpoints(mirror, host.fingerprint(), this::findSigner);
+    }
+
+    /** A host with a new key continues the ledger of the host that it replaces, so an old copy of that must not pass. */
+    private long findMovedCheckpoint(Directory directory) throws IOException {
+        return store.loadMoveRequests().stream()
+                .mapToInt(directory::findIndex)
+                .filter(index -> index >= 0 && directory.getHostIndex(index) >= 0)
+                .mapToLong(index -> directory.getLedgerSequence(directory.getHostIndex(index)))
+                .max()
+                .orElse(0);
     }
 
     private CompletableFuture<?> updateBudgetState(int asn, UnaryOperator<BudgetState> update) {
-        return CompletableFuture.runAsync(() -> {
-            Budget budget = Objects.requireNonNull(budgets).getBudget(asn);
-            synchronized (budget) {
-                BudgetState state = update.apply(budget.getState());
-                try {
-                    store.saveBudgetState(asn, state.encode());
-                } catch (IOException e) {
-                    throw new UncheckedIOException(e);
-                }
-                budget.setState(state);
-            }
-        });
+        return proverByAsn
+                .get(asn)
+                .updateSecrets(
+                        secrets -> secrets.withBudgetState(update.apply(BudgetState.decode(secrets.budgetState()))));
     }
 
-    private Optional<BudgetGroup.Signer> findCheckpointSigner(Directory directory) {
+    /** Returns a network that {@code directory} binds to this host, whose keys may sign for the host. */
+    public Optional<BudgetGroup.Signer> findSigner(Directory directory) {
         int hostIndex = directory.findHostIndex(host.fingerprint());
         for (Prover prover : provers) {
             int index = directory.findIndex(prover.getAsn());
-            if (hostIndex >= 0 && index >= 0 && directory.getHostIndex(index) == hostIndex) {
-                NetworkKeys keys = prover.getNetwork().findKeys(directory.getSigningKey(index));
+            if (index >= 0 && directory.isHostedBy(index, hostIndex)) {
+                NetworkKeys keys = prover.getNetwork().secrets().findKeys(directory.getSigningKey(index));
                 if (keys != null) {
                     return Optional.of(new BudgetGroup.Signer(prover.getAsn(), keys));
                 }
@@ -263,8 +301,12 @@ public final class ProverGroup implements QuestionHandler, Closeable {
                 refreshDirectory();
             }
             try {
+                mergeDeliveries();
                 boolean hasMoreWork = committer.runRound();
                 lastFailure = "";
+                if (!hasMoreWork && !ready.isDone() && isSettled()) {
+                    ready.complete(null);
+                }
                 reportStates();
                 if (!hasMoreWork) {
                     wakeups.tryAcquire(POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
@@ -280,17 +322,69 @@ public final class ProverGroup implements QuestionHandler, Closeable {
         }
     }
 
+    private void mergeDeliveries() {
+        for (Delivery delivery = deliveries.poll(); delivery != null; delivery = deliveries.poll()) {
+            try {
+                committer.mergeCopies(delivery.sender(), delivery.copies());
+                delivery.result().complete(null);
+            } catch (IOException e) {
+                delivery.result().completeExceptionally(e);
+            }
+        }
+    }
+
+    /** What the replicator sees of this group. */
+    private final class LocalNetworks implements Replicator.Local {
+        @Override
+        public StoredNetwork getNetwork(int asn) {
+            return proverByAsn.get(asn).getNetwork();
+        }
+
+        @Override
+        public int getNetworkCount() {
+            return provers.size();
+        }
+
+        @Override
+        public boolean isOutdated() {
+            return provers.stream().anyMatch(Prover::isOutdated);
+        }
+
+        @Override
+        public @Nullable BudgetGroup findBudgets() {
+            return isStopped ? null : budgets;
+        }
+
+        @Override
+        public boolean hasLoggedLedger() {
+            return hasLoggedLedger;
+        }
+
+        @Override
+        public CompletableFuture<Void> mergeCopies(Fingerprint sender, List<StoredNetwork> copies) {
+            Delivery delivery = new Delivery(sender, copies, new CompletableFuture<>());
+            deliveries.add(delivery);
+            wakeups.release();
+            return delivery.result();
+        }
+
+        @Override
+        public void handleProgress() {
+            wakeups.release();
+        }
+    }
+
     /** Returns whether there was a request. */
     private boolean drainRequests() {
         boolean hasRequest = false;
-        for (PolicyRequest request = requests.poll(); request != null; request = requests.poll()) {
+        for (ChangeRequest request = requests.poll(); request != null; request = requests.poll()) {
             committer.addRequest(request);
             hasRequest = true;
         }
         return hasRequest;
     }
 
-    /** Lets a change name an ASN that was listed a moment ago. Without the log, the older directory is used. */
+    /** Lets a change see an ASN that was listed, or a change that another host made, a moment ago. Without the log, the older directory is used. */
     private void refreshDirectory() throws InterruptedException {
         try {
             mirror.syncNow().get(POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
@@ -301,9 +395,6 @@ public final class ProverGroup implements QuestionHandler, Closeable {
 
     private void reportStates() {
         Map<State, Integer> counts = countByState();
-        if (!counts.containsKey(State.STARTING)) {
-            ready.complete(null);
-        }
         counts.forEach((state, count) -> {
             if (!count.equals(loggedCounts.get(state))) {
                 logState(state, count);
@@ -339,6 +430,10 @@ public final class ProverGroup implements QuestionHandler, Closeable {
             thread.join();
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
+        }
+        Replicator started = replicator;
+        if (started != null) {
+            started.close();
         }
         try (lock;
                 store) {

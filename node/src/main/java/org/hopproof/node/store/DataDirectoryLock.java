@@ -42,6 +42,16 @@ public final class DataDirectoryLock implements Closeable {
         return new DataDirectoryLock(channel);
     }
 
+    /** Returns whether a node or a command holds the lock now. */
+    public static boolean isHeld(Path dataDirectory) throws IOException {
+        try {
+            acquire(dataDirectory).close();
+            return false;
+        } catch (BadInputException held) {
+            return true;
+        }
+    }
+
     @Override
     public void close() throws IOException {
         channel.close();

@@ -6,13 +6,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
-import org.hopproof.log.directory.NetworkKeys;
+import org.hopproof.log.directory.Binary;
 import org.hopproof.net.DurableFiles;
-import org.jspecify.annotations.Nullable;
+import org.hopproof.net.Fingerprint;
 
 /**
  * The secrets of one host's networks, in one SQLite file with mode 0600. A write is durable when its method returns;
@@ -22,18 +24,18 @@ import org.jspecify.annotations.Nullable;
 public final class NodeStore implements Closeable {
     public static final String FILE_NAME = "node.db";
 
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
     private static final String RESTORE_ACTION = "; stop the node and run 'hopproof restore --replace' with a backup";
-    private static final List<String> SCHEMA = List.of("""
-            CREATE TABLE networks (
-                asn INTEGER PRIMARY KEY, keys BLOB NOT NULL, next_keys BLOB,
-                router_hash BLOB NOT NULL, operator_hash BLOB NOT NULL, budget_state BLOB NOT NULL,
-                initial_policy BLOB, is_move_requested INTEGER NOT NULL) STRICT
-            """, """
-            CREATE TABLE commitments (
-                asn INTEGER NOT NULL, epoch INTEGER NOT NULL, leaf_count INTEGER NOT NULL,
-                seed BLOB NOT NULL, root BLOB NOT NULL, policy BLOB NOT NULL, PRIMARY KEY (asn, epoch)) STRICT
-            """, "PRAGMA user_version = " + FORMAT_VERSION);
+    private static final List<String> SCHEMA = List.of(
+            "CREATE TABLE network_states (asn INTEGER PRIMARY KEY, state BLOB NOT NULL) STRICT",
+            "CREATE TABLE move_requests (asn INTEGER PRIMARY KEY) STRICT",
+            """
+            CREATE TABLE secrets_requests (
+                asn INTEGER NOT NULL, time_millis INTEGER NOT NULL, kind TEXT NOT NULL, value BLOB NOT NULL,
+                PRIMARY KEY (asn, time_millis)) STRICT
+            """,
+            "CREATE TABLE ledger_copies (host TEXT PRIMARY KEY, ledger BLOB NOT NULL) STRICT",
+            "PRAGMA user_version = " + FORMAT_VERSION);
 
     private final Path file;
     private final Database database;
@@ -43,25 +45,45 @@ public final class NodeStore implements Closeable {
         this.database = database;
     }
 
-    /** Creates an empty store in {@code dataDirectory}, which must not hold one. */
-    public static NodeStore create(Path dataDirectory) throws IOException {
+    /** Creates a store with {@code networks} in {@code dataDirectory}, which must not hold one. A crash leaves none. */
+    public static void create(Path dataDirectory, List<StoredNetwork> networks) throws IOException {
         Path file = dataDirectory.resolve(FILE_NAME);
         if (Files.exists(file)) {
             throw new BadInputException(file + " already exists and holds private keys; choose another directory");
         }
         DurableFiles.createSecretDirectory(dataDirectory);
-        DurableFiles.writeSecret(file, new byte[0]);
-        try (Database database = new Database(file)) {
-            database.runTransaction(() -> {
-                for (String statement : SCHEMA) {
-                    database.executeStatement(statement);
-                }
+        Path temporaryFile = dataDirectory.resolve(FILE_NAME + ".new");
+        DurableFiles.writeSecret(temporaryFile, new byte[0]);
+        try (NodeStore store = new NodeStore(temporaryFile, new Database(temporaryFile))) {
+            store.database.runTransaction(() -> {
+                store.createTables();
+                store.writeNetworks(networks);
             });
         }
-        return open(dataDirectory);
+        Files.deleteIfExists(dataDirectory.resolve(FILE_NAME + ".new-journal"));
+        Files.deleteIfExists(dataDirectory.resolve(FILE_NAME + "-journal"));
+        Files.move(temporaryFile, file);
+        DurableFiles.syncPath(dataDirectory);
     }
 
-    /** Opens the store in {@code dataDirectory}. The message of a failure says what the operator must do. */
+    private void createTables() throws IOException {
+        for (String statement : SCHEMA) {
+            database.executeStatement(statement);
+        }
+    }
+
+    private void migrateVersion1() throws IOException {
+        // Another process may have migrated the store before this transaction began.
+        if (database.readPragma("user_version") == 1) {
+            createTables();
+            writeNetworks(Version1Format.readTables(database).convertNetworks());
+            database.executeStatement("INSERT INTO move_requests SELECT asn FROM networks WHERE is_move_requested");
+            database.executeStatement("DROP TABLE networks");
+            database.executeStatement("DROP TABLE commitments");
+        }
+    }
+
+    /** Opens the store in {@code dataDirectory}, migrating version 1. The message of a failure says what the operator must do. */
     public static NodeStore open(Path dataDirectory) throws IOException {
         Path file = dataDirectory.resolve(FILE_NAME);
         if (!Files.exists(file)) {
@@ -72,11 +94,14 @@ public final class NodeStore implements Closeable {
         try {
             database = new Database(file);
             long version = database.readPragma("user_version");
-            if (version != FORMAT_VERSION) {
+            NodeStore store = new NodeStore(file, database);
+            if (version == 1) {
+                database.runTransaction(store::migrateVersion1);
+            } else if (version != FORMAT_VERSION) {
                 throw new IOException(file + " has format version " + version + ", not " + FORMAT_VERSION);
             }
-            return new NodeStore(file, database);
-        } catch (IOException e) {
+            return store;
+        } catch (IOException | BadInputException e) {
             if (database != null) {
                 database.close();
             }
@@ -98,20 +123,20 @@ public final class NodeStore implements Closeable {
         return database.readPragma("data_version");
     }
 
+    /** Returns the networks in ascending order of ASN. */
     public List<StoredNetwork> loadNetworks() throws IOException {
-        return loadRows("SELECT * FROM networks ORDER BY asn", NodeStore::readNetwork);
+        return loadRows("SELECT state FROM network_states ORDER BY asn", NodeStore::readNetwork);
     }
 
-    /** Returns the commitments of all networks, by ASN and then by epoch. */
-    public List<StoredCommitment> loadCommitments() throws IOException {
-        return loadRows(
-                "SELECT * FROM commitments ORDER BY asn, epoch",
-                row -> new StoredCommitment(
-                        PolicyCodec.decode((int) row.getLong("asn"), row.getBytes("policy")),
-                        row.getInt("epoch"),
-                        row.getInt("leaf_count"),
-                        row.getBytes("seed"),
-                        row.getBytes("root")));
+    public StoredNetwork loadNetwork(int asn) throws IOException {
+        return loadRows("SELECT state FROM network_states WHERE asn = " + Asn.toLong(asn), NodeStore::readNetwork)
+                .stream()
+                .findFirst()
+                .orElseThrow(() -> new BadInputException(file + " does not hold " + Asn.format(asn)));
+    }
+
+    private static StoredNetwork readNetwork(ResultSet row) throws SQLException {
+        return Binary.decode(row.getBytes("state"), StoredNetwork::readFrom);
     }
 
     private <T> List<T> loadRows(String sql, Database.RowReader<T> reader) throws IOException {
@@ -122,117 +147,78 @@ public final class NodeStore implements Closeable {
         }
     }
 
-    private static StoredNetwork readNetwork(ResultSet row) throws SQLException {
-        int asn = (int) row.getLong("asn");
-        byte[] nextKeys = row.getBytes("next_keys");
-        byte[] initialPolicy = row.getBytes("initial_policy");
-        return new StoredNetwork(
-                asn,
-                NetworkKeys.fromBytes(row.getBytes("keys")),
-                nextKeys == null ? null : NetworkKeys.fromBytes(nextKeys),
-                row.getBytes("router_hash"),
-                row.getBytes("operator_hash"),
-                row.getBytes("budget_state"),
-                initialPolicy == null ? null : PolicyCodec.decode(asn, initialPolicy),
-                row.getBoolean("is_move_requested"));
-    }
-
-    /** Adds networks that the store does not hold, with their commitments, in one transaction. */
-    public void addNetworks(List<StoredNetwork> networks, List<StoredCommitment> commitments) throws IOException {
-        database.runTransaction(() -> {
-            database.updateRows(
-                    "INSERT INTO networks VALUES (?, ?, ?, ?, ?, ?, ?, ?)",
-                    networks.stream().map(NodeStore::encodeNetwork).toList());
-            insertCommitments(commitments);
-        });
-    }
-
-    private static @Nullable Object[] encodeNetwork(StoredNetwork network) {
-        return new @Nullable Object[] {
-            Asn.toLong(network.asn()),
-            network.keys().toBytes(),
-            network.nextKeys() == null ? null : network.nextKeys().toBytes(),
-            network.routerCredentialHash(),
-            network.operatorCredentialHash(),
-            network.budgetState(),
-            network.initialPolicy() == null ? null : PolicyCodec.encode(network.initialPolicy()),
-            network.isMoveRequested()
-        };
-    }
-
     /**
-     * Saves {@code commitments} in one transaction. Of each network's other commitments it keeps only the preceding
-     * epoch, which stays current until the log accepts the new one.
+     * Adds or replaces {@code networks} in one transaction, and deletes the requests that their secrets include. While
+     * a node runs, only that node may call it.
      */
-    public void saveCommitments(List<StoredCommitment> commitments) throws IOException {
-        database.runTransaction(() -> {
-            database.updateRows(
-                    "DELETE FROM commitments WHERE asn = ? AND epoch != ?",
-                    commitments.stream()
-                            .map(commitment ->
-                                    new Object[] {Asn.toLong(commitment.policy().asn()), commitment.epoch() - 1})
-                            .toList());
-            insertCommitments(commitments);
-        });
+    public void saveNetworks(List<StoredNetwork> networks) throws IOException {
+        database.runTransaction(() -> writeNetworks(networks));
     }
 
-    private void insertCommitments(List<StoredCommitment> commitments) throws IOException {
+    private void writeNetworks(List<StoredNetwork> networks) throws IOException {
         database.updateRows(
-                "INSERT INTO commitments VALUES (?, ?, ?, ?, ?, ?)",
-                commitments.stream()
-                        .map(commitment -> new Object[] {
-                            Asn.toLong(commitment.policy().asn()),
-                            commitment.epoch(),
-                            commitment.leafCount(),
-                            commitment.seed(),
-                            commitment.root(),
-                            PolicyCodec.encode(commitment.policy())
+                "INSERT OR REPLACE INTO network_states VALUES (?, ?)",
+                networks.stream()
+                        .map(network -> new Object[] {Asn.toLong(network.asn()), Binary.encode(network::writeTo)})
+                        .toList());
+        database.updateRows(
+                "DELETE FROM secrets_requests WHERE asn = ? AND time_millis <= ?",
+                networks.stream()
+                        .map(network -> new Object[] {
+                            Asn.toLong(network.asn()),
+                            network.secrets().version().requestMillis()
                         })
                         .toList());
     }
 
-    public void saveBudgetState(int asn, byte[] encoded) throws IOException {
-        updateNetwork(asn, "budget_state = ?", encoded);
+    /** Queues {@code request} behind the network's earlier ones. The node executes it once it runs and reaches the log. */
+    public SecretsRequest.Queued addRequest(int asn, SecretsRequest request) throws IOException {
+        AtomicLong timeMillis = new AtomicLong(System.currentTimeMillis());
+        database.runTransaction(() -> {
+            timeMillis.accumulateAndGet(loadNetwork(asn).secrets().version().requestMillis() + 1, Math::max);
+            loadRequests().forEach(queued -> timeMillis.accumulateAndGet(queued.timeMillis() + 1, Math::max));
+            database.updateRow(
+                    "INSERT INTO secrets_requests VALUES (?, ?, ?, ?)",
+                    Asn.toLong(asn),
+                    timeMillis.get(),
+                    request.kind().name(),
+                    request.value());
+        });
+        return new SecretsRequest.Queued(asn, timeMillis.get(), request);
     }
 
-    public void saveCredential(int asn, Access access, String credential) throws IOException {
-        updateNetwork(
-                asn, access == Access.ROUTER ? "router_hash = ?" : "operator_hash = ?", Credentials.hash(credential));
+    /** Returns the queued requests, oldest first. */
+    public List<SecretsRequest.Queued> loadRequests() throws IOException {
+        return loadRows(
+                "SELECT * FROM secrets_requests ORDER BY time_millis",
+                row -> new SecretsRequest.Queued(
+                        (int) row.getLong("asn"),
+                        row.getLong("time_millis"),
+                        new SecretsRequest(SecretsRequest.Kind.valueOf(row.getString("kind")), row.getBytes("value"))));
     }
 
-    /** Asks the node to rotate to {@code nextKeys}. An unfinished rotation keeps its keys, which the log may hold. */
-    public void requestKeyRotation(int asn, NetworkKeys nextKeys) throws IOException {
-        updateNetwork(asn, "next_keys = coalesce(next_keys, ?)", nextKeys.toBytes());
-    }
-
-    /** Replaces the keys with the next keys. */
-    public void finishKeyRotation(int asn) throws IOException {
-        updateNetwork(asn, "keys = coalesce(next_keys, keys), next_keys = ?", null);
-    }
-
+    /** Sets whether the node takes the networks over from the host that the directory names. */
     public void setMoveRequested(List<Integer> asns, boolean isMoveRequested) throws IOException {
-        database.runTransaction(() -> {
-            for (int asn : asns) {
-                updateNetwork(asn, "is_move_requested = ?", isMoveRequested);
-            }
-        });
+        database.runTransaction(() -> database.updateRows(
+                isMoveRequested
+                        ? "INSERT OR IGNORE INTO move_requests VALUES (?)"
+                        : "DELETE FROM move_requests WHERE asn = ?",
+                asns.stream().map(asn -> new Object[] {Asn.toLong(asn)}).toList()));
     }
 
-    /** Reads both tables in one transaction. */
-    public Backup createBackup(byte[] hostKey) throws IOException {
-        List<StoredNetwork> networks = new ArrayList<>();
-        List<StoredCommitment> commitments = new ArrayList<>();
-        database.runTransaction(() -> {
-            networks.addAll(loadNetworks());
-            commitments.addAll(loadCommitments());
-        });
-        return new Backup(hostKey, networks, commitments);
+    public Set<Integer> loadMoveRequests() throws IOException {
+        return Set.copyOf(loadRows("SELECT asn FROM move_requests", row -> (int) row.getLong("asn")));
     }
 
-    private void updateNetwork(int asn, String assignments, @Nullable Object value) throws IOException {
-        if (database.updateRow("UPDATE networks SET " + assignments + " WHERE asn = ?", value, Asn.toLong(asn)) == 0) {
-            throw new BadInputException(file + " does not hold " + Asn.format(asn));
-        }
+    /** Keeps the budget ledger of another host, which gets it back if it loses its disk. */
+    public void saveLedgerCopy(Fingerprint host, byte[] ledger) throws IOException {
+        database.updateRow("INSERT OR REPLACE INTO ledger_copies VALUES (?, ?)", host.hex(), ledger);
+    }
+
+    public Optional<byte[]> loadLedgerCopy(Fingerprint host) throws IOException {
+        return loadRows("SELECT ledger FROM ledger_copies WHERE host = '" + host.hex() + "'", row -> row.getBytes(1))
+                .stream()
+                .findFirst();
     }
 
     @Override

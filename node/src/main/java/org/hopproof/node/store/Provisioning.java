@@ -41,9 +41,7 @@ public final class Provisioning {
                 .parallel()
                 .mapToObj(i -> networks.get(i).toStored(initialPolicies.get(i)))
                 .toList();
-        try (NodeStore store = NodeStore.create(dataDirectory)) {
-            store.addNetworks(rows, List.of());
-        }
+        NodeStore.create(dataDirectory, rows);
         return networks;
     }
 

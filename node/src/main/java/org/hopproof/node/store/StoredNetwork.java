@@ -1,29 +1,31 @@
 package org.hopproof.node.store;
 
-import java.security.MessageDigest;
-import java.util.Arrays;
+import io.netty.buffer.ByteBuf;
+import java.util.List;
 import org.hopproof.core.policy.Policy;
+import org.hopproof.log.directory.Binary;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.node.budget.BudgetState;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One network's secrets, apart from its commitments.
+ * All that a host stores about one network, and the unit that it copies to the network's other hosts. The log decides
+ * which of the secrets and commitments are current. Immutable.
  *
- * @param nextKeys the keys of a rotation that is not finished
- * @param budgetState the encoded {@link BudgetState}
+ * @param pendingSecrets a change that is saved before the log records it
+ * @param commitments the current commitment and the one that follows it, as far as they are known, by ascending epoch
+ * @param pendingFence the committer's fence under which the pending secrets or commitment were made; a takeover voids
+ *     them
  * @param initialPolicy committed only if the log has never held a commitment of the network
- * @param isMoveRequested whether the node takes the network over from the host that the directory names
  */
 public record StoredNetwork(
         int asn,
-        NetworkKeys keys,
-        @Nullable NetworkKeys nextKeys,
-        byte[] routerCredentialHash,
-        byte[] operatorCredentialHash,
-        byte[] budgetState,
-        @Nullable Policy initialPolicy,
-        boolean isMoveRequested) {
+        NetworkSecrets secrets,
+        @Nullable NetworkSecrets pendingSecrets,
+        List<StoredCommitment> commitments,
+        int pendingFence,
+        CustomerEdits customerEdits,
+        @Nullable Policy initialPolicy) {
 
     public static StoredNetwork create(
             int asn,
@@ -31,31 +33,73 @@ public record StoredNetwork(
             String routerCredential,
             String operatorCredential,
             @Nullable Policy initialPolicy) {
-        return new StoredNetwork(
-                asn,
+        NetworkSecrets secrets = new NetworkSecrets(
+                NetworkSecrets.Version.INITIAL,
                 keys,
                 null,
                 Credentials.hash(routerCredential),
                 Credentials.hash(operatorCredential),
                 BudgetState.derive(keys.toBytes()).encode(),
-                initialPolicy,
-                false);
+                List.of());
+        return create(asn, secrets, List.of(), initialPolicy);
     }
 
-    /** Returns what {@code credential} permits, or null if it is not one of this network. */
-    public @Nullable Access authenticate(String credential) {
-        byte[] hash = Credentials.hash(credential);
-        if (MessageDigest.isEqual(hash, operatorCredentialHash)) {
-            return Access.OPERATOR;
-        }
-        return MessageDigest.isEqual(hash, routerCredentialHash) ? Access.ROUTER : null;
+    static StoredNetwork create(
+            int asn, NetworkSecrets secrets, List<StoredCommitment> commitments, @Nullable Policy initialPolicy) {
+        return new StoredNetwork(asn, secrets, null, commitments, 0, CustomerEdits.NONE, initialPolicy);
     }
 
-    /** Returns the current or next keys whose public signing key is {@code signingKey}. */
-    public @Nullable NetworkKeys findKeys(byte[] signingKey) {
-        if (Arrays.equals(signingKey, keys.getSigningKey())) {
-            return keys;
-        }
-        return nextKeys != null && Arrays.equals(signingKey, nextKeys.getSigningKey()) ? nextKeys : null;
+    public NetworkKeys keys() {
+        return secrets.keys();
+    }
+
+    public byte[] budgetState() {
+        return secrets.budgetState();
+    }
+
+    /** Returns the policy of the latest commitment, which the log may not hold, or else the initial one. */
+    public @Nullable Policy findLatestPolicy() {
+        return commitments.isEmpty()
+                ? initialPolicy
+                : customerEdits.applyTo(commitments.get(commitments.size() - 1).policy());
+    }
+
+    public StoredNetwork withSecrets(NetworkSecrets newSecrets, @Nullable NetworkSecrets newPendingSecrets) {
+        return new StoredNetwork(
+                asn, newSecrets, newPendingSecrets, commitments, pendingFence, customerEdits, initialPolicy);
+    }
+
+    public StoredNetwork withCommitments(List<StoredCommitment> newCommitments) {
+        return new StoredNetwork(
+                asn, secrets, pendingSecrets, newCommitments, pendingFence, customerEdits, initialPolicy);
+    }
+
+    public StoredNetwork withPendingFence(int fence) {
+        return new StoredNetwork(asn, secrets, pendingSecrets, commitments, fence, customerEdits, initialPolicy);
+    }
+
+    public StoredNetwork withCustomerEdits(CustomerEdits edits) {
+        return new StoredNetwork(asn, secrets, pendingSecrets, commitments, pendingFence, edits, initialPolicy);
+    }
+
+    /** The encoding in the store, in a backup and between hosts. Each of them carries the format version. */
+    public void writeTo(ByteBuf output) {
+        secrets.writeTo(output.writeInt(asn));
+        Binary.writeOptional(output, pendingSecrets, NetworkSecrets::writeTo);
+        Binary.writeList(output, commitments, StoredCommitment::writeTo);
+        customerEdits.writeTo(output.writeInt(pendingFence));
+        Binary.writeOptional(output, initialPolicy, PolicyCodec::writePolicy);
+    }
+
+    public static StoredNetwork readFrom(ByteBuf input) {
+        int asn = input.readInt();
+        return new StoredNetwork(
+                asn,
+                NetworkSecrets.readFrom(input),
+                Binary.readOptional(input, NetworkSecrets::readFrom),
+                Binary.readList(input, row -> StoredCommitment.readFrom(asn, row)),
+                input.readInt(),
+                CustomerEdits.readFrom(input),
+                Binary.readOptional(input, policy -> PolicyCodec.readPolicy(asn, policy)));
     }
 }

@@ -21,6 +21,7 @@ import org.hopproof.node.prover.ProverFixture.Reply;
 import org.hopproof.node.prover.ProverFixture.TestHost;
 import org.hopproof.node.prover.ProverStatus.State;
 import org.hopproof.node.store.NodeStore;
+import org.hopproof.node.store.SecretsRequest;
 import org.hopproof.node.transport.Question;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -188,7 +189,7 @@ class PeerClaimTest extends ProverTestBase {
     private static NetworkKeys requestRotation(TestHost host, int asn) throws IOException {
         NetworkKeys keys = NetworkKeys.generate();
         try (NodeStore store = NodeStore.open(host.dataDirectory)) {
-            store.requestKeyRotation(asn, keys);
+            store.addRequest(asn, SecretsRequest.rotateKeys(keys));
         }
         return keys;
     }
@@ -218,7 +219,7 @@ class PeerClaimTest extends ProverTestBase {
             fixture.advanceClock(Duration.ofMillis(100));
             return Arrays.equals(host.getProver(1).getNetwork().keys().toBytes(), keys.toBytes());
         });
-        assertThat(host.getProver(1).getNetwork().nextKeys()).isNull();
+        assertThat(host.getProver(1).getNetwork().secrets().nextKeys()).isNull();
         assertThat(fixture.getLoggedEpoch(1)).isEqualTo(2);
         assertPeeringOpens(host, 1, 2);
     }

@@ -34,6 +34,7 @@ import org.hopproof.net.Address;
 import org.hopproof.net.Clock;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.node.budget.BudgetSettings;
+import org.hopproof.node.replication.Replicator;
 import org.hopproof.node.store.NodeStore;
 import org.hopproof.node.store.Provisioning;
 import org.hopproof.node.store.Provisioning.ProvisionedNetwork;
@@ -156,6 +157,7 @@ final class ProverFixture implements AutoCloseable {
         HostRecord record;
         volatile Function<List<Command>, CompletableFuture<List<Outcome>>> appender = log::append;
         volatile IOException syncFailure;
+        Replicator.Settings replication;
         ProverGroup group;
         private LogMirror mirror;
 
@@ -168,6 +170,9 @@ final class ProverFixture implements AutoCloseable {
         void start() throws IOException {
             mirror = LogMirror.start(this, clock);
             group = ProverGroup.start(dataDirectory, record, BudgetSettings.DEFAULT, mirror, clock);
+            if (replication != null) {
+                group.startReplication(replication);
+            }
             group.whenReady().orTimeout(60, TimeUnit.SECONDS).join();
         }
 

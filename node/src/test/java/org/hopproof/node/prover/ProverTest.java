@@ -21,6 +21,7 @@ import org.hopproof.node.prover.ProverFixture.TestHost;
 import org.hopproof.node.prover.ProverStatus.State;
 import org.hopproof.node.store.Access;
 import org.hopproof.node.store.NodeStore;
+import org.hopproof.node.store.SecretsRequest;
 import org.hopproof.node.transport.Refusal;
 import org.junit.jupiter.api.Test;
 
@@ -134,13 +135,35 @@ class ProverTest extends ProverTestBase {
     }
 
     @Test
-    void rejectsAPolicyWithAnUnlistedAsnOrAnotherOwner() throws IOException {
+    void rejectsAPolicyWithAnotherOwner() throws IOException {
         Prover prover = fixture.startHost(withProviders(1, 2)).getProver(1);
-        assertThatThrownBy(prover.setPolicy(withProviders(1, -2))::join)
+        assertThatThrownBy(prover.setPolicy(withProviders(2, 3))::join)
                 .hasCauseInstanceOf(BadInputException.class)
-                .hasMessageContaining("AS4294967294");
-        assertThatThrownBy(prover.setPolicy(withProviders(2, 3))::join).hasMessageContaining("is for AS2, not AS1");
+                .hasMessageContaining("is for AS2, not AS1");
         assertThat(fixture.getLoggedEpoch(1)).isEqualTo(1);
+    }
+
+    @Test
+    void commitsOnceMoreAfterTheDirectoryHasGrownWhetherOrNotThePolicyNamesANewAsn() throws IOException {
+        TestHost host = fixture.startHost(withProviders(1, 2, 900), withProviders(2, 3));
+        assertThat(host.getProver(1).getPolicy().providers()).containsExactly(2, 900);
+        fixture.log.listAsns(900);
+        fixture.log.listAsns(901);
+        host.getProver(1).setPolicy(withProviders(1, 2, 900)).join();
+        assertThat(host.ask(1, 900).refusal()).isEqualTo(Refusal.UNAVAILABLE);
+        assertThat(fixture.getLoggedEpoch(1)).isEqualTo(1);
+
+        waitUntil(() -> {
+            fixture.advanceClock(Duration.ofMillis(100));
+            return host.getProver(1).getStatus().epoch() > 1
+                    && host.getProver(2).getStatus().epoch() > 1;
+        });
+        fixture.advanceClock(Duration.ofDays(1));
+        host.getProver(1).setPolicy(withProviders(1, 2, 900)).join();
+        assertThat(List.of(fixture.getLoggedEpoch(1), fixture.getLoggedEpoch(2)))
+                .containsOnly(2);
+        assertThat(fixture.verifyReply(host.ask(1, 900))).isTrue();
+        assertThat(fixture.verifyReply(host.ask(2, 901))).isFalse();
     }
 
     @Test
@@ -152,19 +175,15 @@ class ProverTest extends ProverTestBase {
     }
 
     @Test
-    void waitsForItsAdmissionAndForTheListingOfItsNeighbors() throws IOException {
-        TestHost host = fixture.provisionHost(withProviders(1, 900));
+    void waitsForItsAdmission() throws IOException {
+        TestHost host = fixture.provisionHost(withProviders(1, 2));
         host.start();
-        assertThatThrownBy(host.getProver(1).setPolicy(withProviders(1, 2))::join)
+        assertThatThrownBy(host.getProver(1).setPolicy(withProviders(1, 3))::join)
                 .hasMessageContaining("admission request");
 
         fixture.admitNetworks(1);
-        host.waitForState(1, State.INITIAL_POLICY_REJECTED);
-        assertThat(host.getProver(1).getStatus().operatorAction()).doesNotContain("900");
-
-        fixture.log.listAsns(900);
         host.waitForState(1, State.READY);
-        assertThat(fixture.verifyReply(host.ask(1, 900))).isTrue();
+        assertThat(fixture.verifyReply(host.ask(1, 2))).isTrue();
     }
 
     @Test
@@ -194,7 +213,7 @@ class ProverTest extends ProverTestBase {
         assertThat(prover.authenticate("")).isNull();
 
         try (NodeStore store = NodeStore.open(host.dataDirectory)) {
-            store.saveCredential(1, Access.ROUTER, "replacement");
+            store.addRequest(1, SecretsRequest.replaceCredential(Access.ROUTER, "replacement"));
         }
         waitUntil(() -> prover.authenticate("replacement") == Access.ROUTER);
         assertThat(prover.authenticate(routerCredential)).isNull();

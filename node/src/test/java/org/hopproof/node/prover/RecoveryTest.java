@@ -10,29 +10,41 @@ import static org.hopproof.node.prover.ProverFixture.asns;
 import static org.hopproof.node.prover.ProverFixture.withProviders;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.log.directory.Commands;
 import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.log.wire.RpcException;
 import org.hopproof.net.Address;
+import org.hopproof.node.budget.Budget;
+import org.hopproof.node.budget.BudgetSettings;
 import org.hopproof.node.prover.ProverFixture.TestHost;
 import org.hopproof.node.prover.ProverStatus.State;
+import org.hopproof.node.store.Access;
 import org.hopproof.node.store.DataDirectoryLock;
 import org.hopproof.node.store.NodeStore;
+import org.hopproof.node.store.SecretsRequest;
+import org.hopproof.node.store.StoredCommitment;
+import org.hopproof.node.store.StoredNetwork;
 import org.hopproof.node.transport.Refusal;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RecoveryTest extends ProverTestBase {
@@ -57,6 +69,14 @@ class RecoveryTest extends ProverTestBase {
                         DriverManager.getConnection("jdbc:sqlite:" + host.dataDirectory.resolve(NodeStore.FILE_NAME));
                 Statement statement = connection.createStatement()) {
             statement.execute(sql);
+        }
+    }
+
+    private static boolean hasNoMoveRequest(NodeStore store) {
+        try {
+            return store.loadMoveRequests().isEmpty();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 
@@ -143,7 +163,8 @@ class RecoveryTest extends ProverTestBase {
     void neitherAcknowledgesNorAppendsNorAnswersAChangeWhoseWriteFails() throws IOException, SQLException {
         TestHost host = fixture.startHost(OLD_POLICY);
         executeSql(
-                host, "CREATE TRIGGER full BEFORE INSERT ON commitments BEGIN SELECT RAISE(FAIL, 'disk is full'); END");
+                host,
+                "CREATE TRIGGER full BEFORE INSERT ON network_states BEGIN SELECT RAISE(FAIL, 'disk is full'); END");
         for (Policy policy : List.of(NEW_POLICY, new Policy(1, asns(2), NONE, asns(9)))) {
             assertThatThrownBy(host.getProver(1).setPolicy(policy)::join)
                     .hasCauseInstanceOf(ProverUnavailableException.class)
@@ -195,21 +216,130 @@ class RecoveryTest extends ProverTestBase {
         assertThat(host.getProver(1).findCommitted(2)).isNull();
     }
 
+    static Stream<UnaryOperator<StoredCommitment>> listCorruptions() {
+        return Stream.of(
+                row -> new StoredCommitment(row.policy(), 1, row.leafCount(), new byte[32], row.root()),
+                row -> new StoredCommitment(row.policy(), 1, row.leafCount(), new byte[1], row.root()),
+                row -> new StoredCommitment(row.policy(), 1, 599, row.seed(), row.root()),
+                row -> new StoredCommitment(row.policy(), 1, 9999, row.seed(), row.root()),
+                row -> new StoredCommitment(withProviders(1), 1, row.leafCount(), row.seed(), row.root()));
+    }
+
     @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "seed = randomblob(32)",
-                "seed = x'00'",
-                "leaf_count = 599",
-                "leaf_count = 9999",
-                "policy = zeroblob(12)"
-            })
-    void answersNothingFromACorruptRow(String assignment) throws IOException, SQLException {
+    @MethodSource("listCorruptions")
+    void answersNothingFromACorruptRow(UnaryOperator<StoredCommitment> corruption) throws IOException {
         TestHost host = fixture.startHost(OLD_POLICY);
         host.stop();
-        executeSql(host, "UPDATE commitments SET " + assignment);
+        try (NodeStore store = NodeStore.open(host.dataDirectory)) {
+            StoredNetwork network = store.loadNetwork(1);
+            store.saveNetworks(List.of(network.withCommitments(
+                    List.of(corruption.apply(network.commitments().get(0))))));
+        }
         host.start();
         assertThat(host.getProver(1).getStatus().state()).isEqualTo(State.COMMITMENT_LOST);
+    }
+
+    @Test
+    void neverCommitsByItselfFromAnOldDisk() throws IOException {
+        TestHost host = fixture.startHost(OLD_POLICY, withProviders(2));
+        byte[] oldStore = host.readStoreFile();
+        host.getProver(1).setPolicy(NEW_POLICY).join();
+        host.restartFrom(oldStore);
+        fixture.log.listAsns(900);
+        waitUntil(() -> {
+            fixture.advanceClock(Duration.ofSeconds(1));
+            return fixture.getLoggedEpoch(2) == 2;
+        });
+        fixture.advanceClock(Duration.ofDays(1));
+        host.getProver(2).setPolicy(withProviders(2, 3)).join();
+        assertThat(fixture.getLoggedEpoch(1)).isEqualTo(2);
+    }
+
+    static Stream<Function<Budget, CompletableFuture<?>>> listClosingChanges() {
+        return Stream.of(
+                budget -> budget.rotateTokenKey(Duration.ZERO),
+                budget -> budget.setBlocked(QUERIER, true),
+                budget -> budget.setSettings(BudgetSettings.DEFAULT));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listClosingChanges")
+    void refusesOnADiskFromBeforeAClosingChangeUntilAllSecretsAreRotated(Function<Budget, CompletableFuture<?>> change)
+            throws IOException {
+        TestHost host = fixture.startHost(OLD_POLICY);
+        long oldToken = host.getProver(1).getBudget().findLinkToken(2);
+        byte[] oldStore = host.readStoreFile();
+        change.apply(host.getProver(1).getBudget()).join();
+        host.restartFrom(oldStore);
+
+        Prover prover = host.getProver(1);
+        assertThat(prover.getStatus().state()).isEqualTo(State.SECRETS_OUTDATED);
+        assertThat(host.ask(1, 2).refusal()).isEqualTo(Refusal.UNAVAILABLE);
+        assertThat(prover.authenticate(fixture.networks.get(1).operatorCredential()))
+                .isNull();
+        assertThatThrownBy(prover.getBudget().reset()::join).hasMessageContaining("rotate all");
+
+        try (NodeStore store = NodeStore.open(host.dataDirectory)) {
+            store.addRequest(1, SecretsRequest.revokeAll("router", "operator"));
+        }
+        host.waitForState(1, State.READY);
+        assertThat(prover.authenticate("operator")).isEqualTo(Access.OPERATOR);
+        assertThat(prover.getBudget().findLinkToken(2)).isNotEqualTo(oldToken);
+        assertThat(host.ask(1, 2).refusal()).isEqualTo(Refusal.BUDGET_EXCEEDED);
+    }
+
+    @Test
+    void appliesNoChangeOfTheSecretsBeforeTheLogHoldsIt() throws IOException {
+        TestHost host = fixture.startHost(OLD_POLICY);
+        long oldToken = host.getProver(1).getBudget().findLinkToken(2);
+        CompletableFuture<byte[]> saved = suspendAppend(host, false);
+        CompletableFuture<?> rotation = host.getProver(1).getBudget().rotateTokenKey(Duration.ZERO);
+        byte[] storeFile = saved.join();
+        assertThat(rotation).isNotDone();
+        assertThat(host.getProver(1).getBudget().findLinkToken(2)).isEqualTo(oldToken);
+
+        host.restartFrom(storeFile);
+        waitUntil(() -> host.getProver(1).getBudget().findLinkToken(2) != oldToken);
+        assertProves(host, 1, OLD_POLICY);
+    }
+
+    @Test
+    void stopsAnswering25SecondsAfterItsLastLogSync() throws IOException {
+        TestHost host = fixture.startHost(OLD_POLICY);
+        host.syncFailure = new IOException("sync timeout");
+        host.getProver(1).setPolicy(OLD_POLICY).join();
+        assertProves(host, 1, OLD_POLICY);
+        fixture.advanceClock(Duration.ofSeconds(25));
+        assertThat(host.ask(1, 2).refusal()).isEqualTo(Refusal.UNAVAILABLE);
+
+        host.syncFailure = null;
+        waitUntil(() -> host.ask(1, 2).refusal() == null);
+    }
+
+    @Test
+    void saysMovedOnceACopyWithItsKeyHasStartedAtAnotherAddress() throws IOException {
+        TestHost original = fixture.startHost(OLD_POLICY);
+        TestHost copy = fixture.createHost();
+        copy.record = new HostRecord(copy.record.address(), original.record.fingerprint());
+        copy.restartFrom(original.readStoreFile());
+        original.waitForState(1, State.MOVED);
+        assertThat(original.ask(1, 2).refusal()).isEqualTo(Refusal.UNAVAILABLE);
+
+        copy.stop();
+        original.restartFrom(original.readStoreFile());
+        assertProves(original, 1, OLD_POLICY);
+    }
+
+    @Test
+    void answersWithoutATokenAfterReadmissionOnANewNode() throws IOException {
+        fixture.startHost(OLD_POLICY).stop();
+        fixture.log
+                .appendAll(List.of(Commands.revoke(fixture.log.getDirectory(), fixture.log.getFederationKey(), 1)))
+                .join();
+        TestHost replacement = fixture.startHost(NEW_POLICY);
+        assertThat(replacement.getProver(1).getStatus().operatorAction()).contains("hopproof policy set");
+        replacement.getProver(1).setPolicy(NEW_POLICY).join();
+        assertProves(replacement, 2, NEW_POLICY);
     }
 
     @Test
@@ -249,7 +379,9 @@ class RecoveryTest extends ProverTestBase {
         }
         target.waitForState(1, State.READY);
         source.waitForState(1, State.MOVED);
-        waitUntil(() -> !target.getProver(1).getNetwork().isMoveRequested());
+        try (NodeStore store = NodeStore.open(target.dataDirectory)) {
+            waitUntil(() -> hasNoMoveRequest(store));
+        }
         assertThat(source.ask(1, 2).refusal()).isEqualTo(Refusal.UNAVAILABLE);
         assertThat(target.ask(1, 2).refusal()).isEqualTo(Refusal.BUDGET_EXCEEDED);
 

@@ -61,7 +61,8 @@ final class LyingProver implements AutoCloseable {
         this.silentAsns = silentAsns;
         this.random = random;
         try (NodeStore store = NodeStore.open(dataDirectory)) {
-            store.loadCommitments()
+            store.loadNetworks().stream()
+                    .flatMap(network -> network.commitments().stream())
                     .forEach(row -> commitments.put(new EpochKey(row.policy().asn(), row.epoch()), row));
             Identity identity = Identity.load(dataDirectory.resolve(NodeConfig.IDENTITY_FILE_NAME));
             server = new QuestionServer(transport, host.peerAddress(), identity, directories);

@@ -1,0 +1,49 @@
+package org.hopproof.cli.member;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import org.hopproof.core.BadInputException;
+import org.hopproof.gateway.daemon.NodeConfig;
+import org.hopproof.log.directory.Binary;
+import org.hopproof.net.DurableFiles;
+import org.hopproof.net.Json;
+import org.hopproof.node.replication.RejoinFile;
+import org.hopproof.node.store.Access;
+
+/**
+ * The secret file from {@code standby add} to {@code standby join}.
+ *
+ * @param config the inviting host's configuration, in TOML
+ * @param federation the federation's file, in TOML
+ * @param credentials those of the inviting host's profiles, which are for {@code asn}
+ */
+record Invitation(
+        int version, int asn, RejoinFile rejoin, String config, String federation, Map<Access, String> credentials) {
+    static final int FORMAT_VERSION = 1;
+
+    Invitation {
+        Binary.requireVersion("invitation", version, FORMAT_VERSION);
+        if (rejoin == null || config == null || federation == null || credentials == null) {
+            throw new BadInputException("rejoin, config, federation and credentials are all required");
+        }
+    }
+
+    static Invitation load(Path file) throws IOException {
+        return Json.readFile(Json.MAPPER, file, Invitation.class);
+    }
+
+    void save(Path file) throws IOException {
+        DurableFiles.writeSecret(file, Json.MAPPER.writeValueAsBytes(this));
+    }
+
+    NodeConfig parseConfig() throws IOException {
+        return Json.TOML.readValue(config, NodeConfig.class);
+    }
+
+    /** Omits the credentials. */
+    @Override
+    public String toString() {
+        return "Invitation[" + rejoin + "]";
+    }
+}
