@@ -18,6 +18,7 @@
     <module>core</module>
     <module>net</module>
     <module>log</module>
+    <module>relay</module>
     <module>node</module>
     <module>formats</module>
     <module>client</module>

@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>org.hopproof</groupId>
-      <artifactId>hopproof-log</artifactId>
+      <artifactId>hopproof-relay</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

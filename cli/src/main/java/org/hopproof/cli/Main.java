@@ -40,6 +40,7 @@ import picocli.CommandLine.ScopeType;
             org.hopproof.cli.verify.VerifyCommand.class,
             org.hopproof.cli.node.NodeCommand.class,
             org.hopproof.cli.log.LogCommand.class,
+            org.hopproof.cli.relay.RelayCommand.class,
             org.hopproof.cli.log.FederationCommand.class,
             org.hopproof.cli.audit.AuditCommand.class,
         })

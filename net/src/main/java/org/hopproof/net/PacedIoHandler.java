@@ -10,8 +10,13 @@ import java.util.concurrent.locks.LockSupport;
  * Keeps a minimum interval between an event loop's polls, as interrupt moderation does for a network card. A write
  * and the wake-up that it causes cost more than several questions, so a loop that polls as fast as it can spends most
  * of its time on them. A loop that was idle for the interval, or has tasks to run, polls at once.
+ *
+ * <p>The interval grows with the number of sockets that the last poll found ready, which bounds a relay's packet rate.
  */
 final class PacedIoHandler implements IoHandler {
+    private static final long NANOS_PER_EVENT = 100_000;
+    private static final long MAX_INTERVAL_NANOS = 4_000_000;
+
     private final IoHandler delegate;
     private final long intervalNanos;
     private long nextPollNanos = System.nanoTime();
@@ -28,8 +33,11 @@ final class PacedIoHandler implements IoHandler {
             LockSupport.parkNanos(nextPollNanos - nowNanos);
         }
         // Counted from the start of the poll, so that a loop with an interval's worth of work never sleeps.
-        nextPollNanos = System.nanoTime() + intervalNanos;
-        return delegate.run(context);
+        long startNanos = System.nanoTime();
+        int eventCount = delegate.run(context);
+        nextPollNanos =
+                startNanos + Math.max(intervalNanos, Math.min(MAX_INTERVAL_NANOS, eventCount * NANOS_PER_EVENT));
+        return eventCount;
     }
 
     @Override

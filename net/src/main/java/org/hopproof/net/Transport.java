@@ -22,6 +22,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
@@ -39,7 +40,7 @@ public final class Transport implements AutoCloseable {
         void interceptConnection(Address target, ChannelPipeline pipeline);
     }
 
-    private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(1);
     private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
     private static final ExecutorService RESOLVER =
             Executors.newFixedThreadPool(4, new DefaultThreadFactory("resolver", true));
@@ -54,7 +55,13 @@ public final class Transport implements AutoCloseable {
 
     /** Creates event loops that trade up to a millisecond of latency at each step for larger batches under load. */
     public static Transport createPaced(String threadName, int threadCount, Interceptor interceptor) {
-        return new Transport(threadName, threadCount, interceptor, POLL_INTERVAL_NANOS);
+        return createPaced(threadName, threadCount, POLL_INTERVAL, interceptor);
+    }
+
+    /** Creates event loops that poll at most once in {@code minInterval}, and less often when many sockets are busy. */
+    public static Transport createPaced(
+            String threadName, int threadCount, Duration minInterval, Interceptor interceptor) {
+        return new Transport(threadName, threadCount, interceptor, minInterval.toNanos());
     }
 
     private Transport(String threadName, int threadCount, Interceptor interceptor, long pollIntervalNanos) {

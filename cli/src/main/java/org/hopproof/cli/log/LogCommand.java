@@ -71,33 +71,12 @@ public final class LogCommand implements Callable<Integer> {
     void createReplica(
             @Option(names = "--directory", required = true, paramLabel = "DIR", description = "Where to create them.")
                     Path directory,
-            @Option(
-                            names = "--address",
-                            required = true,
-                            paramLabel = "HOST:PORT",
-                            description = "The address that hosts and other replicas connect to.")
-                    String addressText,
-            @Option(
-                            names = "--listen",
-                            paramLabel = "HOST:PORT",
-                            description = "The address to bind. Default: that of --address.")
-                    @Nullable
-                    String listenText,
-            @Option(
-                            names = "--metrics-listen",
-                            paramLabel = "HOST:PORT",
-                            description = "The address that serves Prometheus metrics. Default: none.")
-                    @Nullable
-                    String metricsText,
+            @Mixin ListenOptions addresses,
             @Mixin ReportOptions report)
             throws IOException {
-        Address address = Address.parse(addressText);
-        Address listen = listenText == null ? address : Address.parse(listenText);
-        Address metricsListen = metricsText == null ? null : Address.parse(metricsText);
-        if (address.port() == 0 || address.host().matches("[0.:]+")) {
-            throw new BadInputException("others cannot connect to --address " + address
-                    + "; give this machine's name or address and a port");
-        }
+        Address address = addresses.getAddress();
+        Address listen = addresses.getListenAddress();
+        Address metricsListen = addresses.findMetricsAddress();
         SetupFiles.prepareDirectory(directory, CONFIG_NAME, IDENTITY_NAME, RECORD_NAME, DATA_NAME);
         Identity identity = Identity.generate();
         identity.save(directory.resolve(IDENTITY_NAME));

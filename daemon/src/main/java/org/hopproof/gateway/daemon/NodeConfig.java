@@ -10,6 +10,7 @@ import org.hopproof.core.BadInputException;
 import org.hopproof.gateway.bgp.BgpSettings;
 import org.hopproof.gateway.bmp.BmpSettings;
 import org.hopproof.gateway.http.HttpSettings;
+import org.hopproof.log.directory.HostRoute;
 import org.hopproof.net.Address;
 import org.hopproof.net.DurableFiles;
 import org.hopproof.net.Json;
@@ -38,10 +39,14 @@ public final class NodeConfig {
 
     public String federationFile = "federation.toml";
 
-    /** Where this host accepts the questions of other hosts. */
+    /** One or two of the directory's relays, the preferred one first. Empty lets the host choose two near ones. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    public List<Address> relays = List.of();
+
+    /** Where this host's own relay listens, if the directory lists no shared relay or lists this host as one. */
     public Address peerListen = new Address("127.0.0.1", DEFAULT_PEER_PORT);
 
-    /** The address that the host publishes in the directory; null for {@link #peerListen}. */
+    /** The address that the host publishes for its own relay; null for {@link #peerListen}. */
     public @Nullable Address peerAddress;
 
     /** Where this host accepts the other hosts of its networks; null for the address that 'standby add' gave it. */
@@ -79,6 +84,7 @@ public final class NodeConfig {
         checkRange(source, "version", version, FORMAT_VERSION, FORMAT_VERSION);
         checkRange(source, "threads", threads, 0, MAX_THREAD_COUNT);
         checkRange(source, "warm_up_seconds", warmUpSeconds, 0, 60);
+        checkRange(source, "the number of relays", relays.size(), 0, HostRoute.MAX_RELAY_COUNT);
         if (peerAddress == null && isWildcard(peerListen)) {
             throw new BadInputException(source + ": peer_listen " + peerListen
                     + " is no address that other hosts can dial; set peer_address");

@@ -33,6 +33,7 @@ import org.hopproof.node.replication.RejoinFile;
 import org.hopproof.node.replication.Replicator;
 import org.hopproof.node.store.NodeStore;
 import org.hopproof.node.store.StoredNetwork;
+import org.hopproof.node.transport.RelaySettings;
 import org.hopproof.node.verifier.Verifier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -64,8 +65,7 @@ public final class NodeDaemon implements Closeable {
         HostSettings settings = new HostSettings(
                 config.resolvePath(config.dataDirectory),
                 identity,
-                config.peerListen,
-                config.peerAddress,
+                new RelaySettings(config.relays, config.peerListen, config.peerAddress),
                 threadCount,
                 config.budget,
                 config.verifier);
@@ -79,9 +79,13 @@ public final class NodeDaemon implements Closeable {
                         environment.interceptor(),
                         config.replicationListen,
                         config.resolvePath(RejoinFile.FILE_NAME)));
-        Transport streamTransport = Transport.createPaced(
-                "stream", Math.max(1, threadCount / VERIFIER_LOOPS_PER_STREAM_LOOP), environment.interceptor());
-        resources.push(streamTransport);
+        // A small host saves two thread hand-offs for each update by reading the streams on its verifiers' loops.
+        Transport streamTransport = host.getTransport();
+        if (threadCount >= VERIFIER_LOOPS_PER_STREAM_LOOP) {
+            streamTransport = Transport.createPaced(
+                    "stream", threadCount / VERIFIER_LOOPS_PER_STREAM_LOOP, environment.interceptor());
+            resources.push(streamTransport);
+        }
         streamServer = StreamServer.start(streamTransport, config.streamListen, identity, new HostAuthenticator(host));
         resources.push(streamServer);
         httpServer = HttpServer.start(resolveHttpSettings(config), host);
@@ -151,6 +155,13 @@ public final class NodeDaemon implements Closeable {
         }
 
         @Override
+        public boolean isServing() {
+            return host.whenReady().isDone()
+                    && host.isConnected()
+                    && host.getMirror().getView().isUsable(host.getClock());
+        }
+
+        @Override
         public long getCredentialVersion() {
             return host.getProvers().getCredentialVersion();
         }
@@ -185,8 +196,7 @@ public final class NodeDaemon implements Closeable {
 
     /** Describes the listeners, for a log line. */
     public String describeListeners() {
-        return "questions on " + host.getPeerAddress() + ", stream on " + streamServer.getAddress() + ", HTTP on "
-                + httpServer.getAddress();
+        return "stream on " + streamServer.getAddress() + ", HTTP on " + httpServer.getAddress();
     }
 
     /** Closes the listeners first and the store last. Everything that was acknowledged is already on disk. */

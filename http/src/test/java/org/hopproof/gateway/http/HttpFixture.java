@@ -29,6 +29,7 @@ import org.hopproof.node.host.Host;
 import org.hopproof.node.host.HostSettings;
 import org.hopproof.node.store.Provisioning;
 import org.hopproof.node.store.Provisioning.ProvisionedNetwork;
+import org.hopproof.node.transport.RelaySettings;
 import org.hopproof.node.verifier.VerifierSettings;
 
 /**
@@ -84,7 +85,12 @@ final class HttpFixture implements AutoCloseable {
         };
         host = Host.start(
                 new HostSettings(
-                        directory, identity, FREE_PORT, null, 1, BudgetSettings.DEFAULT, VerifierSettings.DEFAULT),
+                        directory,
+                        identity,
+                        RelaySettings.LOOPBACK,
+                        1,
+                        BudgetSettings.DEFAULT,
+                        VerifierSettings.DEFAULT),
                 log,
                 new Environment(clock, Transport.Interceptor.NONE));
         server = HttpServer.start(HttpSettings.of(FREE_PORT), host);

@@ -40,7 +40,7 @@ public final class DeployCommand {
                 names = "--machines",
                 required = true,
                 paramLabel = "FILE",
-                description = "One machine a line: ADDRESS[:PORT] [host] [log].")
+                description = "One machine a line: ADDRESS[:PORT] [host] [log] [relay] [site=NAME].")
         Path machineFile;
 
         @Option(names = "--networks", required = true, paramLabel = "N", description = "The size of the topology.")
@@ -60,6 +60,14 @@ public final class DeployCommand {
                 paramLabel = "S",
                 description = "Further hosts of each network: 0 to 2 (default: 0).")
         int standbyCount;
+
+        @Option(
+                names = "--relays",
+                paramLabel = "N",
+                description =
+                        "If no line has the role relay, the last N machines of each site also run one (default: an eighth, at least 2).")
+        @Nullable
+        Integer relayCount;
 
         @Option(
                 names = "--listen",
@@ -95,6 +103,7 @@ public final class DeployCommand {
         settings.seed = options.seed;
         settings.standbyCount = options.standbyCount;
         settings.replicaCount = options.replicaCount;
+        settings.relayCount = options.relayCount;
         settings.listenHost = options.listenHost;
         settings.hostConfigurer = hostOptions.createConfigurer();
         List<Machine> machines = Machine.readList(options.machineFile);
@@ -104,9 +113,10 @@ public final class DeployCommand {
         if (common.isJson) {
             output.println(Json.MAPPER.writeValueAsString(deployment));
         } else {
-            output.println("Wrote %d hosts and %d log replicas for %d machines to %s"
+            output.println("Wrote %d hosts, %d relays and %d log replicas for %d machines to %s"
                     .formatted(
                             deployment.roster().hosts().size(),
+                            deployment.roster().relays().size(),
                             deployment.roster().replicas().size(),
                             machines.size(),
                             common.directory));

@@ -38,6 +38,12 @@ final class LabUpCommand implements Callable<Integer> {
     @Option(names = "--standbys", paramLabel = "S", description = "Further hosts of each network: 0 to 2 (default: 0).")
     private int standbyCount;
 
+    @Option(
+            names = "--relays",
+            paramLabel = "N",
+            description = "Relay processes; with 0 each host runs its own (default: 2).")
+    private int relayCount = 2;
+
     @Option(names = "--jvm-option", paramLabel = "OPTION", description = "An extra JVM option for every process.")
     private List<String> jvmOptions = new ArrayList<>();
 
@@ -53,6 +59,7 @@ final class LabUpCommand implements Callable<Integer> {
         options.hostCount = hostCount;
         options.replicaCount = replicaCount;
         options.standbyCount = standbyCount;
+        options.relayCount = relayCount;
         options.jvmOptions = jvmOptions;
         options.isDetached = true;
         options.progress = spec.commandLine().getErr()::println;

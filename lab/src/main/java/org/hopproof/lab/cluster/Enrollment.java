@@ -17,6 +17,7 @@ import org.hopproof.log.directory.Command;
 import org.hopproof.log.directory.Commands;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.Federation;
+import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.directory.Outcome;
 import org.hopproof.log.directory.SigningKey;
 import org.hopproof.net.DurableFiles;
@@ -25,7 +26,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The federation operator's first step: list every ASN and admit every member. The commands are
+ * The federation operator's first step: list the relays and every ASN, and admit every member. The commands are
  * signed at provisioning and kept, with the federation key, in the directory of the first log replica, whose process
  * appends them once the log is up.
  */
@@ -41,7 +42,12 @@ record Enrollment(ProcessDirectory directory) {
         return directory.path().resolve("enrollment.bin");
     }
 
-    void write(Federation federation, SigningKey federationKey, Topology topology, List<HostSpec> hosts)
+    void write(
+            Federation federation,
+            SigningKey federationKey,
+            Topology topology,
+            List<HostSpec> hosts,
+            List<HostRecord> relays)
             throws IOException {
         List<Admission> admissions = IntStream.of(topology.getMemberIndices())
                 .parallel()
@@ -51,7 +57,11 @@ record Enrollment(ProcessDirectory directory) {
                         .createAdmission(asn))
                 .toList();
         Directory empty = Directory.createEmpty(federation);
-        List<Command> commands = new ArrayList<>(Commands.listAsns(empty, federationKey, topology.getAsns()));
+        List<Command> commands = new ArrayList<>();
+        if (!relays.isEmpty()) {
+            commands.add(Commands.addRelays(empty, federationKey, relays));
+        }
+        commands.addAll(Commands.listAsns(empty, federationKey, topology.getAsns()));
         commands.addAll(Commands.admit(empty, federationKey, admissions));
 
         federationKey.save(getFederationKeyFile());

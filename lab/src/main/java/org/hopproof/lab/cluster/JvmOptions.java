@@ -38,7 +38,7 @@ public final class JvmOptions {
     /**
      * Returns the command that starts one process on the JDK of this process, up to its main class.
      *
-     * @param networkCount the networks that the process runs; 0 for a log replica
+     * @param networkCount the networks that the process runs; 0 for a log replica or a relay
      * @param coreCount its share of the machine's cores
      */
     static List<String> createCommand(

@@ -22,7 +22,7 @@ import org.hopproof.lab.topology.TopologyFiles;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A federation of real host and log processes on this machine, with faults to inject. All its state is in one
+ * A federation of real host, relay and log processes on this machine, with faults to inject. All its state is in one
  * directory, so several programs can control one lab. Processes are named {@code host-0}, {@code log-0} and so on.
  * Each fault is in force when its method returns. Thread-safe.
  */
@@ -77,8 +77,8 @@ public final class Lab implements Cluster, AutoCloseable {
                 options.progress.accept("Creating the keys of " + topology.getMemberCount() + " networks");
                 installer.installTopology(topology, ports);
                 Lab lab = new Lab(files, topology, options.isDetached ? null : cleanup);
-                options.progress.accept(
-                        "Starting " + lab.getHostCount() + " hosts and " + options.replicaCount + " log replicas");
+                options.progress.accept("Starting " + lab.getHostCount() + " hosts, " + options.relayCount
+                        + " relays and " + options.replicaCount + " log replicas");
                 for (ProcessControl control : lab.group.getControls()) {
                     cleanup.startProcess(control);
                 }
@@ -195,7 +195,7 @@ public final class Lab implements Cluster, AutoCloseable {
         return host;
     }
 
-    /** Returns the hosts, then the log replicas. */
+    /** Returns the hosts, then the log replicas, then the relays. */
     public List<ProcessStatus> getProcesses() throws IOException {
         Faults faults = files.readFaults();
         Optional<String> leader = findLogLeader();
@@ -305,7 +305,7 @@ public final class Lab implements Cluster, AutoCloseable {
         group.changeFaults(faults -> faults.withRules(Faults.createPartitionRules(checkedName, Faults.ANY_REPLICA)));
     }
 
-    /** Holds back what {@code from} sends to {@code to}, and new connections between them, until {@link #heal}. */
+    /** Holds back what {@code from} sends to {@code to}, and new connections between them, until {@link #heal}. Hosts talk to relays, not to each other. */
     public void block(String from, String to) throws IOException {
         Faults.Rule rule = new Faults.Rule(checkPattern(from), checkPattern(to), true, 0);
         group.changeFaults(faults -> faults.withRules(List.of(rule)));

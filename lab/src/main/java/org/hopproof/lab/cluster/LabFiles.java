@@ -33,6 +33,7 @@ record LabFiles(Path directory) {
             long leaderTerm,
             int committedCount,
             int connectedHostCount,
+            int connectedRelayCount,
             long faultGeneration) {}
 
     /** File locks belong to the whole JVM, so its threads take turns here first. */

@@ -24,6 +24,11 @@ record LabInstaller(LabFiles files, LabOptions options) {
 
     private static final String LOOPBACK = "127.0.0.1";
     private static final int MAX_HOST_COUNT = 256;
+    private static final int MAX_RELAY_COUNT = 64;
+
+    /** Beside hosts, the relays together count on this fraction of the cores, half of it for their event loops. */
+    private static final int RELAY_CORE_DIVISOR = 4;
+
     private static final int MAX_REPLICA_CORE_COUNT = 8;
     private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
 
@@ -33,8 +38,12 @@ record LabInstaller(LabFiles files, LabOptions options) {
             throw new BadInputException(
                     "the host count " + options.hostCount + " exceeds a lab's limit of " + MAX_HOST_COUNT);
         }
+        if (options.relayCount < 0 || options.relayCount > MAX_RELAY_COUNT) {
+            throw new BadInputException(
+                    "the relay count " + options.relayCount + " is outside a lab's range of 0 to " + MAX_RELAY_COUNT);
+        }
         Provisioner.checkCounts(topology, getHostCount(topology, options), options.replicaCount, options.standbyCount);
-        return 4 * getHostCount(topology, options) + options.replicaCount;
+        return 4 * getHostCount(topology, options) + options.replicaCount + options.relayCount;
     }
 
     private static int getHostCount(Topology topology, LabOptions options) {
@@ -79,16 +88,29 @@ record LabInstaller(LabFiles files, LabOptions options) {
         List<Address> replicas = Stream.generate(() -> takeAddress(ports))
                 .limit(options.replicaCount)
                 .toList();
+        List<Address> relays = Stream.generate(() -> takeAddress(ports))
+                .limit(options.relayCount)
+                .toList();
         TopologyFiles.writePolicies(topology, files.getTopologyFile());
-        Roster roster = new Provisioner(files.directory(), topology, options.standbyCount, null, (host, config) -> {
-                    config.threads = options.hostThreadCount;
-                    config.warmUpSeconds = !options.hasWarmUp
-                            ? 0
-                            : topology.getSize() < MIN_FULL_WARM_UP_SIZE ? SHORT_WARM_UP_SECONDS : config.warmUpSeconds;
-                    options.hostConfigurer.accept(host, config);
-                })
-                .provision(hosts, replicas);
-        saveManifest(roster, List.copyOf(roster.mapProcessNames().values()));
+        Roster roster = new Provisioner(
+                        files.directory(),
+                        topology,
+                        options.standbyCount,
+                        null,
+                        (host, config) -> {
+                            config.threads = options.hostThreadCount;
+                            config.warmUpSeconds = !options.hasWarmUp
+                                    ? 0
+                                    : topology.getSize() < MIN_FULL_WARM_UP_SIZE
+                                            ? SHORT_WARM_UP_SECONDS
+                                            : config.warmUpSeconds;
+                            options.hostConfigurer.accept(host, config);
+                        },
+                        relay -> relay.warmUpSeconds = options.hasWarmUp && topology.getSize() >= MIN_FULL_WARM_UP_SIZE
+                                ? relay.warmUpSeconds
+                                : 0)
+                .provision(hosts, replicas, RelayPlan.of(relays, hostCount));
+        saveManifest(roster, roster.listProcessNames());
     }
 
     private static Address takeAddress(PortBlock ports) {
@@ -113,10 +135,14 @@ record LabInstaller(LabFiles files, LabOptions options) {
         saveManifest(roster, names);
     }
 
+    private static int countProcesses(List<String> names, ProcessKind kind) {
+        return (int)
+                names.stream().filter(name -> ProcessKind.ofName(name) == kind).count();
+    }
+
     private void saveManifest(Roster roster, List<String> names) throws IOException {
-        long hostCount = names.stream()
-                .filter(name -> ProcessKind.ofName(name) == ProcessKind.HOST)
-                .count();
+        int hostCount = countProcesses(names, ProcessKind.HOST);
+        int relayCount = countProcesses(names, ProcessKind.RELAY);
         List<Launch> launches = new ArrayList<>();
         for (String name : names) {
             ProcessKind kind = ProcessKind.ofName(name);
@@ -124,8 +150,13 @@ record LabInstaller(LabFiles files, LabOptions options) {
             int networkCount = isHost
                     ? files.getProcessDirectory(name).readHostSpec().asns().length * (1 + roster.standbyCount())
                     : 0;
-            int coreCount =
-                    (int) (isHost ? Math.max(1, CORE_COUNT / hostCount) : Math.min(MAX_REPLICA_CORE_COUNT, CORE_COUNT));
+            int coreCount = Math.max(
+                    1,
+                    switch (kind) {
+                        case HOST -> CORE_COUNT / hostCount;
+                        case LOG -> Math.min(MAX_REPLICA_CORE_COUNT, CORE_COUNT);
+                        case RELAY -> CORE_COUNT / (hostCount > 0 ? RELAY_CORE_DIVISOR : 1) / relayCount;
+                    });
             launches.add(new Launch(
                     name,
                     JvmOptions.createCommand(kind, networkCount, roster.listedAsnCount(), coreCount, options),

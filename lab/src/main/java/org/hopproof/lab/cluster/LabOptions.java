@@ -15,6 +15,9 @@ public final class LabOptions {
     /** The further hosts of each network. */
     public int standbyCount;
 
+    /** The number of relay processes; with 0 each host runs its own relay. */
+    public int relayCount = 2;
+
     /** The event loops of each host; 0 divides the machine's cores among the hosts. */
     public int hostThreadCount;
 

@@ -13,6 +13,9 @@ import org.hopproof.log.directory.Directory;
 import org.hopproof.log.replica.LogReplica;
 import org.hopproof.log.replica.ReplicaConfig;
 import org.hopproof.net.Environment;
+import org.hopproof.node.transport.TransportStatus.RelayStatus;
+import org.hopproof.relay.RelayConfig;
+import org.hopproof.relay.RelayDaemon;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +35,7 @@ public final class LabProcess {
     private final ProcessId self = ProcessId.getCurrent();
     private volatile @Nullable NodeDaemon daemon;
     private volatile @Nullable LogReplica replica;
+    private volatile @Nullable RelayDaemon relay;
     private volatile boolean hasStarted;
     private Faults faults = Faults.NONE;
     private int committedCount;
@@ -81,6 +85,8 @@ public final class LabProcess {
                 NodeDaemon started = NodeDaemon.start(NodeConfig.load(directory.getConfigFile(kind)), environment);
                 daemon = started;
                 started.whenReady().join();
+            } else if (kind == ProcessKind.RELAY) {
+                relay = RelayDaemon.start(RelayConfig.load(directory.getConfigFile(kind)), environment);
             } else {
                 LogReplica started = LogReplica.start(
                         ReplicaConfig.load(directory.getConfigFile(kind)),
@@ -136,11 +142,19 @@ public final class LabProcess {
                             && committedCount >= roster.memberCount()
                             && host.getHost().getProvers().isSettled());
             int connectedCount = host.getHost().getConnectedHostCount();
-            return new Report(self, isHostReady, 0, committedCount, connectedCount, faults.generation());
+            int relayCount = (int) host.getHost().getRelayStatuses().stream()
+                    .filter(RelayStatus::isConnected)
+                    .count();
+            return new Report(self, isHostReady, 0, committedCount, connectedCount, relayCount, faults.generation());
+        }
+        RelayDaemon relayDaemon = relay;
+        if (relayDaemon != null) {
+            int connectedCount = relayDaemon.getRelay().getStatistics().connectedRelays();
+            return new Report(self, relayDaemon.getRelay().isListed(), 0, 0, 0, connectedCount, faults.generation());
         }
         boolean isReady = hasStarted && log != null && log.isReady();
         long leaderTerm = log != null && log.isLeader() ? log.getTerm() : 0;
-        return new Report(self, isReady, leaderTerm, 0, 0, faults.generation());
+        return new Report(self, isReady, leaderTerm, 0, 0, 0, faults.generation());
     }
 
     /** A full disk is a fault for the daemon to handle, so it must not end the process here. */

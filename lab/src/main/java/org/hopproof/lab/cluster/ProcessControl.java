@@ -83,7 +83,7 @@ record ProcessControl(LabFiles files, Launch launch) {
 
     /** Returns whether a host is connected to at least {@code hostCount} hosts. True for a log replica. */
     boolean checkConnected(int hostCount) throws IOException {
-        return getKind() == ProcessKind.LOG
+        return getKind() != ProcessKind.HOST
                 || findReport()
                         .filter(report -> report.connectedHostCount() >= hostCount)
                         .isPresent();

@@ -22,7 +22,7 @@ public record ProcessDirectory(Path path) {
     static final String IDENTITY_NAME = "identity.pem";
 
     Path getConfigFile(ProcessKind kind) {
-        return path.resolve(kind == ProcessKind.HOST ? "node.toml" : "log.toml");
+        return path.resolve(kind == ProcessKind.HOST ? "node.toml" : kind + ".toml");
     }
 
     Path getDataDirectory() {

@@ -13,6 +13,7 @@ import java.util.function.UnaryOperator;
 import org.hopproof.core.BadInputException;
 import org.hopproof.lab.cluster.LabFiles.Report;
 import org.hopproof.lab.cluster.ProcessStatus.State;
+import org.hopproof.log.directory.HostRoute;
 
 /** The processes of a lab together: who leads, and when they are ready. Thread-safe. */
 final class ProcessGroup {
@@ -67,7 +68,7 @@ final class ProcessGroup {
         return Optional.ofNullable(leader);
     }
 
-    /** Waits until every process is ready and each host is connected to every host of the roster. */
+    /** Waits until every process is ready and connected to its relays, and each host reaches every host of the roster. */
     void awaitAllReady(Consumer<String> progress) throws IOException {
         long startNanos = System.nanoTime();
         long[] progressCount = {0};
@@ -78,6 +79,7 @@ final class ProcessGroup {
                     List<ProcessControl> pending = new ArrayList<>();
                     for (ProcessControl control : controls.values()) {
                         if (!control.checkReady()
+                                || !checkRelaysConnected(control)
                                 || !control.checkConnected(roster.hosts().size())) {
                             pending.add(control);
                         }
@@ -89,6 +91,16 @@ final class ProcessGroup {
                     }
                     return pending.isEmpty();
                 });
+    }
+
+    private boolean checkRelaysConnected(ProcessControl control) throws IOException {
+        int relayCount = roster.relays().size();
+        int expectedCount = switch (control.getKind()) {
+            case HOST -> Math.min(relayCount, HostRoute.MAX_RELAY_COUNT);
+            case RELAY -> relayCount - 1;
+            case LOG -> 0;
+        };
+        return control.findReport().map(Report::connectedRelayCount).orElse(0) >= expectedCount;
     }
 
     private String describeProgress(List<ProcessControl> pending, Duration elapsed) throws IOException {
@@ -118,12 +130,25 @@ final class ProcessGroup {
         return control.checkReady();
     }
 
-    /** Returns whether each running host has a connection to every running host that no fault keeps from it. */
+    /** Returns whether each running host reaches its relays and every running host that no fault keeps from it. */
     private boolean checkReconnected(ProcessControl restarted) throws IOException {
         if (restarted.getKind() == ProcessKind.LOG) {
             return true;
         }
+        List<ProcessControl> relays = findProcesses(ProcessKind.RELAY, State.RUNNING);
         List<ProcessControl> hosts = findProcesses(ProcessKind.HOST, State.RUNNING);
+        if (relays.size() < roster.relays().size()) {
+            // Which hosts can reach each other then depends on their routes.
+            return true;
+        }
+        for (ProcessControl host : hosts) {
+            if (countReachable(host, relays) < relays.size()) {
+                return true;
+            }
+            if (canReachQuorum(host) && !checkRelaysConnected(host)) {
+                return false;
+            }
+        }
         for (ProcessControl host : hosts) {
             // A host that is cut off from the log may not know the others' addresses.
             if (canReachQuorum(host) && !host.checkConnected(countReachable(host, hosts))) {

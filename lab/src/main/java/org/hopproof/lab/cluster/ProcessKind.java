@@ -3,10 +3,11 @@ package org.hopproof.lab.cluster;
 import com.fasterxml.jackson.annotation.JsonValue;
 import org.hopproof.core.Labels;
 
-/** The two daemons. */
+/** The three daemons. */
 public enum ProcessKind {
     HOST,
-    LOG;
+    LOG,
+    RELAY;
 
     /** Returns the name of the process of this kind at {@code index}, such as {@code host-0}. */
     public String formatName(int index) {
@@ -14,11 +15,11 @@ public enum ProcessKind {
     }
 
     static boolean isProcessName(String name) {
-        return name.matches("(host|log)-\\d+");
+        return name.matches("(host|log|relay)-\\d+");
     }
 
     static ProcessKind ofName(String name) {
-        return name.startsWith(HOST.toString()) ? HOST : LOG;
+        return Labels.parse(ProcessKind.class, "process kind", name.substring(0, name.indexOf('-')));
     }
 
     @JsonValue

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param pid null when the process is stopped
  * @param leader whether it is the log replica that leads in the highest term
  * @param cpuMillis user and system time since the process last started
- * @param httpAddress null for a log replica
+ * @param httpAddress null for a log replica or a relay
  */
 public record ProcessStatus(
         String name,

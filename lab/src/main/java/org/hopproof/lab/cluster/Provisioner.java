@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.hopproof.core.BadInputException;
@@ -27,6 +28,7 @@ import org.hopproof.net.DurableFiles;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.net.Identity;
 import org.hopproof.node.store.StoredNetwork;
+import org.hopproof.relay.RelayConfig;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +44,8 @@ public record Provisioner(
         Topology topology,
         int standbyCount,
         @Nullable String listenHost,
-        BiConsumer<HostSpec, NodeConfig> hostConfigurer) {
+        BiConsumer<HostSpec, NodeConfig> hostConfigurer,
+        Consumer<RelayConfig> relayConfigurer) {
     private static final int SECRET_LENGTH = 32;
 
     /** A lost host's load is spread over this many others, each of which costs a connection and a heartbeat. */
@@ -70,9 +73,11 @@ public record Provisioner(
         }
     }
 
-    public Roster provision(List<HostAddresses> hostAddresses, List<Address> replicaAddresses) throws IOException {
+    public Roster provision(List<HostAddresses> hostAddresses, List<Address> replicaAddresses, RelayPlan relayPlan)
+            throws IOException {
         SigningKey federationKey = SigningKey.generate();
         Federation federation = provisionReplicas(federationKey, replicaAddresses);
+        List<HostRecord> relays = provisionRelays(federation, relayPlan.relays());
         List<IntArrayList> asnsByHost =
                 Stream.generate(IntArrayList::new).limit(hostAddresses.size()).toList();
         for (int index : topology.getMemberIndices()) {
@@ -92,13 +97,14 @@ public record Provisioner(
                         index,
                         host,
                         identities.get(index),
+                        relayPlan.relaysByHost().get(index),
                         networks.getOrDefault(host.fingerprint(), List.of()));
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
         });
-        new Enrollment(createDirectory(ProcessKind.LOG, 0)).write(federation, federationKey, topology, hosts);
-        return Roster.of(topology, hosts, replicaAddresses);
+        new Enrollment(createDirectory(ProcessKind.LOG, 0)).write(federation, federationKey, topology, hosts, relays);
+        return Roster.of(topology, hosts, replicaAddresses, relayPlan.relays());
     }
 
     private Federation provisionReplicas(SigningKey federationKey, List<Address> addresses) throws IOException {
@@ -121,6 +127,23 @@ public record Provisioner(
             LogReplica.bootstrap(ReplicaConfig.load(replica.getConfigFile(ProcessKind.LOG)));
         }
         return federation;
+    }
+
+    private List<HostRecord> provisionRelays(Federation federation, List<Address> addresses) throws IOException {
+        List<HostRecord> relays = new ArrayList<>();
+        for (Address address : addresses) {
+            ProcessDirectory relay = createDirectory(ProcessKind.RELAY, relays.size());
+            Identity identity = Identity.generate();
+            identity.save(relay.getIdentityFile());
+            federation.save(relay.getFederationFile());
+            RelayConfig config = new RelayConfig();
+            config.listen = toListenAddress(address);
+            config.identityFile = ProcessDirectory.IDENTITY_NAME;
+            relayConfigurer.accept(config);
+            config.save(relay.getConfigFile(ProcessKind.RELAY));
+            relays.add(new HostRecord(address, identity.getFingerprint()));
+        }
+        return relays;
     }
 
     /** The standbys of a host's networks are on the hosts that follow it. */
@@ -174,11 +197,17 @@ public record Provisioner(
     }
 
     private void provisionHost(
-            Federation federation, int index, HostSpec host, Identity identity, List<StoredNetwork> networks)
+            Federation federation,
+            int index,
+            HostSpec host,
+            Identity identity,
+            List<Address> relays,
+            List<StoredNetwork> networks)
             throws IOException {
         NodeConfig config = new NodeConfig();
         config.dataDirectory = ProcessDirectory.DATA_NAME;
         config.federationFile = ProcessDirectory.FEDERATION_NAME;
+        config.relays = relays;
         config.peerListen = toListenAddress(host.peerAddress());
         config.peerAddress = host.peerAddress();
         config.replicationListen = standbyCount == 0 ? null : toListenAddress(host.replicationAddress());

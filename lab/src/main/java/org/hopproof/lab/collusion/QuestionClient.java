@@ -4,38 +4,26 @@ import io.netty.channel.EventLoop;
 import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.hopproof.core.Labels;
 import org.hopproof.core.verdict.Reason;
-import org.hopproof.gateway.daemon.NodeConfig;
-import org.hopproof.lab.cluster.HostSpec;
 import org.hopproof.lab.cluster.Lab;
-import org.hopproof.log.client.LogClient;
-import org.hopproof.log.client.RemoteLogClient;
+import org.hopproof.lab.cluster.MemberEndpoint;
 import org.hopproof.log.directory.Directory;
-import org.hopproof.log.directory.Federation;
-import org.hopproof.log.directory.SigningKey;
-import org.hopproof.net.Clock;
-import org.hopproof.net.Environment;
-import org.hopproof.net.Identity;
-import org.hopproof.net.Transport;
 import org.hopproof.node.transport.AnswerListener;
-import org.hopproof.node.transport.HostLinks;
 import org.hopproof.node.transport.Question;
+import org.hopproof.node.transport.QuestionSender;
 
 /**
- * Sends hop questions as the members of a lab, each over a connection with the key of the member's own host. One
+ * Sends hop questions as the members of a lab, from a further host that they all list. One
  * thread at a time may call it.
  */
 final class QuestionClient implements AutoCloseable {
     /** Stays below the number of answers that a prover's event loop holds back for the ledger. */
-    static final int MAX_WINDOW = 16_384;
+    static final int MAX_WINDOW = 8_192;
 
     static final int DEFAULT_WINDOW = 1_024;
 
@@ -49,21 +37,20 @@ final class QuestionClient implements AutoCloseable {
         }
     }
 
-    private final Lab lab;
-    private final LogClient log;
-    private final Transport transport = new Transport("coalition", 1, Transport.Interceptor.NONE);
-    private final EventLoop eventLoop = transport.getNextEventLoop();
-    private final Map<String, HostLinks> linksByHost = new HashMap<>();
+    private final MemberEndpoint endpoint;
+    private final EventLoop eventLoop;
+    private final QuestionSender sender;
     private volatile Directory directory;
     private volatile Batch batch = new Batch(List.of(), 1);
 
     QuestionClient(Lab lab) throws IOException {
-        this.lab = lab;
-        log = RemoteLogClient.createForOperator(
-                Federation.load(lab.getFederationFile()),
-                SigningKey.load(lab.getFederationKeyFile()),
-                Environment.SYSTEM);
-        directory = log.sync().join();
+        endpoint = MemberEndpoint.join(
+                lab,
+                lab.getHosts().stream()
+                        .flatMapToInt(host -> IntStream.of(host.asns()))
+                        .toArray());
+        eventLoop = endpoint.getEventLoop();
+        directory = endpoint.getMirror().getView().directory();
         AnswerListener listener = new AnswerListener() {
             @Override
             public void onAnswer(int tag, long answerToken, byte[] bytes, int offset, int openingLength) {
@@ -75,21 +62,7 @@ final class QuestionClient implements AutoCloseable {
                 batch.addFailure(tag, reason);
             }
         };
-        for (HostSpec host : lab.getHosts()) {
-            HostLinks links = new HostLinks(
-                    transport,
-                    eventLoop,
-                    HostLinks.createTlsContext(loadIdentity(lab, host), this::getDirectory),
-                    Clock.SYSTEM,
-                    this::getDirectory,
-                    listener);
-            linksByHost.put(host.name(), links);
-            eventLoop.execute(links::start);
-        }
-    }
-
-    private static Identity loadIdentity(Lab lab, HostSpec host) throws IOException {
-        return Identity.load(lab.getDataDirectory(host.name()).resolve(NodeConfig.IDENTITY_FILE_NAME));
+        sender = endpoint.createSender(listener);
     }
 
     Directory getDirectory() {
@@ -97,7 +70,7 @@ final class QuestionClient implements AutoCloseable {
     }
 
     void syncDirectory() {
-        directory = log.sync(directory).join();
+        directory = endpoint.getMirror().syncNow().join().directory();
     }
 
     /** Returns a question without tokens for the current epochs. */
@@ -124,8 +97,7 @@ final class QuestionClient implements AutoCloseable {
 
     @Override
     public void close() {
-        transport.close();
-        log.close();
+        endpoint.close();
     }
 
     /** The state of one call, confined to the event loop. */
@@ -153,10 +125,8 @@ final class QuestionClient implements AutoCloseable {
             while (!unsent.isEmpty() && outstandingCount < window) {
                 int tag = unsent.firstInt();
                 Question question = questions.get(tag);
-                HostLinks links = Objects.requireNonNull(linksByHost.get(lab.getHostName(question.querier)));
                 sendNanos[tag] = System.nanoTime();
-                Reason reason = links.getLink(directory, directory.getHostIndex(directory.findIndex(question.prover)))
-                        .ask(question, tag, links.getNowMillis());
+                Reason reason = sender.sendQuestion(directory, directory.findIndex(question.prover), question, tag);
                 if (reason != Reason.NONE) {
                     scheduleRetry(reason);
                     return;

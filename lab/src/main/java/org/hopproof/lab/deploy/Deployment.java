@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.gateway.daemon.NodeConfig;
@@ -16,6 +17,7 @@ import org.hopproof.lab.cluster.Lab;
 import org.hopproof.lab.cluster.LabOptions;
 import org.hopproof.lab.cluster.ProcessKind;
 import org.hopproof.lab.cluster.Provisioner;
+import org.hopproof.lab.cluster.RelayPlan;
 import org.hopproof.lab.cluster.Roster;
 import org.hopproof.lab.topology.Topology;
 import org.hopproof.lab.topology.TopologyGenerator;
@@ -33,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 public record Deployment(
         int version, int networkCount, long seed, Roster roster, Map<String, List<String>> processNames) {
     private static final int FORMAT_VERSION = 2;
+    private static final int MACHINES_PER_RELAY = 8;
     private static final String FILE_NAME = "deployment.json";
 
     /** What {@link #create} writes. Not thread-safe. */
@@ -45,6 +48,9 @@ public record Deployment(
 
         /** The further hosts of each network, each on another machine. */
         public int standbyCount;
+
+        /** If no machine has the role {@code relay}, this many of the last machines of each site get it too. */
+        public @Nullable Integer relayCount;
 
         /** The address that every process binds; null binds its machine's listed address. */
         public @Nullable String listenHost;
@@ -73,17 +79,29 @@ public record Deployment(
             }
             replicas = machines.subList(0, settings.replicaCount);
         }
+        List<Machine> relays = selectRelays(machines, settings.relayCount);
+        RelayPlan relayPlan = RelayPlan.of(
+                relays.stream().map(Machine::getRelayAddress).toList(),
+                relays.stream().map(Machine::site).toList(),
+                hosts.stream().map(Machine::site).toList());
         createEmptyDirectory(directory);
 
         Roster roster = new Provisioner(
-                        directory, topology, settings.standbyCount, settings.listenHost, settings.hostConfigurer)
+                        directory,
+                        topology,
+                        settings.standbyCount,
+                        settings.listenHost,
+                        settings.hostConfigurer,
+                        relay -> {})
                 .provision(
                         hosts.stream().map(Machine::getHostAddresses).toList(),
-                        replicas.stream().map(Machine::getReplicaAddress).toList());
+                        replicas.stream().map(Machine::getReplicaAddress).toList(),
+                        relayPlan);
         LinkTokenFile.write(directory, topology, hosts.size());
         Map<String, List<String>> processNames = new LinkedHashMap<>();
         addProcessNames(processNames, ProcessKind.HOST, hosts);
         addProcessNames(processNames, ProcessKind.LOG, replicas);
+        addProcessNames(processNames, ProcessKind.RELAY, relays);
         Deployment deployment =
                 new Deployment(FORMAT_VERSION, settings.networkCount, settings.seed, roster, processNames);
         DurableFiles.writePublic(directory.resolve(FILE_NAME), Json.MAPPER.writeValueAsBytes(deployment));
@@ -94,6 +112,25 @@ public record Deployment(
         return machines.stream()
                 .filter(machine -> machine.kinds().contains(kind))
                 .toList();
+    }
+
+    private static List<Machine> selectRelays(List<Machine> machines, @Nullable Integer countPerSite) {
+        List<Machine> relays = new ArrayList<>(selectMachines(machines, ProcessKind.RELAY));
+        if (relays.isEmpty()) {
+            for (List<Machine> site : machines.stream()
+                    .collect(Collectors.groupingBy(Machine::site, LinkedHashMap::new, Collectors.toList()))
+                    .values()) {
+                int count = countPerSite != null
+                        ? countPerSite
+                        : Math.min(site.size(), Math.max(2, site.size() / MACHINES_PER_RELAY));
+                if (count < 0 || count > site.size()) {
+                    throw new BadInputException("the relay count " + count + " is outside the range 0 to " + site.size()
+                            + ", the number of machines in a site");
+                }
+                relays.addAll(site.subList(site.size() - count, site.size()));
+            }
+        }
+        return relays;
     }
 
     private static void createEmptyDirectory(Path directory) throws IOException {

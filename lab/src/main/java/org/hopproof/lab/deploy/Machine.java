@@ -15,11 +15,13 @@ import org.hopproof.lab.cluster.Provisioner.HostAddresses;
 import org.hopproof.net.Address;
 
 /**
- * One line of a machine list: {@code ADDRESS[:PORT] [host] [log]}. The machine uses five consecutive ports.
+ * One line of a machine list: {@code ADDRESS[:PORT] [host] [log] [relay] [site=NAME]}. The machine uses five consecutive ports.
  *
  * @param id the first field as written, by which commands select the machine
+ * @param site a host uses the relays of its own site
  */
-public record Machine(String id, Address firstAddress, List<ProcessKind> kinds) {
+public record Machine(String id, Address firstAddress, List<ProcessKind> kinds, String site) {
+    private static final String SITE_PREFIX = "site=";
     private static final int DEFAULT_FIRST_PORT = 8471;
     private static final int PORT_COUNT = 5;
     private static final int MAX_MACHINE_COUNT = 100_000;
@@ -58,13 +60,28 @@ public record Machine(String id, Address firstAddress, List<ProcessKind> kinds) 
         }
         List<ProcessKind> kinds = Stream.of(fields)
                 .skip(1)
+                .filter(field -> !field.startsWith(SITE_PREFIX))
                 .map(role -> Labels.parse(ProcessKind.class, "role", role))
                 .toList();
-        return new Machine(id, address, kinds.isEmpty() ? List.of(ProcessKind.HOST) : kinds);
+        List<String> sites =
+                Stream.of(fields).filter(field -> field.startsWith(SITE_PREFIX)).toList();
+        if (sites.size() > 1) {
+            throw new BadInputException("'" + id + "' has more than one site: " + String.join(" ", sites));
+        }
+        return new Machine(
+                id,
+                address,
+                kinds.isEmpty() ? List.of(ProcessKind.HOST) : kinds,
+                sites.isEmpty() ? "" : sites.get(0).substring(SITE_PREFIX.length()));
     }
 
     Address getReplicaAddress() {
         return getAddress(0);
+    }
+
+    /** A host opens its peer port only in a federation without shared relays. */
+    Address getRelayAddress() {
+        return getAddress(1);
     }
 
     HostAddresses getHostAddresses() {

@@ -141,7 +141,7 @@ class DeploymentTest {
     @Test
     void machineGetsOnlyItsOwnNetworks() throws IOException {
         Lab second = labs.get(1);
-        assertThat(second.getDirectory().toFile().list()).containsExactlyInAnyOrder("control", "host-1");
+        assertThat(second.getDirectory().toFile().list()).containsExactlyInAnyOrder("control", "host-1", "relay-1");
         Topology topology = TopologyGenerator.generate(NETWORK_COUNT, deployment.seed());
         try (NodeStore store = NodeStore.open(directory.resolve("host-1/data"))) {
             assertThat(store.loadNetworks())
@@ -173,7 +173,7 @@ class DeploymentTest {
 
     private static Machine createMachine(int firstPort) {
         Address address = new Address("127.0.0.1", firstPort);
-        return new Machine(address.toString(), address, List.of(ProcessKind.HOST));
+        return new Machine(address.toString(), address, List.of(ProcessKind.HOST), "");
     }
 
     private static Lab startMachine(Machine machine, Path dataDirectory) throws IOException {

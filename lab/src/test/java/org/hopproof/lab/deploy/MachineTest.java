@@ -29,9 +29,9 @@ class MachineTest {
     void readsAddressesAndRolesAsAnEditorSavesThem() throws IOException {
         assertThat(readList(LIST.getBytes(StandardCharsets.UTF_8)))
                 .containsExactly(
-                        new Machine("alpha.example", new Address("alpha.example", 8471), List.of(HOST)),
-                        new Machine("192.0.2.7:9000", new Address("192.0.2.7", 9000), List.of(LOG)),
-                        new Machine("[2001:db8::1]", new Address("2001:db8::1", 8471), List.of(HOST, LOG)));
+                        new Machine("alpha.example", new Address("alpha.example", 8471), List.of(HOST), ""),
+                        new Machine("192.0.2.7:9000", new Address("192.0.2.7", 9000), List.of(LOG), ""),
+                        new Machine("[2001:db8::1]", new Address("2001:db8::1", 8471), List.of(HOST, LOG), ""));
     }
 
     @ParameterizedTest

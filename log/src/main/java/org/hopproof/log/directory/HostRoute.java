@@ -24,6 +24,10 @@ public record HostRoute(byte[] messageKey, int[] relayIndexes) {
         }
     }
 
+    public boolean hasRelay(int relayIndex) {
+        return relayIndexes[0] == relayIndex || relayIndexes[relayIndexes.length - 1] == relayIndex;
+    }
+
     void writeTo(ByteBuf output) {
         output.writeBytes(messageKey).writeByte(relayIndexes.length);
         Arrays.stream(relayIndexes).forEach(output::writeInt);

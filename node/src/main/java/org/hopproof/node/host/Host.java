@@ -6,14 +6,11 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
-import org.hopproof.core.policy.AspaRecords;
 import org.hopproof.log.client.LogClient;
 import org.hopproof.log.client.LogMirror;
-import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.HostRecord;
 import org.hopproof.net.Address;
 import org.hopproof.net.Clock;
@@ -22,29 +19,24 @@ import org.hopproof.net.Identity;
 import org.hopproof.net.Transport;
 import org.hopproof.node.budget.BudgetGroup;
 import org.hopproof.node.prover.ProverGroup;
-import org.hopproof.node.transport.QuestionServer;
+import org.hopproof.node.transport.HostTransport;
+import org.hopproof.node.transport.TransportStatus;
 import org.hopproof.node.verifier.VerifierGroup;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the nodes in one data directory. They share threads, connections, the store and the mirror of the log. A
- * question between two of them goes through a TLS connection to this host like any other. Thread-safe.
+ * question between two of them is encrypted and goes through a relay like any other. Thread-safe.
  */
 public final class Host implements Closeable {
-    private static final int CONNECT_POLL_MILLIS = 50;
-
-    /** A host is ready without the hosts that are down, once no connection has opened for this many polls. */
-    private static final int MAX_IDLE_POLL_COUNT = 40;
-
     private final Identity identity;
     private final Clock clock;
     private final Transport transport;
     private final LogMirror mirror;
-    private final QuestionServer questionServer;
+    private final HostTransport hostTransport;
     private final ProverGroup provers;
     private final VerifierGroup verifiers;
     private final List<Node> nodes;
-    private final Supplier<CompletableFuture<Void>> warmUp;
     private final CompletableFuture<Void> ready = new CompletableFuture<>();
 
     private final Int2ObjectOpenHashMap<Node> nodesByAsn = new Int2ObjectOpenHashMap<>();
@@ -56,28 +48,31 @@ public final class Host implements Closeable {
             Supplier<CompletableFuture<Void>> warmUp,
             Deque<Runnable> cleanUps)
             throws IOException {
-        this.warmUp = warmUp;
         identity = settings.identity();
         clock = environment.clock();
         transport = Transport.createPaced("host", settings.threadCount(), environment.interceptor());
         cleanUps.push(transport::close);
         mirror = LogMirror.start(logClient, clock);
         cleanUps.push(mirror::close);
-        questionServer = new QuestionServer(
-                transport,
-                settings.peerListen(),
-                identity,
-                () -> mirror.getView().directory());
-        Address address = settings.peerAddress() != null ? settings.peerAddress() : questionServer.getAddress();
+        Address address = Objects.requireNonNullElse(
+                settings.relays().ownAddress(), settings.relays().ownListen());
         provers = ProverGroup.start(
                 settings.dataDirectory(),
                 new HostRecord(address, identity.getFingerprint()),
                 settings.budget(),
                 mirror,
                 clock);
-        questionServer.setHandler(provers);
-        verifiers = new VerifierGroup(transport, identity, mirror::getView, clock, settings.verifier());
-        questionServer.setConnectListener(verifiers::resetBackoff);
+        hostTransport = new HostTransport(
+                transport,
+                identity,
+                mirror,
+                settings.relays(),
+                directory -> provers.findSigner(directory)
+                        .map(signer -> new HostTransport.Signer(signer.asn(), signer.keys())));
+        hostTransport.getEndpoint().setHandler(provers);
+        hostTransport.whenReplaced().thenRun(provers::markReplaced);
+        verifiers = new VerifierGroup(
+                transport.getEventLoops(), hostTransport.getEndpoint(), mirror::getView, clock, settings.verifier());
         nodes = provers.getProvers().stream()
                 .map(prover -> new Node(prover, verifiers.createVerifier(prover.getAsn(), prover::findCommitted)))
                 .toList();
@@ -86,7 +81,10 @@ public final class Host implements Closeable {
             if (failure != null) {
                 ready.completeExceptionally(failure);
             } else {
-                pollConnections(0, 0);
+                hostTransport
+                        .whenSettled()
+                        .thenCompose(settled -> warmUp.get())
+                        .whenComplete((result, ignored) -> ready.complete(null));
             }
         });
     }
@@ -112,9 +110,9 @@ public final class Host implements Closeable {
         }
     }
 
-    /** Completes when the provers have started and the connections to the reachable hosts are open. */
+    /** Completes when the provers have started and the reachable hosts have answered a probe. */
     public CompletableFuture<Void> whenReady() {
-        return ready.copy();
+        return ready.isDone() ? ready : ready.copy();
     }
 
     public @Nullable Node findNode(int asn) {
@@ -151,53 +149,37 @@ public final class Host implements Closeable {
         return provers.findBudgets();
     }
 
-    public Address getPeerAddress() {
-        return questionServer.getAddress();
+    public TransportStatus getTransportStatus() {
+        return hostTransport.getStatus();
     }
 
-    /** Returns the number of hosts, this one included, to which every verifier has a connection. */
+    public List<TransportStatus.RelayStatus> getRelayStatuses() {
+        return hostTransport.getEndpoint().getRelayStatuses();
+    }
+
+    /** Returns whether a relay has responded in the last 600 ms or so. Cheap. */
+    public boolean isConnected() {
+        return hostTransport.getEndpoint().isConnected();
+    }
+
+    /** Returns the number of hosts, this one included, whose last question or probe was answered. */
     public int getConnectedHostCount() {
-        return verifiers.getConnectedHostCount();
-    }
-
-    /** Replaces the public ASPA records that stand in for non-members, and evaluates the affected routes again. */
-    public void setAspaRecords(AspaRecords records) {
-        verifiers.setAspaRecords(records);
+        return hostTransport.countReachableHosts();
     }
 
     public HostStatistics getStatistics() {
         return new HostStatistics(
-                verifiers.getStatistics(),
+                verifiers.getStatistics(getConnectedHostCount()),
                 nodes.stream().mapToLong(Node::getReceivedQuestionCount).sum());
     }
 
     @Override
     public void close() throws IOException {
         ready.cancel(false);
-        questionServer.close();
+        hostTransport.close();
         transport.close();
         try (mirror) {
             provers.close();
-        }
-    }
-
-    private void pollConnections(int previousCount, int idlePollCount) {
-        Directory directory = mirror.getView().directory();
-        long hostCount = IntStream.range(0, directory.getHostCount())
-                .filter(hostIndex -> directory.getHostedCount(hostIndex) > 0)
-                .count();
-        int connectedCount = getConnectedHostCount();
-        if (connectedCount >= hostCount || idlePollCount >= MAX_IDLE_POLL_COUNT) {
-            warmUp.get().whenComplete((unused, failure) -> ready.complete(null));
-        } else if (!ready.isDone()) {
-            transport
-                    .getNextEventLoop()
-                    .schedule(
-                            () -> pollConnections(
-                                    Math.max(previousCount, connectedCount),
-                                    connectedCount > previousCount ? 0 : idlePollCount + 1),
-                            CONNECT_POLL_MILLIS,
-                            TimeUnit.MILLISECONDS);
         }
     }
 }

@@ -3,7 +3,7 @@ package org.hopproof.node.transport;
 import org.hopproof.core.commitment.PeerClaims;
 import org.hopproof.core.verdict.Reason;
 
-/** Receives exactly one outcome for each question that a {@link HostLink} accepted, on the link's event loop. */
+/** Receives exactly one outcome for each question that a {@link QuestionSender} accepted, on its event loop. */
 public interface AnswerListener {
     int PEER_FIELDS_LENGTH = PeerClaims.FIELDS_LENGTH;
 

@@ -2,12 +2,12 @@ package org.hopproof.node.transport;
 
 import io.netty.channel.EventLoop;
 
-/** The reply side of one connection. Replies are written on its event loop only, and are flushed in batches. */
+/** The reply side of one message. Replies are written on its event loop only, at any later time, and leave in batches. */
 public interface AnswerWriter {
     EventLoop getEventLoop();
 
     /**
-     * Copies an answer into the connection's buffer.
+     * Copies an answer into the outgoing message.
      *
      * @param peerFields {@link AnswerListener#PEER_FIELDS_LENGTH} bytes
      */

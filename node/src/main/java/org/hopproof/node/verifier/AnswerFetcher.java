@@ -11,9 +11,8 @@ import org.hopproof.core.verdict.Evidence;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.node.transport.AnswerListener;
-import org.hopproof.node.transport.HostLink;
-import org.hopproof.node.transport.HostLinks;
 import org.hopproof.node.transport.Question;
+import org.hopproof.node.transport.QuestionSender;
 
 /**
  * Asks hop questions, verifies the answers and stores them in the asking verifier's cache. Confined to one event loop.
@@ -32,17 +31,13 @@ final class AnswerFetcher implements AnswerListener {
     /** How long a failed question is not repeated. Longer than the deadline, so that no request asks in a loop. */
     private static final int FAILURE_CACHE_MILLIS = 250;
 
-    /** A verifier with fewer questions in flight is not held, even while others fill a link's window. */
-    private static final int GUARANTEED_QUESTION_COUNT = 16;
-
     private static final int MAX_TOKEN_RETRY_ROUND = 2;
 
     private final LogReader log;
-    private final HostLinks links;
+    private final QuestionSender links;
     private final Executor eventLoop;
     private final VerifierCounters counters;
     private final Waiters waiterListener;
-    private final HeldRequests held;
     private final Pool<LinkQuery> queries = new Pool<>(LinkQuery::new);
     private final OpeningVerifier openingVerifier = new OpeningVerifier();
     private final PeerClaimOpener claimOpener = new PeerClaimOpener();
@@ -51,12 +46,10 @@ final class AnswerFetcher implements AnswerListener {
 
     AnswerFetcher(
             LogReader log,
-            Function<AnswerListener, HostLinks> linksFactory,
+            Function<AnswerListener, QuestionSender> linksFactory,
             Executor eventLoop,
             VerifierCounters counters,
-            HeldRequests held,
             Waiters waiterListener) {
-        this.held = held;
         this.log = log;
         this.eventLoop = eventLoop;
         this.counters = counters;
@@ -64,7 +57,7 @@ final class AnswerFetcher implements AnswerListener {
         links = linksFactory.apply(this);
     }
 
-    HostLinks getLinks() {
+    QuestionSender getLinks() {
         return links;
     }
 
@@ -102,11 +95,6 @@ final class AnswerFetcher implements AnswerListener {
         }
         if (!mayAsk) {
             return Reason.TIMEOUT;
-        }
-        int queryId = cache.getQueryId(entry);
-        if ((queryId == LinkCache.ABSENT || !queries.get(queryId).getEnd(end).isInFlight)
-                && holdIfCongested(request, cache.getIndex(entry, end))) {
-            return Reason.NONE;
         }
         LinkQuery query = openQuery(request, key, entry);
         LinkQuery.End asked = query.getEnd(end);
@@ -199,27 +187,6 @@ final class AnswerFetcher implements AnswerListener {
         return isRecent ? failure : Reason.NONE;
     }
 
-    /** Only a request's first round is held, and only once, so that work already begun is finished. */
-    private boolean holdIfCongested(PathRequest request, int proverIndex) {
-        if (request.round > 0 || request.wasHeld || request.verifier.questionsInFlight < GUARANTEED_QUESTION_COUNT) {
-            return false;
-        }
-        HostLink link = getLink(proverIndex);
-        if (!held.mustHold(link, log.getNowMillis())) {
-            return false;
-        }
-        held.addRequest(link, request.getHandle(), log.getNowMillis());
-        request.isHeld = true;
-        request.wasHeld = true;
-        request.awaitedAnswerCount++;
-        return true;
-    }
-
-    private HostLink getLink(int proverIndex) {
-        Directory directory = log.getDirectory();
-        return links.getLink(directory, directory.getHostIndex(proverIndex));
-    }
-
     private LinkQuery openQuery(PathRequest request, long key, int entry) {
         LinkCache cache = request.getCache();
         int queryId = cache.getQueryId(entry);
@@ -251,7 +218,7 @@ final class AnswerFetcher implements AnswerListener {
             question.subjectEpoch = asked.subjectEpoch;
             question.setLinkToken(asked.linkToken);
             question.answerToken = query.cache.getAnswerToken(entry, end);
-            Reason failure = getLink(proverIndex).ask(question, query.id << 1 | end, log.getNowMillis());
+            Reason failure = links.sendQuestion(directory, proverIndex, question, query.id << 1 | end);
             if (failure != Reason.NONE) {
                 counters.failedQuestionCounts[failure.ordinal()]++;
                 query.cache.setFailure(entry, end, asked.epoch, failure, log.getNowMillis());

@@ -164,7 +164,7 @@ final class PathEvaluator {
             PathRequest request, Result result, int gapStart, int gapEnd, boolean isDownstream, boolean mayAsk) {
         isOverloaded = false;
         isCauseFromUnprovenHop = false;
-        if (mayAsk && request.round == 0 && asksCustomerFirst()) {
+        if (mayAsk && request.round == 0 && asksCustomerFirst(request)) {
             fetchLikelyCustomers(request, result, gapStart, gapEnd, isDownstream);
             // A failed guess leaves nothing to wait for, so the other ends are asked in this round.
             if (isOverloaded || (request.awaitedAnswerCount > 0 && missingCause == Reason.NONE)) {
@@ -177,17 +177,21 @@ final class PathEvaluator {
         }
     }
 
-    private boolean asksCustomerFirst() {
+    private int getRoundTripMillis(PathRequest request) {
+        int index = log.getDirectory().findIndex(request.path.asns[0]);
+        return index < 0 ? 0 : fetcher.getLinks().getRoundTripMillis(log.getDirectory(), index);
+    }
+
+    private boolean asksCustomerFirst(PathRequest request) {
         return questioning == Questioning.CUSTOMER_FIRST
-                || (questioning == Questioning.ADAPTIVE
-                        && fetcher.getLinks().getLongestRoundTripMillis() <= MAX_TWO_ROUND_TRIP_MILLIS);
+                || (questioning == Questioning.ADAPTIVE && getRoundTripMillis(request) <= MAX_TWO_ROUND_TRIP_MILLIS);
     }
 
     /** In a valley-free path, each hop before an up or peer hop is up, and each hop after a down or peer hop is down. */
     private void fetchLikelyCustomers(
             PathRequest request, Result result, int gapStart, int gapEnd, boolean isDownstream) {
         int hopCount = request.path.getHopCount();
-        boolean guessesByPosition = fetcher.getLinks().getLongestRoundTripMillis() <= MAX_GUESSING_ROUND_TRIP_MILLIS;
+        boolean guessesByPosition = getRoundTripMillis(request) <= MAX_GUESSING_ROUND_TRIP_MILLIS;
         int upEnd = !isDownstream ? gapEnd : hopCount >= 2 ? 1 : 0;
         int downStart = isDownstream && hopCount >= 4 ? hopCount - 1 : hopCount;
         for (int hop = gapStart; hop < gapEnd && isDownstream; hop++) {

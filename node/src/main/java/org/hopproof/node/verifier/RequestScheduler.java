@@ -7,13 +7,12 @@ import java.util.function.Function;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.node.transport.AnswerListener;
-import org.hopproof.node.transport.HostLinks;
+import org.hopproof.node.transport.QuestionSender;
 
 /** Runs each request until it has a result or its deadline has passed. Confined to one event loop. */
 final class RequestScheduler implements AnswerFetcher.Waiters {
 
     static final int MAX_WAITING_REQUESTS = 1 << 17;
-    private static final int RELEASE_INTERVAL_MICROS = 500;
 
     private final EventLoop eventLoop;
     private final LogReader log;
@@ -26,25 +25,22 @@ final class RequestScheduler implements AnswerFetcher.Waiters {
     private final LongArrayFIFOQueue deadlines = new LongArrayFIFOQueue();
 
     private final Runnable expiryTask = this::expireRequests;
-    private final HeldRequests held = new HeldRequests();
-    private final Runnable releaseTask = this::releaseHeldRequests;
-    private boolean isReleaseScheduled;
     private boolean isExpiryScheduled;
     private int backgroundCount;
 
     RequestScheduler(
             EventLoop eventLoop,
             LogReader log,
-            Function<AnswerListener, HostLinks> linksFactory,
+            Function<AnswerListener, QuestionSender> linksFactory,
             Questioning questioning,
             VerifierCounters counters) {
         this.eventLoop = eventLoop;
         this.log = log;
-        fetcher = new AnswerFetcher(log, linksFactory, eventLoop, counters, held, this);
+        fetcher = new AnswerFetcher(log, linksFactory, eventLoop, counters, this);
         evaluator = new PathEvaluator(log, fetcher, questioning);
     }
 
-    HostLinks getLinks() {
+    QuestionSender getLinks() {
         return fetcher.getLinks();
     }
 
@@ -60,7 +56,6 @@ final class RequestScheduler implements AnswerFetcher.Waiters {
         request.isBackground = false;
         request.timeLimitMillis = VerifierSession.TIME_LIMIT_MILLIS;
         request.isHeld = false;
-        request.wasHeld = false;
         request.round = 0;
         request.awaitedAnswerCount = 0;
         return request;
@@ -84,33 +79,6 @@ final class RequestScheduler implements AnswerFetcher.Waiters {
         request.deadlineMillis = log.getNowMillis() + request.timeLimitMillis;
         deadlines.enqueue(request.getHandle());
         scheduleExpiry(request.timeLimitMillis);
-        scheduleRelease();
-    }
-
-    private void scheduleRelease() {
-        if (!isReleaseScheduled && !held.isEmpty()) {
-            isReleaseScheduled = true;
-            eventLoop.schedule(releaseTask, RELEASE_INTERVAL_MICROS, TimeUnit.MICROSECONDS);
-        }
-    }
-
-    private void releaseHeldRequests() {
-        isReleaseScheduled = false;
-        log.refresh();
-        held.releaseRequests(log.getNowMillis(), this::releaseHeld);
-        scheduleRelease();
-    }
-
-    /** A request that would miss its deadline at the link's present delay gets only what the cache holds by now. */
-    private void releaseHeld(long handle, int requiredMillis) {
-        PathRequest request = requests.get((int) handle);
-        if (request.getHandle() == handle) {
-            log.refresh();
-
-            request.isHeld = false;
-            request.awaitedAnswerCount--;
-            runFirstRound(request, request.deadlineMillis - log.getNowMillis() > requiredMillis);
-        }
     }
 
     /** Returns whether the request is complete. */

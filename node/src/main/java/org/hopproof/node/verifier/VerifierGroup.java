@@ -1,7 +1,6 @@
 package org.hopproof.node.verifier;
 
 import io.netty.channel.EventLoop;
-import io.netty.handler.ssl.SslContext;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,13 +14,9 @@ import org.hopproof.core.policy.AspaRecords;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Verdict;
 import org.hopproof.log.client.LogView;
-import org.hopproof.log.directory.Directory;
 import org.hopproof.net.Clock;
-import org.hopproof.net.Fingerprint;
-import org.hopproof.net.Identity;
-import org.hopproof.net.Transport;
 import org.hopproof.node.prover.CommittedPolicy;
-import org.hopproof.node.transport.HostLinks;
+import org.hopproof.node.transport.QuestionSender;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,10 +31,8 @@ public final class VerifierGroup {
     private static final List<Reason> QUESTION_FAILURES =
             List.of(Reason.UNREACHABLE, Reason.TIMEOUT, Reason.BAD_PROOF, Reason.BUDGET_EXCEEDED, Reason.OVERLOADED);
 
-    private final Transport transport;
-    private final SslContext tls;
+    private final QuestionSender.Factory senders;
     private final Supplier<LogView> viewSupplier;
-    private final Supplier<Directory> directorySupplier;
     private final Clock clock;
     private final VerifierSettings settings;
     private final List<EventLoop> eventLoops;
@@ -50,18 +43,16 @@ public final class VerifierGroup {
     private volatile AspaRecords aspaRecords = AspaRecords.EMPTY;
 
     public VerifierGroup(
-            Transport transport,
-            Identity identity,
+            List<EventLoop> eventLoops,
+            QuestionSender.Factory senders,
             Supplier<LogView> viewSupplier,
             Clock clock,
             VerifierSettings settings) {
-        this.transport = transport;
+        this.senders = senders;
         this.viewSupplier = viewSupplier;
         this.clock = clock;
         this.settings = settings;
-        eventLoops = transport.getEventLoops();
-        directorySupplier = () -> viewSupplier.get().directory();
-        tls = HostLinks.createTlsContext(identity, directorySupplier);
+        this.eventLoops = eventLoops;
     }
 
     /** Creates the verifier of {@code asn}. {@code commitmentsByEpoch} gives that network's own commitments. */
@@ -72,7 +63,7 @@ public final class VerifierGroup {
                     eventLoop,
                     viewSupplier,
                     clock,
-                    listener -> new HostLinks(transport, eventLoop, tls, clock, directorySupplier, listener),
+                    listener -> senders.createSender(eventLoop, listener),
                     settings,
                     routeMemory);
             shards.add(shard);
@@ -81,20 +72,7 @@ public final class VerifierGroup {
         return new NetworkVerifier(asn, this::takeNextShard, new LinkCache(answerMemory), commitmentsByEpoch);
     }
 
-    /** Notes that the host with {@code key} is up, so that the links to it are retried without backoff. */
-    public void resetBackoff(Fingerprint key) {
-        shards.forEach(shard -> shard.scheduler.getLinks().resetBackoff(key));
-    }
-
-    /** Returns the number of hosts to which every event loop with a verifier is connected. */
-    public int getConnectedHostCount() {
-        return shards.stream()
-                .mapToInt(shard -> shard.scheduler.getLinks().getConnectedCount())
-                .min()
-                .orElse(0);
-    }
-
-    public VerifierStatistics getStatistics() {
+    public VerifierStatistics getStatistics(int connectedHostCount) {
         List<Reason> reasons = List.of(Reason.values()).subList(Reason.NONE.ordinal() + 1, Reason.values().length);
         return new VerifierStatistics(
                 sumByLabel(List.of(Verdict.values()), counters -> counters.verdictCounts),
@@ -106,7 +84,7 @@ public final class VerifierGroup {
                 sumCounter(counters -> counters.pushedChangeCount),
                 answerMemory.getUsedBytes(),
                 routeMemory.getUsedBytes(),
-                getConnectedHostCount(),
+                connectedHostCount,
                 sumByLabel(List.of(Verdict.values()), counters -> counters.lookupCounts),
                 sumCounter(counters -> counters.provenLeakCount),
                 sumCounter(counters -> counters.leakingRouteCount));

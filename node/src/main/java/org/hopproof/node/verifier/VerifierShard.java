@@ -12,7 +12,7 @@ import java.util.function.Supplier;
 import org.hopproof.log.client.LogView;
 import org.hopproof.net.Clock;
 import org.hopproof.node.transport.AnswerListener;
-import org.hopproof.node.transport.HostLinks;
+import org.hopproof.node.transport.QuestionSender;
 
 /** What the verifiers of one event loop share: connections, timers and scratch space, and no answer. Confined to that loop. */
 final class VerifierShard {
@@ -45,7 +45,7 @@ final class VerifierShard {
             EventLoop eventLoop,
             Supplier<LogView> viewSupplier,
             Clock clock,
-            Function<AnswerListener, HostLinks> linksFactory,
+            Function<AnswerListener, QuestionSender> linksFactory,
             VerifierSettings settings,
             MemoryLimit routeMemory) {
         this.eventLoop = eventLoop;
@@ -56,7 +56,6 @@ final class VerifierShard {
     }
 
     void start() {
-        scheduler.getLinks().start();
         eventLoop.scheduleWithFixedDelay(this::runTick, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
 

@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.hopproof.core.commitment.OpeningVerifier;
 import org.hopproof.core.path.Role;
@@ -193,21 +192,6 @@ class HostTest {
         assertThat(result.verdict).isEqualTo(Verdict.UNKNOWN);
         assertThat(result.reason).isIn(Reason.TIMEOUT, Reason.UNREACHABLE);
         assertThat(router.verifyPath(Role.PROVIDER, EAST, LEAKER).verdict).isEqualTo(Verdict.VALID);
-    }
-
-    /** A request for proofs bypasses the cache, so each one needs its own question. */
-    @Test
-    void burstIsHeldBackFromAStalledHostAndStillAnswered() throws Exception {
-        int burstSize = 3_000;
-        AtomicInteger questionCount = new AtomicInteger();
-        federation.replaceProvers(ORIGIN_HOST, honest -> (question, writer) -> questionCount.incrementAndGet());
-
-        TestFederation.waitUntil(() -> {
-            questionCount.set(0);
-            assertThat(router.verifyBurst(Update.of(Role.OBSERVER, WEST, ORIGIN), true, burstSize))
-                    .allMatch(result -> result.verdict == Verdict.UNKNOWN || result.verdict == Verdict.REFUSED);
-            return questionCount.get() > 0 && questionCount.get() < burstSize / 2;
-        });
     }
 
     @Test

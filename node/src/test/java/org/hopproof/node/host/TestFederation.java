@@ -15,7 +15,6 @@ import org.hopproof.core.policy.Policy;
 import org.hopproof.log.client.InMemoryLog;
 import org.hopproof.log.client.LogMirror;
 import org.hopproof.log.directory.HostRecord;
-import org.hopproof.net.Address;
 import org.hopproof.net.Clock;
 import org.hopproof.net.Environment;
 import org.hopproof.net.Identity;
@@ -23,8 +22,9 @@ import org.hopproof.net.Transport;
 import org.hopproof.node.budget.BudgetSettings;
 import org.hopproof.node.prover.ProverGroup;
 import org.hopproof.node.store.Provisioning;
+import org.hopproof.node.transport.HostTransport;
 import org.hopproof.node.transport.QuestionHandler;
-import org.hopproof.node.transport.QuestionServer;
+import org.hopproof.node.transport.RelaySettings;
 import org.hopproof.node.verifier.Questioning;
 import org.hopproof.node.verifier.VerifierSettings;
 
@@ -63,8 +63,7 @@ final class TestFederation implements AutoCloseable {
             settings.add(new HostSettings(
                     dataDirectory,
                     Identity.generate(),
-                    new Address("127.0.0.1", 0),
-                    null,
+                    RelaySettings.LOOPBACK,
                     2,
                     BudgetSettings.DEFAULT,
                     new VerifierSettings(questioning, false)));
@@ -143,16 +142,23 @@ final class TestFederation implements AutoCloseable {
         Transport transport = new Transport("impostor", 1, Transport.Interceptor.NONE);
         LogMirror mirror = LogMirror.start(log, Clock.SYSTEM);
 
-        QuestionServer server = new QuestionServer(transport, host.peerListen(), host.identity(), log::getDirectory);
         ProverGroup provers = ProverGroup.start(
                 host.dataDirectory(),
-                new HostRecord(server.getAddress(), host.identity().getFingerprint()),
+                new HostRecord(host.relays().ownListen(), host.identity().getFingerprint()),
                 host.budget(),
                 mirror,
                 Clock.SYSTEM);
-        server.setHandler(wrapper.apply(provers));
-        impostorParts.addAll(Arrays.asList(transport, provers, mirror));
+        HostTransport server = new HostTransport(
+                transport,
+                host.identity(),
+                mirror,
+                host.relays(),
+                directory -> provers.findSigner(directory)
+                        .map(signer -> new HostTransport.Signer(signer.asn(), signer.keys())));
+        server.getEndpoint().setHandler(wrapper.apply(provers));
+        impostorParts.addAll(Arrays.asList(server, transport, provers, mirror));
         provers.whenReady().get(60, TimeUnit.SECONDS);
+        server.whenSettled().get(60, TimeUnit.SECONDS);
         syncHosts();
     }
 

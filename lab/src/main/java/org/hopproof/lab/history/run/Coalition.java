@@ -13,18 +13,15 @@ import java.util.function.Supplier;
 import org.hopproof.core.path.Asn;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.core.verdict.Reason;
-import org.hopproof.gateway.daemon.NodeConfig;
 import org.hopproof.lab.cluster.HostSpec;
 import org.hopproof.lab.cluster.Lab;
+import org.hopproof.lab.cluster.MemberEndpoint;
 import org.hopproof.lab.history.Event;
 import org.hopproof.lab.history.HistoryWriter;
 import org.hopproof.log.directory.Directory;
-import org.hopproof.net.Clock;
-import org.hopproof.net.Identity;
-import org.hopproof.net.Transport;
 import org.hopproof.node.transport.AnswerListener;
-import org.hopproof.node.transport.HostLinks;
 import org.hopproof.node.transport.Question;
+import org.hopproof.node.transport.QuestionSender;
 
 /**
  * Members of the lab's first host that ask its target networks questions without tokens, and record the outcomes. They
@@ -44,9 +41,9 @@ final class Coalition implements AutoCloseable {
     private final Supplier<Directory> directories;
     private final int[] queriers;
     private final SplittableRandom random;
-    private final Transport transport = new Transport("coalition", 1, Transport.Interceptor.NONE);
-    private final EventLoop eventLoop = transport.getNextEventLoop();
-    private final HostLinks links;
+    private final MemberEndpoint endpoint;
+    private final EventLoop eventLoop;
+    private final QuestionSender sender;
     private final Int2ObjectMap<Pending> pendingByTag = new Int2ObjectOpenHashMap<>();
     private int nextTag;
 
@@ -57,7 +54,8 @@ final class Coalition implements AutoCloseable {
         this.random = random;
         HostSpec host = lab.getHosts().get(0);
         queriers = Arrays.copyOf(host.asns(), QUERIER_COUNT);
-        Identity identity = Identity.load(lab.getDataDirectory(host.name()).resolve(NodeConfig.IDENTITY_FILE_NAME));
+        endpoint = MemberEndpoint.join(lab, queriers);
+        eventLoop = endpoint.getEventLoop();
         AnswerListener listener = new AnswerListener() {
             @Override
             public void onAnswer(int tag, long answerToken, byte[] bytes, int offset, int openingLength) {
@@ -70,14 +68,7 @@ final class Coalition implements AutoCloseable {
                 pending.batch.addOutcome(pending.subject, reason);
             }
         };
-        links = new HostLinks(
-                transport,
-                eventLoop,
-                HostLinks.createTlsContext(identity, directories),
-                Clock.SYSTEM,
-                directories,
-                listener);
-        eventLoop.execute(links::start);
+        sender = endpoint.createSender(listener);
     }
 
     /** Starts to ask each of {@code targets} about one neighbor and one random ASN at a time. */
@@ -115,8 +106,7 @@ final class Coalition implements AutoCloseable {
                     : directory.getAsn((proverIndex + random.nextInt(1, directory.getSize())) % directory.getSize());
             question.subjectEpoch = directory.getEpoch(directory.findIndex(question.subject));
             int tag = nextTag++ & Integer.MAX_VALUE;
-            Reason failure = links.getLink(directory, directory.getHostIndex(proverIndex))
-                    .ask(question, tag, links.getNowMillis());
+            Reason failure = sender.sendQuestion(directory, proverIndex, question, tag);
             if (failure == Reason.NONE) {
                 pendingByTag.put(tag, new Pending(batch, question.subject));
             } else {
@@ -127,7 +117,7 @@ final class Coalition implements AutoCloseable {
 
     @Override
     public void close() {
-        transport.close();
+        endpoint.close();
     }
 
     private final class Batch {

@@ -164,8 +164,7 @@ public final class FaultBench implements FaultPlayer.HostActions {
     public void serveLies(HostSpec host, int durationMillis, SplittableRandom random)
             throws IOException, InterruptedException {
         Set<Integer> targets = population.getTargets().stream().map(Policy::asn).collect(Collectors.toSet());
-        LyingProver prover =
-                new LyingProver(host, lab.getDataDirectory(host.name()), readers::getDirectory, targets, random);
+        LyingProver prover = new LyingProver(lab, host, readers::getDirectory, targets, random);
         try (prover) {
             // Verifiers reconnect within a second.
             Thread.sleep(1_000L + durationMillis);

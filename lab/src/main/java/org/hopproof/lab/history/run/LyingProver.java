@@ -1,7 +1,6 @@
 package org.hopproof.lab.history.run;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -11,21 +10,19 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.hopproof.core.commitment.CommitmentTree;
 import org.hopproof.core.commitment.Leaves;
-import org.hopproof.gateway.daemon.NodeConfig;
 import org.hopproof.lab.cluster.HostSpec;
+import org.hopproof.lab.cluster.Lab;
+import org.hopproof.lab.cluster.MemberEndpoint;
 import org.hopproof.log.directory.Directory;
-import org.hopproof.net.Identity;
-import org.hopproof.net.Transport;
 import org.hopproof.node.store.NodeStore;
 import org.hopproof.node.store.StoredCommitment;
 import org.hopproof.node.transport.AnswerListener;
 import org.hopproof.node.transport.AnswerWriter;
 import org.hopproof.node.transport.Question;
-import org.hopproof.node.transport.QuestionServer;
 import org.hopproof.node.transport.Refusal;
 
 /**
- * Replaces a stopped host of the lab, with its address, key and tree seeds, and gives the opposite of each
+ * Replaces a stopped host of the lab, with its key and tree seeds, and gives the opposite of each
  * committed answer. A verifier that accepted one would cite something false. All state is confined to one event loop.
  */
 final class LyingProver implements AutoCloseable {
@@ -46,31 +43,21 @@ final class LyingProver implements AutoCloseable {
     private final Map<EpochKey, StoredCommitment> commitments = new HashMap<>();
     private final Map<EpochKey, CommitmentTree> trueTrees = new HashMap<>();
     private final Map<EpochKey, CommitmentTree> invertedTrees = new HashMap<>();
-    private final Transport transport = new Transport("lying-prover", 1, Transport.Interceptor.NONE);
-    private final QuestionServer server;
+    private final MemberEndpoint endpoint;
 
     /** {@code silentAsns} refuse every question: the budget check would count a lie of theirs as an answer. */
     LyingProver(
-            HostSpec host,
-            Path dataDirectory,
-            Supplier<Directory> directories,
-            Set<Integer> silentAsns,
-            SplittableRandom random)
+            Lab lab, HostSpec host, Supplier<Directory> directories, Set<Integer> silentAsns, SplittableRandom random)
             throws IOException {
         this.directories = directories;
         this.silentAsns = silentAsns;
         this.random = random;
-        try (NodeStore store = NodeStore.open(dataDirectory)) {
+        try (NodeStore store = NodeStore.open(lab.getDataDirectory(host.name()))) {
             store.loadNetworks().stream()
                     .flatMap(network -> network.commitments().stream())
                     .forEach(row -> commitments.put(new EpochKey(row.policy().asn(), row.epoch()), row));
-            Identity identity = Identity.load(dataDirectory.resolve(NodeConfig.IDENTITY_FILE_NAME));
-            server = new QuestionServer(transport, host.peerAddress(), identity, directories);
-            server.setHandler(this::answerFalsely);
-        } catch (IOException e) {
-            transport.close();
-            throw e;
         }
+        endpoint = MemberEndpoint.replace(lab, host, this::answerFalsely);
     }
 
     private void answerFalsely(Question question, AnswerWriter writer) {
@@ -127,7 +114,6 @@ final class LyingProver implements AutoCloseable {
 
     @Override
     public void close() {
-        server.close();
-        transport.close();
+        endpoint.close();
     }
 }

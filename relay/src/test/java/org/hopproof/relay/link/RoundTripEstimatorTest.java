@@ -1,4 +1,4 @@
-package org.hopproof.node.transport;
+package org.hopproof.relay.link;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,14 +16,5 @@ class RoundTripEstimatorTest {
         }
         estimator.addSample(80);
         assertThat(estimator.getMillis()).isEqualTo(80);
-    }
-
-    @Test
-    void forgetsTheSamplesOfAnEarlierConnection() {
-        estimator.addSample(5);
-        estimator.reset();
-        assertThat(estimator.getMillis()).isZero();
-        estimator.addSample(70);
-        assertThat(estimator.getMillis()).isEqualTo(70);
     }
 }

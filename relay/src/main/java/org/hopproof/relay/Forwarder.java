@@ -1,0 +1,98 @@
+package org.hopproof.relay;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.util.concurrent.EventExecutor;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntConsumer;
+import org.hopproof.relay.link.Frames;
+import org.hopproof.relay.link.Link;
+import org.jspecify.annotations.Nullable;
+
+/** A relay's table of links, and the choice of the next link for a message. Thread-safe. */
+final class Forwarder {
+    final LongAdder forwardedCount = new LongAdder();
+    final LongAdder forwardedBytes = new LongAdder();
+    final LongAdder bouncedCount = new LongAdder();
+
+    /** By host index, the link of each slot. An array is never modified. */
+    private final ConcurrentHashMap<Integer, @Nullable Link[]> hostLinks = new ConcurrentHashMap<>();
+
+    private final ConcurrentHashMap<Integer, PeerRelay> peers = new ConcurrentHashMap<>();
+    private final IntConsumer missingLinkListener;
+
+    /** {@code missingLinkListener} gets the index of a relay for which a message found no link. */
+    Forwarder(IntConsumer missingLinkListener) {
+        this.missingLinkListener = missingLinkListener;
+    }
+
+    PeerRelay getPeer(int relayIndex) {
+        return peers.computeIfAbsent(relayIndex, unused -> new PeerRelay());
+    }
+
+    int countHostLinks() {
+        return (int) hostLinks.values().stream()
+                .flatMap(Arrays::stream)
+                .filter(Objects::nonNull)
+                .count();
+    }
+
+    /** Closes the links that this one replaces: the slot's, or all of a host that had another {@code slotCount}. */
+    synchronized void addHostLink(int hostIndex, int slot, int slotCount, Link link) {
+        @Nullable Link[] previous = hostLinks.getOrDefault(hostIndex, new Link[0]);
+        @Nullable Link[] links = previous.length == slotCount ? previous.clone() : new Link[slotCount];
+        links[slot] = link;
+        hostLinks.put(hostIndex, links);
+        for (int index = 0; index < previous.length; index++) {
+            Link replaced = previous[index];
+            if (replaced != null && (index == slot || previous.length != slotCount)) {
+                replaced.close();
+            }
+        }
+    }
+
+    synchronized void removeHostLink(int hostIndex, Link link) {
+        hostLinks.computeIfPresent(hostIndex, (unused, previous) -> {
+            @Nullable Link[] links = previous.clone();
+            Arrays.setAll(links, slot -> link.equals(previous[slot]) ? null : previous[slot]);
+            return Arrays.stream(links).allMatch(Objects::isNull) ? null : links;
+        });
+    }
+
+    /**
+     * Passes on a message whose source is authenticated, or bounces it.
+     *
+     * @param selector spreads the sources over the links to one relay
+     */
+    void forwardMessage(EventExecutor currentLoop, int ownIndex, int selector, ByteBuf frame) {
+        int targetRelay = frame.getInt(Frames.TARGET_RELAY);
+        Link next = targetRelay == ownIndex ? findHostLink(frame) : findRelayLink(targetRelay, selector);
+        if (next != null) {
+            forwardedCount.increment();
+            forwardedBytes.add(frame.readableBytes());
+            // A bounce is charged to the host that caused it.
+            boolean isBounce = frame.getByte(Frames.TYPE) == Frames.BOUNCE;
+            next.sendFrame(currentLoop, frame.getInt(isBounce ? Frames.TARGET_HOST : Frames.SOURCE_HOST), frame);
+        } else if (frame.getByte(Frames.TYPE) == Frames.QUESTIONS) {
+            bouncedCount.increment();
+            int cause = targetRelay == ownIndex ? Frames.CAUSE_HOST_ABSENT : Frames.CAUSE_RELAY_UNREACHABLE;
+            forwardMessage(currentLoop, ownIndex, selector, Frames.createBounce(frame, cause));
+        }
+    }
+
+    private @Nullable Link findHostLink(ByteBuf frame) {
+        @Nullable Link[] links = hostLinks.get(frame.getInt(Frames.TARGET_HOST));
+        return links == null ? null : links[frame.getUnsignedShort(Frames.TARGET_SLOT) % links.length];
+    }
+
+    private @Nullable Link findRelayLink(int relayIndex, int selector) {
+        PeerRelay peer = peers.get(relayIndex);
+        Link link = peer == null ? null : peer.selectLink(selector);
+        if (link == null) {
+            missingLinkListener.accept(relayIndex);
+        }
+        return link;
+    }
+}

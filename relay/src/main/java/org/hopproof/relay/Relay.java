@@ -1,0 +1,262 @@
+package org.hopproof.relay;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.GlobalEventExecutor;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.log.directory.HostRoute;
+import org.hopproof.log.directory.RelayRecord;
+import org.hopproof.net.Address;
+import org.hopproof.net.Fingerprint;
+import org.hopproof.net.Identity;
+import org.hopproof.net.PinnedTls;
+import org.hopproof.net.Transport;
+import org.hopproof.relay.link.Frames;
+import org.hopproof.relay.link.Link;
+import org.hopproof.relay.link.QueueBudget;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries encrypted messages between hosts: from a host to the target's relay, and from there to the target. It stores
+ * nothing and reads only headers. It vouches for the source of a message, so that queues can be fair; the hosts
+ * authenticate each other themselves. It works on however old a directory. Thread-safe.
+ */
+public final class Relay implements AutoCloseable {
+    private static final int CONNECT_TICK_MILLIS = 200;
+
+    /** Past this number of connections without a hello, the oldest is closed. */
+    private static final int MAX_HANDSHAKE_COUNT = 2048;
+
+    private final Transport transport;
+    private final Fingerprint ownKey;
+    private final Supplier<Directory> directorySupplier;
+    private final QueueBudget budget;
+    private final SslContext clientTls;
+    private final Forwarder forwarder = new Forwarder(relayIndex -> connectIfNeeded(relayIndex, 1));
+    private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
+    private final ObjectLinkedOpenHashSet<Link> handshakes = new ObjectLinkedOpenHashSet<>();
+    private final AtomicInteger connectionCounter = new AtomicInteger();
+    private final Channel serverChannel;
+    private final Future<?> connectTicks;
+
+    public Relay(
+            Transport transport,
+            Address listenAddress,
+            Identity identity,
+            Supplier<Directory> directorySupplier,
+            QueueBudget budget)
+            throws IOException {
+        this.transport = transport;
+        this.directorySupplier = directorySupplier;
+        this.budget = budget;
+        ownKey = identity.getFingerprint();
+        clientTls = PinnedTls.createClientContext(
+                identity, key -> directorySupplier.get().findRelayIndex(key) >= 0);
+        SslContext serverTls = PinnedTls.createServerContext(identity, key -> {
+            Directory directory = directorySupplier.get();
+            return directory.findHostIndex(key) >= 0 || directory.findRelayIndex(key) >= 0;
+        });
+        serverChannel = transport.listen(listenAddress, channel -> acceptConnection(channel, serverTls));
+        channels.add(serverChannel);
+        connectTicks = transport
+                .getNextEventLoop()
+                .scheduleWithFixedDelay(this::connectSharedRelays, 0, CONNECT_TICK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    public Address getAddress() {
+        return Address.of((InetSocketAddress) serverChannel.localAddress());
+    }
+
+    /** Returns whether the directory lists this relay, without which it refuses every connection. */
+    public boolean isListed() {
+        return directorySupplier.get().findRelayIndex(ownKey) >= 0;
+    }
+
+    public RelayStatistics getStatistics() {
+        int[] others = listOtherSharedRelays(directorySupplier.get());
+        return new RelayStatistics(
+                forwarder.forwardedCount.sum(),
+                forwarder.forwardedBytes.sum(),
+                budget.getDroppedCount(),
+                forwarder.bouncedCount.sum(),
+                budget.getUsedBytes(),
+                forwarder.countHostLinks(),
+                (int) IntStream.of(others)
+                        .filter(index -> forwarder.getPeer(index).selectLink(0) != null)
+                        .count(),
+                others.length);
+    }
+
+    @Override
+    public void close() {
+        connectTicks.cancel(false);
+        channels.close().awaitUninterruptibly();
+    }
+
+    private void acceptConnection(Channel channel, SslContext tls) {
+        Connection connection = new Connection(channel, -1);
+        connection.attach(tls);
+        Link oldest;
+        synchronized (handshakes) {
+            handshakes.add(connection);
+            oldest = handshakes.size() > MAX_HANDSHAKE_COUNT ? handshakes.removeFirst() : null;
+        }
+        if (oldest != null) {
+            oldest.close();
+        }
+    }
+
+    private int[] listOtherSharedRelays(Directory directory) {
+        int ownIndex = directory.findRelayIndex(ownKey);
+        return IntStream.range(0, directory.getRelayCount())
+                .filter(index -> index != ownIndex && isShared(directory, index))
+                .toArray();
+    }
+
+    private static boolean isShared(Directory directory, int relayIndex) {
+        RelayRecord relay = directory.findRelay(relayIndex);
+        return relay != null && relay.isShared();
+    }
+
+    /**
+     * Of two shared relays, the one with the higher index opens the links in advance. One link makes the largest batches,
+     * so there are more only where the relays are too few to give each event loop a link.
+     */
+    private void connectSharedRelays() {
+        Directory directory = directorySupplier.get();
+        int ownIndex = directory.findRelayIndex(ownKey);
+        if (isShared(directory, ownIndex)) {
+            int[] others = listOtherSharedRelays(directory);
+            int linkCount = Math.max(1, transport.getEventLoops().size() / Math.max(1, others.length));
+            IntStream.of(others)
+                    .filter(index -> index < ownIndex)
+                    .forEach(index -> connectIfNeeded(index, Math.min(linkCount, PeerRelay.MAX_LINK_COUNT / 2)));
+        }
+    }
+
+    private void connectIfNeeded(int relayIndex, int linkCount) {
+        RelayRecord relay = directorySupplier.get().findRelay(relayIndex);
+        if (relay != null && forwarder.getPeer(relayIndex).beginConnect(linkCount)) {
+            transport
+                    .connect(
+                            transport.getNextEventLoop(),
+                            relay.address(),
+                            channel -> new Connection(channel, relayIndex).attach(clientTls))
+                    .addListener(attempt -> {
+                        if (!attempt.isSuccess()) {
+                            forwarder.getPeer(relayIndex).endConnect();
+                        }
+                    });
+        }
+    }
+
+    /** A link with a host or with another relay. */
+    private final class Connection extends Link {
+        private final int selector = connectionCounter.getAndIncrement();
+        private int ownIndex = -1;
+        private int hostIndex = -1;
+        private int relayIndex;
+        private @Nullable PeerRelay connectingPeer;
+
+        /** {@code relayIndex} is the relay that this one dialed, or -1 for an accepted connection. */
+        Connection(Channel channel, int relayIndex) {
+            super(channel, relayIndex >= 0, budget);
+            this.relayIndex = relayIndex;
+            connectingPeer = relayIndex >= 0 ? forwarder.getPeer(relayIndex) : null;
+            channels.add(channel);
+        }
+
+        @Override
+        protected void handleHello(Fingerprint peerKey, ByteBuf hello) throws IOException {
+            Directory directory = directorySupplier.get();
+            ownIndex = directory.findRelayIndex(ownKey);
+            int slot = hello.getUnsignedShort(Frames.SOURCE_SLOT);
+            int slotCount = hello.getUnsignedShort(Frames.TARGET_SLOT);
+            if (slotCount > 0 && relayIndex < 0) {
+                hostIndex = directory.findHostIndex(peerKey);
+                if (slot >= slotCount || slotCount > Frames.MAX_SLOT_COUNT || !isAuthorized()) {
+                    throw new IOException("the host " + peerKey + " may not open slot " + slot + " of " + slotCount);
+                }
+                forwarder.addHostLink(hostIndex, slot, slotCount, this);
+            } else {
+                int provenIndex = directory.findRelayIndex(peerKey);
+                if (relayIndex >= 0 && provenIndex != relayIndex) {
+                    throw new IOException("the key " + peerKey + " is not that of relay " + relayIndex);
+                }
+                relayIndex = provenIndex;
+                if (!isAuthorized() || !forwarder.getPeer(relayIndex).addLink(this)) {
+                    throw new IOException("the relay " + peerKey + " is not listed, or has too many links");
+                }
+            }
+            endHandshake();
+        }
+
+        @Override
+        protected boolean isAuthorized() {
+            Directory directory = directorySupplier.get();
+            RelayRecord own = directory.findRelay(ownIndex);
+            if (own == null || hostIndex < 0) {
+                return own != null && directory.findRelay(relayIndex) != null;
+            }
+            return directory.getHostedCount(hostIndex) > 0
+                    && (own.isShared()
+                            || directory.getHostFingerprint(hostIndex).equals(ownKey));
+        }
+
+        @Override
+        protected void handleMessage(ByteBuf frame) throws IOException {
+            boolean isBounce = frame.getByte(Frames.TYPE) == Frames.BOUNCE;
+            if (hostIndex >= 0) {
+                if (isBounce) {
+                    throw new IOException("host " + hostIndex + " sent a bounce");
+                }
+                frame.setInt(Frames.SOURCE_HOST, hostIndex).setInt(Frames.SOURCE_RELAY, ownIndex);
+            } else if (frame.getInt(Frames.SOURCE_RELAY) != relayIndex
+                    || frame.getInt(Frames.TARGET_RELAY) != ownIndex
+                    || !(isBounce || isRelayOf(frame.getInt(Frames.SOURCE_HOST)))) {
+                return;
+            }
+            forwarder.forwardMessage(channel.eventLoop(), ownIndex, selector, frame);
+        }
+
+        /** A relay speaks only for the hosts that chose it. */
+        private boolean isRelayOf(int sourceHost) {
+            Directory directory = directorySupplier.get();
+            HostRoute route = sourceHost >= 0 && sourceHost < directory.getHostCount()
+                    ? directory.findHostRoute(sourceHost)
+                    : null;
+            return route != null && route.hasRelay(relayIndex);
+        }
+
+        @Override
+        protected void handleClose() {
+            endHandshake();
+            if (hostIndex >= 0) {
+                forwarder.removeHostLink(hostIndex, this);
+            } else if (relayIndex >= 0) {
+                forwarder.getPeer(relayIndex).removeLink(this);
+            }
+        }
+
+        private void endHandshake() {
+            if (connectingPeer != null) {
+                connectingPeer.endConnect();
+                connectingPeer = null;
+            }
+            synchronized (handshakes) {
+                handshakes.remove(this);
+            }
+        }
+    }
+}

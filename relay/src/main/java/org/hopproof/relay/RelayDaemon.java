@@ -1,0 +1,96 @@
+package org.hopproof.relay;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.hopproof.log.client.LogMirror;
+import org.hopproof.log.client.RemoteLogClient;
+import org.hopproof.log.directory.Federation;
+import org.hopproof.net.Environment;
+import org.hopproof.net.Identity;
+import org.hopproof.net.MetricSet;
+import org.hopproof.net.MetricsServer;
+import org.hopproof.net.Transport;
+import org.hopproof.relay.link.QueueBudget;
+
+/** A {@link Relay} with its mirror of the log and its metrics: what {@code hopproof relay} runs. Thread-safe. */
+public final class RelayDaemon implements AutoCloseable {
+    /** A message passes up to four relay loops on its way there and back, so a quiet one must not wait long. */
+    static final Duration MIN_POLL_INTERVAL = Duration.ofNanos(200_000);
+
+    /** In the order of closing. */
+    private final Deque<Runnable> closers;
+
+    private final LogMirror mirror;
+    private final Relay relay;
+
+    private RelayDaemon(RelayConfig config, Environment environment, Deque<Runnable> closers) throws IOException {
+        this.closers = closers;
+        Path federationFile = config.resolvePath(config.federationFile);
+        Identity identity = Identity.load(config.resolvePath(config.identityFile));
+        RemoteLogClient client = RemoteLogClient.createForBoundHost(
+                        Federation.load(federationFile), identity, environment)
+                .updateFederationFile(federationFile);
+        closers.push(client::close);
+        mirror = LogMirror.start(client, environment.clock());
+        closers.push(mirror::close);
+        RelayWarmUp.run(Duration.ofSeconds(config.warmUpSeconds), environment);
+        Transport transport = Transport.createPaced(
+                "relay", config.resolveThreadCount(), MIN_POLL_INTERVAL, environment.interceptor());
+        closers.push(transport::close);
+        relay = new Relay(
+                transport, config.listen, identity, () -> mirror.getView().directory(), QueueBudget.createDefault());
+        closers.push(relay::close);
+        if (config.metricsListen != null) {
+            closers.push(MetricsServer.start(config.metricsListen, metrics -> addMetrics(metrics, environment))::close);
+        }
+    }
+
+    /** Warms up and opens the listeners, without waiting for the log. A failed start leaves nothing open. */
+    public static RelayDaemon start(RelayConfig config, Environment environment) throws IOException {
+        Deque<Runnable> closers = new ArrayDeque<>();
+        try {
+            return new RelayDaemon(config, environment, closers);
+        } catch (IOException | RuntimeException e) {
+            closers.forEach(Runnable::run);
+            throw e;
+        }
+    }
+
+    public Relay getRelay() {
+        return relay;
+    }
+
+    private void addMetrics(MetricSet metrics, Environment environment) {
+        RelayStatistics statistics = relay.getStatistics();
+        metrics.addCounter(
+                "relay_forwarded_messages",
+                "Messages passed on, dropped ones included",
+                statistics.forwardedMessages());
+        metrics.addCounter("relay_forwarded_bytes", "Bytes of those messages", statistics.forwardedBytes());
+        metrics.addCounter(
+                "relay_dropped_messages", "Messages that a full queue refused", statistics.droppedMessages());
+        metrics.addCounter(
+                "relay_bounced_messages",
+                "Probes, and questions for a host or relay that is not connected",
+                statistics.bouncedMessages());
+        metrics.addGauge("relay_queued_bytes", "Bytes that wait for congested connections", statistics.queuedBytes());
+        metrics.addGauge("relay_host_connections", "Connections from hosts", statistics.hostConnections());
+        metrics.addGauge("relay_connected_relays", "Other shared relays with a link", statistics.connectedRelays());
+        metrics.addGauge("relay_listed_relays", "Other shared relays in the directory", statistics.listedRelays());
+        metrics.addGauge("relay_listed", "1 if the directory lists this relay", relay.isListed() ? 1 : 0);
+        metrics.addGauge(
+                "relay_log_current",
+                "1 if the last log sync is less than 25 s old",
+                mirror.getView().isUsable(environment.clock()) ? 1 : 0);
+    }
+
+    @Override
+    public synchronized void close() {
+        while (!closers.isEmpty()) {
+            closers.pop().run();
+        }
+    }
+}

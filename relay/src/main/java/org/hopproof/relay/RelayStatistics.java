@@ -1,0 +1,18 @@
+package org.hopproof.relay;
+
+/**
+ * The totals of a relay since its start, and its present connections.
+ *
+ * @param droppedMessages those that a full queue refused
+ * @param bouncedMessages questions for a host or a relay that was not connected, and probes
+ * @param listedRelays the other shared relays in the directory, of which {@code connectedRelays} have a link
+ */
+public record RelayStatistics(
+        long forwardedMessages,
+        long forwardedBytes,
+        long droppedMessages,
+        long bouncedMessages,
+        long queuedBytes,
+        int hostConnections,
+        int connectedRelays,
+        int listedRelays) {}

@@ -1,0 +1,207 @@
+package org.hopproof.relay.link;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.util.concurrent.EventExecutor;
+import java.io.IOException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.hopproof.net.Fingerprint;
+import org.hopproof.net.PinnedTls;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A TLS connection to a relay, from a host or from another relay. It carries {@link Frames}, measures its round trip and
+ * closes itself when the other end falls silent. Only {@link #sendFrame} and the getters are thread-safe; all else runs
+ * on the connection's event loop.
+ */
+public abstract class Link extends ChannelInboundHandlerAdapter {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Link.class);
+    private static final int CONTROL_FLOW = -1;
+
+    /** Timeouts count ticks, so that a process that was paused does not blame the other end. */
+    private static final int TICK_MILLIS = 1_000;
+
+    /** A new connection avoids the retransmission backoff that a partition leaves behind. */
+    private static final int MAX_SILENT_TICKS = 3;
+
+    private static final int MAX_HANDSHAKE_TICKS = 10;
+
+    protected final Channel channel;
+    private final boolean isInitiator;
+    private final Outbox outbox;
+    private final RoundTripEstimator roundTrip = new RoundTripEstimator();
+    private boolean isReady;
+    private int silentTickCount;
+    private int receivedFrameCount;
+
+    protected Link(Channel channel, boolean isInitiator, QueueBudget budget) {
+        this.channel = channel;
+        this.isInitiator = isInitiator;
+        outbox = new Outbox(channel, budget);
+    }
+
+    /** Adds this link to its new channel. */
+    public final void attach(SslContext tls) {
+        channel.pipeline()
+                .addLast(
+                        tls.newHandler(channel.alloc()),
+                        new LengthFieldBasedFrameDecoder(Frames.MAX_LENGTH, 0, Short.BYTES),
+                        this);
+        Future<?> ticks = channel.eventLoop()
+                .scheduleWithFixedDelay(this::runTick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+        channel.closeFuture().addListener(closed -> {
+            ticks.cancel(false);
+            outbox.close();
+            isReady = false;
+            // A separate task, because a close can happen inside a write that the subclass made.
+            if (!channel.eventLoop().isShuttingDown()) {
+                channel.eventLoop().execute(this::handleClose);
+            }
+        });
+    }
+
+    /** Returns this end's {@link Frames#HELLO}, less the version. */
+    protected ByteBuf createHello() {
+        return Frames.createHeader(Frames.HELLO);
+    }
+
+    /** Accepts the other end, which has proven {@code peerKey}, or throws. No message arrives before this call. */
+    protected abstract void handleHello(Fingerprint peerKey, ByteBuf hello) throws IOException;
+
+    /** Handles a frame of a message type. {@code frame} starts at index 0, may be modified, and is reused afterwards. */
+    protected abstract void handleMessage(ByteBuf frame) throws IOException;
+
+    /** Follows the end of the connection or of the attempt to open it. */
+    protected abstract void handleClose();
+
+    /** Returns whether the directory still allows this link. Called once a second after the hello. */
+    protected abstract boolean isAuthorized();
+
+    public final boolean isReady() {
+        return isReady;
+    }
+
+    public final int getRoundTripMillis() {
+        return roundTrip.getMillis();
+    }
+
+    /** Returns a counter that changes whenever the other end sends anything. */
+    public final int getReceivedFrameCount() {
+        return receivedFrameCount;
+    }
+
+    /** Queues a copy of {@code frame}. Under congestion the flows share the link equally, and a long one loses frames. */
+    public final void sendFrame(EventExecutor currentLoop, int flowId, ByteBuf frame) {
+        outbox.sendFrame(currentLoop, flowId, frame);
+    }
+
+    public final void sendPing() {
+        sendControl(Frames.createHeader(Frames.PING).setInt(Frames.SOURCE_HOST, readMicros()));
+    }
+
+    public final void close() {
+        channel.close();
+    }
+
+    private void sendControl(ByteBuf frame) {
+        sendFrame(channel.eventLoop(), CONTROL_FLOW, frame);
+    }
+
+    private void sendHello() {
+        sendControl(createHello().setByte(Frames.CODE, Frames.VERSION));
+    }
+
+    private static int readMicros() {
+        return (int) (System.nanoTime() / 1_000);
+    }
+
+    private void runTick() {
+        int limit = !isReady && channel.isActive() ? MAX_HANDSHAKE_TICKS : MAX_SILENT_TICKS;
+        if (++silentTickCount > limit || (isReady && !isAuthorized())) {
+            channel.close();
+        } else if (isReady && isInitiator) {
+            sendPing();
+        }
+    }
+
+    @Override
+    public final void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (isInitiator && event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
+            sendHello();
+        }
+    }
+
+    @Override
+    public final void channelRead(ChannelHandlerContext context, Object message) throws IOException {
+        ByteBuf frame = (ByteBuf) message;
+        try {
+            if (channel.isOpen()) {
+                handleFrame(frame);
+            }
+        } finally {
+            frame.release();
+        }
+    }
+
+    private void handleFrame(ByteBuf frame) throws IOException {
+        if (frame.readableBytes() < Frames.HEADER_LENGTH) {
+            throw new IOException("a frame of " + frame.readableBytes() + " bytes is shorter than its header");
+        }
+        silentTickCount = 0;
+        receivedFrameCount++;
+        int type = frame.getByte(Frames.TYPE);
+        if (!isReady) {
+            acceptHello(type, frame);
+        } else if (type == Frames.PING) {
+            sendControl(frame.setByte(Frames.TYPE, Frames.PONG));
+        } else if (type == Frames.PONG) {
+            roundTrip.addSample(Math.max(0, readMicros() - frame.getInt(Frames.SOURCE_HOST)) / 1_000);
+        } else if (type >= Frames.QUESTIONS && type <= Frames.BOUNCE) {
+            handleMessage(frame);
+        } else {
+            throw new IOException("unexpected frame type " + type);
+        }
+    }
+
+    private void acceptHello(int type, ByteBuf frame) throws IOException {
+        int version = frame.getByte(Frames.CODE);
+        if (type != Frames.HELLO || version != Frames.VERSION) {
+            throw new IOException("expected a hello of version " + Frames.VERSION + ", found frame type " + type
+                    + " with code " + version);
+        }
+        // The hello must precede any message that another thread sends once the subclass has published the link.
+        if (!isInitiator) {
+            sendHello();
+        }
+        handleHello(PinnedTls.getPeerFingerprint(channel), frame);
+        isReady = true;
+        if (isInitiator) {
+            sendPing();
+        }
+    }
+
+    @Override
+    public final void channelWritabilityChanged(ChannelHandlerContext context) {
+        if (channel.isWritable()) {
+            outbox.flushFrames();
+        }
+    }
+
+    @Override
+    public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (cause instanceof IOException || cause instanceof DecoderException) {
+            LOGGER.debug("the link with {} failed: {}", channel.remoteAddress(), cause.toString());
+        } else {
+            LOGGER.warn("closing the link with {}", channel.remoteAddress(), cause);
+        }
+        context.close();
+    }
+}

@@ -1,0 +1,31 @@
+package org.hopproof.relay.link;
+
+import java.util.Arrays;
+
+/**
+ * The smallest of the latest round trips. The minimum leaves out queueing, and the window lets the estimate rise when
+ * the route becomes longer. Thread-safe.
+ */
+public final class RoundTripEstimator {
+    public static final int WINDOW_SIZE = 4;
+
+    private final int[] samples = new int[WINDOW_SIZE];
+    private int sampleCount;
+    private volatile int minimumMillis;
+
+    /** Returns 0 before the first sample. */
+    public int getMillis() {
+        return minimumMillis;
+    }
+
+    public synchronized boolean isWindowFull() {
+        return sampleCount == WINDOW_SIZE;
+    }
+
+    public synchronized void addSample(int millis) {
+        System.arraycopy(samples, 0, samples, 1, WINDOW_SIZE - 1);
+        samples[0] = millis;
+        sampleCount = Math.min(sampleCount + 1, WINDOW_SIZE);
+        minimumMillis = Arrays.stream(samples, 0, sampleCount).min().orElseThrow();
+    }
+}
