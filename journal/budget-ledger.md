@@ -58,3 +58,33 @@ empty disk and a move to another host without any checkpoint.
 
 Second wrong idea: rebuild the token buckets from the guesses of the last 30 days. Under continuous guessing those arrive
 at exactly the refill rate, so the replay finds the bucket nearly full again. The ledger stores each bucket's level.
+
+## Second design: a charge waits for the log
+
+The barrier above is gone: charges may now be visible (charged-quarter.md), so only a charged answer waits.
+
+The interval between checkpoints was a hole. With two of three replicas paused, a spent budget and a restart on a copy of
+the disk answered 40 guesses and showed `open`. With 40,000 hosts the interval was 33 minutes even with the log up.
+
+| Option | A restart on an old copy refills | Decision |
+|---|---|---|
+| Refuse once the periodic checkpoint is late | The whole budget: one burst spends it before anything is late | Rejected |
+| Hold only the charged answer for the log | The whole budget in effect: the missing `provider` answers are the information | Rejected |
+| A counter outside the data directory | Nothing in one boot, everything after a reboot | Rejected |
+| **Hold the charged answer, and postpone the network's other questions without a token meanwhile** | One charge, whose answer was never sent | Chosen |
+
+It costs a log append for each charge, at most 8 a network in 30 days, shared among the networks of a host. Honest routes
+over listed links are never charged. A log outage closes a budget only after someone has been charged during it.
+
+## Standbys
+
+| Option | Decision |
+|---|---|
+| One counter, agreed among the hosts | Rejected: a question would wait for a partner, and a partition would close both sides |
+| **Fixed shares** | Chosen. A bucket stores the time at which it is full again, which is a spent fraction, so a change of the host count needs no conversion |
+
+A partner keeps a copy of each host's ledger with its checkpoint number, and the log says whether that copy is current.
+
+Wrong first idea: replicate `budget reset` as a counter. A host on an old disk catches up to a reset that is older than
+its lost charges, and refills. The state holds the reset's wall time, and a lost ledger accepts only a reset made after
+the loss was found. Answer tokens moved from the ledger's clock to the wall clock, since each host's ledger clock differs.

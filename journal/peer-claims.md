@@ -45,3 +45,28 @@ None of these was measured.
 - A prover that is cut off from the log for more than 10 s during a peer's rotation gives claims that do not open. A
   verifier that caches them has Unknown until either epoch changes.
 - The leaf proves "X lists Y" to anyone whom the verifier shows it. Evidence is transferable by design.
+
+## Second design: pads only for a link token
+
+Two answers proved a peering to anyone who suspected it, and right guesses were free. Asking in order of size mapped all
+of a hub's peers. An honest verifier and a colluder send the same question, so only evidence of a route can separate them.
+
+| Option | Fields | Decision |
+|---|---|---|
+| Masked key, and both pads for a token | 48 bytes | Rejected: under `open_peerings` an end would send the other's pad as before, which opens the claim of a peer that did not opt out |
+| One pad for both keys | 32 bytes | Rejected: the XOR of the two masked keys is then the same for every querier, and only for a peering |
+| **Masked key, and a seed that is the XOR of two shares** | 33 bytes | Chosen. A token releases the seed, and `open_peerings` one share. It costs one more hash |
+
+The worker thread and the entries of guessed subjects, in the first table, are gone (charged-quarter.md).
+
+### Answer size
+
+An answer is 714 bytes at 40,000 ASNs, of which 640 are siblings. Nothing else was cut:
+
+| Cut | Saves | Why not |
+|---|---|---|
+| Siblings of 24 or 16 bytes | 160 or 320 bytes | A prover with one collision has two answers under one root, and a wrong verdict follows. That would take 2^96 or 2^64 hashes. Stored roots would need a second format |
+| A binary tree | 128 bytes | A third more time to verify and build (commitment-tree.md), and the same second format |
+| Omit the upper siblings that the verifier has seen | Up to 320 bytes | Replies have one length, and a cold verifier has seen none |
+| No peer fields in a `provider` answer | 33 bytes | The length would show a relay the answer |
+| The lock as the salt | 16 bytes | A new leaf format for 2% |
