@@ -15,7 +15,10 @@ public record Address(String host, int port) {
 
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
     public static Address parse(String text) {
-        String message = "address '" + text + "' is not host:port with a port from 0 to 65535";
+        String message = "address '" + text + "' is not host:port with a port from 0 to 65535"
+                + (text.indexOf(':') != text.lastIndexOf(':') && !text.contains("[")
+                        ? "; put an IPv6 address in brackets"
+                        : "");
         try {
             URI uri = URI.create("tcp://" + text.strip());
             if (uri.getHost() == null

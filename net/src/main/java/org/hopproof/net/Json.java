@@ -2,6 +2,7 @@ package org.hopproof.net;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -9,10 +10,12 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
+import com.fasterxml.jackson.dataformat.toml.TomlStreamReadException;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.hopproof.core.BadInputException;
 
@@ -29,12 +32,19 @@ public final class Json {
                     JsonInclude.Value.construct(JsonInclude.Include.NON_NULL, JsonInclude.Include.NON_NULL))
             .build();
 
+    private static final Pattern TOKEN = Pattern.compile("[^ \\t=,\\[\\]]+");
+
+    /** A longer token may be a credential, and is not quoted. */
+    private static final int MAX_QUOTED_TOKEN_LENGTH = 24;
+
     private Json() {}
 
     /** Reads {@code file} with {@code mapper}; a syntax or mapping error becomes a {@link BadInputException}. */
     public static <T> T readFile(ObjectMapper mapper, Path file, Class<T> type) throws IOException {
+        String text = "";
         try {
-            T value = mapper.readValue(Files.readString(file).replaceFirst("^\uFEFF", ""), type);
+            text = Files.readString(file).replaceFirst("^\uFEFF", "");
+            T value = mapper.readValue(text, type);
             if (value == null) {
                 throw new BadInputException(file + ": expected an object, found null");
             }
@@ -42,8 +52,34 @@ public final class Json {
         } catch (CharacterCodingException e) {
             throw new BadInputException(file + " is not UTF-8 text; save it as UTF-8", e);
         } catch (JacksonException e) {
-            throw new BadInputException(file + ": " + describeError(e), e);
+            throw new BadInputException(file + ": " + describeError(e, text), e);
         }
+    }
+
+    /** As {@link #describeError(JacksonException)}, and names the token of {@code text} at a TOML syntax error. */
+    public static String describeError(JacksonException error, String text) {
+        JsonLocation location = error.getLocation();
+        if (!(error instanceof TomlStreamReadException) || location == null || location.getLineNr() < 1) {
+            return describeError(error);
+        }
+        String line = text.lines().skip(location.getLineNr() - 1L).findFirst().orElse("");
+        return describeError(error)
+                + TOKEN.matcher(line)
+                        .results()
+                        .filter(token -> token.end() >= location.getColumnNr())
+                        .findFirst()
+                        .map(token -> describeToken(token.group()))
+                        .orElse("");
+    }
+
+    private static String describeToken(String token) {
+        String quoted = token.length() > MAX_QUOTED_TOKEN_LENGTH ? "" : " at '" + token + "'";
+        return quoted
+                + token.codePoints()
+                        .filter(code -> code < ' ' || code > '~')
+                        .mapToObj(code -> ", which holds U+%04X %s".formatted(code, Character.getName(code)))
+                        .findFirst()
+                        .orElse(" (text values need straight quotes)");
     }
 
     /** Returns the field, the line and the cause of {@code error}, without quoting the input. */

@@ -17,7 +17,7 @@ final class AsnList {
     }
 
     void addLine(String line) {
-        String content = line.replaceFirst("#.*", "");
+        String content = TextLines.removeComment(line);
         String[] columns = content.split("\\|", -1);
         String[] bounds = content.split("-", -1);
         if (columns.length >= 3) {

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
@@ -20,6 +22,7 @@ import org.hopproof.cli.LinkTokenOption;
 import org.hopproof.cli.TargetOptions;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.Labels;
+import org.hopproof.core.path.Asn;
 import org.hopproof.core.path.NormalizedPath;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
@@ -30,7 +33,7 @@ import org.hopproof.gateway.client.ClientProfile;
 import org.hopproof.gateway.client.VerifyClient;
 import org.hopproof.gateway.format.ResultText;
 import org.hopproof.gateway.input.InputRecord;
-import org.hopproof.gateway.input.PathText;
+import org.hopproof.gateway.input.PastedText;
 import org.hopproof.gateway.input.UpdateReader;
 import org.hopproof.net.DurableFiles;
 import org.jspecify.annotations.Nullable;
@@ -62,9 +65,16 @@ public final class VerifyCommand implements Callable<Integer> {
     @Option(
             names = "--input",
             paramLabel = "FILE",
-            description = "JSON Lines, MRT, 'bgpdump -m' output or one path a line; plain, gzip or bzip2;"
-                    + " - for standard input. A line's own verifier and neighbor_role override --as and --role.")
+            description = "MRT, JSON, a router's output, lines of bgpdump -m or one path a line; plain, gzip, bzip2 or"
+                    + " xz; - for standard input. A line's own verifier and neighbor_role override --as and --role.")
     private @Nullable Path inputFile;
+
+    @Option(
+            names = "--route-server",
+            paramLabel = "ASN",
+            split = ",",
+            description = "A peer in the file that is a transparent route server, and so need not lead its paths.")
+    private List<String> routeServerTexts = new ArrayList<>();
 
     @Option(
             names = "--evidence",
@@ -83,6 +93,7 @@ public final class VerifyCommand implements Callable<Integer> {
 
     private final Int2ObjectMap<ClientProfile> profiles = new Int2ObjectOpenHashMap<>();
     private final long[] verdictCounts = new long[Verdict.values().length];
+    private final NormalizedPath scratchPath = new NormalizedPath();
     private long unknownLeakCount;
     private Role role = Role.UNSPECIFIED;
     private @Nullable LabTarget linkTokenSource;
@@ -113,16 +124,21 @@ public final class VerifyCommand implements Callable<Integer> {
         }
         try (UpdateReader reader = UpdateReader.open(inputFile)) {
             verifyRoutes(pipeline -> readRoutes(reader, defaultVerifier, pipeline));
+            printSummary(reader.getSkipped().formatCounts());
         }
-        printSummary();
         return lastFailure == null ? ExitCode.OK : ExitCode.SOFTWARE;
     }
 
     private Route parseArguments() throws IOException {
-        Update update = new Update();
-        PathText.parse(String.join(" ", pathWords), update);
-        update.role = role;
+        Update update = PastedText.parseRoute(String.join(" ", pathWords));
+        applyDefaultRole(update);
         return new Route(0, createRequest(target.loadProfile(), update));
+    }
+
+    private void applyDefaultRole(Update update) {
+        if (update.role == Role.UNSPECIFIED) {
+            update.role = role;
+        }
     }
 
     private VerifyClient.Request createRequest(ClientProfile profile, Update update) {
@@ -167,53 +183,55 @@ public final class VerifyCommand implements Callable<Integer> {
 
     private void readRoutes(UpdateReader reader, int defaultVerifier, RoutePipeline pipeline) throws IOException {
         InputRecord record = new InputRecord();
-        NormalizedPath scratch = new NormalizedPath();
+        IntSet routeServers = IntOpenHashSet.toSet(routeServerTexts.stream().mapToInt(Asn::parse));
         while (reader.readRecord(record)) {
-            String error = record.error;
-            if (error == null) {
-                if (record.update.role == Role.UNSPECIFIED) {
-                    record.update.role = role;
-                }
-                String problem = scratch.loadUpdate(record.update);
-                error = problem == null ? null : describeLine(record, problem);
+            if (record.error != null) {
+                pipeline.addRoute(new Route(record.number, null, Result.refuse(Reason.MALFORMED_PATH, record.error)));
+            } else {
+                int verifier = record.verifier != 0 ? record.verifier : defaultVerifier;
+                resolveSession(record, verifier, routeServers);
+                pipeline.addRoute(createRoute(reader, record, verifier));
             }
-            pipeline.addRoute(
-                    error == null
-                            ? createRoute(record, record.verifier != 0 ? record.verifier : defaultVerifier)
-                            : new Route(
-                                    record.number,
-                                    record.error == null ? record.update.copy() : null,
-                                    Result.refuse(Reason.MALFORMED_PATH, error)));
             if (!reader.isReady()) {
                 pipeline.sendBatch();
             }
         }
     }
 
-    private static String describeLine(InputRecord record, String problem) {
-        return "line " + record.number + ": " + problem;
+    private void resolveSession(InputRecord record, int verifier, IntSet routeServers) {
+        Update update = record.update;
+        applyDefaultRole(update);
+        if (verifier == 0 && update.role == Role.UNSPECIFIED) {
+            update.role = Role.OBSERVER;
+        }
+        record.resolveNeighbor(verifier);
+        if (routeServers.contains(update.neighborAsn)) {
+            if (update.role == Role.OBSERVER) {
+                update.neighborAsn = 0;
+            } else {
+                update.role = Role.ROUTE_SERVER;
+            }
+        }
     }
 
-    private Route createRoute(InputRecord record, int verifier) throws IOException {
+    private Route createRoute(UpdateReader reader, InputRecord record, int verifier) throws IOException {
         Update update = record.update.copy();
-        int asn = verifier;
-        if (asn == 0) {
-            if (update.role != Role.UNSPECIFIED && update.role != Role.OBSERVER) {
-                String problem = "verifier is missing, and --as is not given";
-                return new Route(
-                        record.number, update, Result.refuse(Reason.MALFORMED_PATH, describeLine(record, problem)));
-            }
-            // A path with no hop to the verifier gets the same verdict from any member.
-            update.role = Role.OBSERVER;
-            asn = requireNonNull(target.findLab()).getAnyMember();
+        String problem = verifier == 0 && update.role != Role.OBSERVER
+                ? "verifier is missing, and --as is not given"
+                : scratchPath.loadUpdate(update);
+        if (problem != null) {
+            String detail = reader.describePosition(record.number) + ": " + problem;
+            return new Route(record.number, update, Result.refuse(Reason.MALFORMED_PATH, detail));
         }
+        // A path with no hop to the verifier gets the same verdict from any member.
+        int asn = verifier != 0 ? verifier : requireNonNull(target.findLab()).getAnyMember();
         try {
             if (!profiles.containsKey(asn)) {
                 profiles.put(asn, target.loadProfile(asn));
             }
             return new Route(record.number, createRequest(profiles.get(asn), update));
         } catch (BadInputException e) {
-            String detail = describeLine(record, String.valueOf(e.getMessage()));
+            String detail = reader.describePosition(record.number) + ": " + e.getMessage();
             return new Route(record.number, update, Result.refuse(Reason.UNREACHABLE, detail));
         }
     }
@@ -256,7 +274,7 @@ public final class VerifyCommand implements Callable<Integer> {
         return verdictCounts[verdict.ordinal()];
     }
 
-    private void printSummary() {
+    private void printSummary(String skippedCounts) {
         String counts = Arrays.stream(Verdict.values())
                 .map(verdict -> getCount(verdict) + " " + Labels.format(verdict))
                 .collect(Collectors.joining(", "));
@@ -264,6 +282,9 @@ public final class VerifyCommand implements Callable<Integer> {
                 .getErr()
                 .println(Arrays.stream(verdictCounts).sum() + " routes: " + counts
                         + (unknownLeakCount == 0 ? "" : "; " + unknownLeakCount + " of the unknown are proven leaks"));
+        if (!skippedCounts.isEmpty()) {
+            spec.commandLine().getErr().println("skipped " + skippedCounts);
+        }
         if (lastFailure != null) {
             spec.commandLine()
                     .getErr()

@@ -74,7 +74,7 @@ public final class JsonValues {
     }
 
     /** Shortens a value for quoting in an error message. */
-    static String abbreviate(String text) {
+    public static String abbreviate(String text) {
         return text.length() <= MAX_QUOTED_LENGTH ? text : text.substring(0, MAX_QUOTED_LENGTH) + "...";
     }
 }

@@ -7,15 +7,18 @@ import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.net.Json;
 
-/** The policy file that operators edit: TOML with comments, one JSON object, or JSON Lines with many networks. */
+/** The policy file that operators edit: TOML with comments, one JSON object, or JSON Lines or an array with many networks. */
 public final class PolicyFile {
     private static final int FORMAT_VERSION = 1;
     private static final int MAX_ASNS_PER_LINE = 8;
+    private static final Pattern COMMENT_LINE = Pattern.compile("(?m)^\\h*#.*");
+    private static final Pattern JSON_START = Pattern.compile("\\s*+\\[?\\s*\\{");
 
     private PolicyFile() {}
 
@@ -26,11 +29,14 @@ public final class PolicyFile {
      */
     public static PolicyChange parse(String text, int owner) throws IOException {
         JsonNode object;
+        String uncommented = COMMENT_LINE.matcher(text).replaceAll("");
         try {
-            object = text.stripLeading().startsWith("{") ? selectJsonObject(text, owner) : Json.TOML.readTree(text);
+            object = JSON_START.matcher(uncommented).lookingAt()
+                    ? selectJsonObject(uncommented, owner)
+                    : Json.TOML.readTree(text);
         } catch (JacksonException e) {
             throw new BadInputException(
-                    Json.describeError(e) + "; expected lists such as providers = [64501, \"AS64502\"]", e);
+                    Json.describeError(e, text) + "; expected lists such as providers = [64501, \"AS64502\"]", e);
         }
         JsonNode version = object instanceof ObjectNode fields ? fields.remove("version") : null;
         if (version != null && version.asInt() != FORMAT_VERSION) {

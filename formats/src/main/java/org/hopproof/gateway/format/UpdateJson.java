@@ -18,7 +18,7 @@ import org.hopproof.core.path.Update;
 import org.hopproof.net.Json;
 
 /**
- * The JSON form of an update. {@code as_path} is required, and an array inside it is an AS_SET. A large community
+ * The JSON form of an update. {@code as_path} is required: an array, in which an array is an AS_SET, or a {@link PathText}. A large community
  * is {@code "a:b:c"} or {@code [a, b, c]}. Unknown fields are ignored, and a null field counts as absent.
  */
 public final class UpdateJson {
@@ -99,6 +99,10 @@ public final class UpdateJson {
     }
 
     private static void readPath(JsonParser parser, Update update) throws IOException {
+        if (parser.hasToken(JsonToken.VALUE_STRING)) {
+            PathText.parse(parser.getText(), update);
+            return;
+        }
         if (parser.currentToken() != JsonToken.START_ARRAY) {
             throw rejectValue(parser, "as_path", "a list of ASNs, such as [64502, 64501]");
         }
@@ -118,6 +122,10 @@ public final class UpdateJson {
         }
         if (parser.hasToken(JsonToken.VALUE_STRING) || parser.hasToken(JsonToken.VALUE_NUMBER_INT)) {
             return JsonValues.parseAsn(field, parser.getText());
+        }
+        // Data frames export integers as 64500.0.
+        if (parser.hasToken(JsonToken.VALUE_NUMBER_FLOAT) && parser.getText().endsWith(".0")) {
+            return JsonValues.parseAsn(field, parser.getText().substring(0, parser.getTextLength() - 2));
         }
         throw rejectValue(parser, field, "an ASN");
     }

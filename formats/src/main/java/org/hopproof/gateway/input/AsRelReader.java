@@ -7,16 +7,18 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
 import org.hopproof.core.policy.Policy;
+import org.hopproof.gateway.format.JsonValues;
 
 /**
- * Reads CAIDA's as-rel format: {@code provider|customer|-1} and {@code peer|peer|0}. Further columns are ignored, and
- * mutual transit is two {@code -1} lines. Not thread-safe.
+ * Reads CAIDA's as-rel format: {@code provider|customer|-1} and {@code peer|peer|0}. Tabs, commas, semicolons or spaces
+ * may separate the columns. Further columns are ignored, and mutual transit is two {@code -1} lines. Not thread-safe.
  */
 public final class AsRelReader {
-    private static final int MAX_QUOTED_LENGTH = 60;
+    private static final Pattern SEPARATOR = Pattern.compile(" *[|,;\\t] *| +");
 
     private record Neighbors(IntSet providers, IntSet peers, IntSet customers) {}
 
@@ -31,14 +33,13 @@ public final class AsRelReader {
 
     /** Adds the link of one line. Blank lines, comments and repeated links are ignored. */
     public void parseLine(String line) {
-        int commentStart = line.indexOf('#');
-        String content = (commentStart < 0 ? line : line.substring(0, commentStart)).strip();
+        String content = TextLines.removeComment(line).replace("\"", "");
         if (content.isEmpty()) {
             return;
         }
-        String[] columns = content.split("\\|", 4);
+        String[] columns = SEPARATOR.split(content, 4);
         if (columns.length < 3) {
-            throw new BadInputException("'" + content.substring(0, Math.min(content.length(), MAX_QUOTED_LENGTH))
+            throw new BadInputException("'" + JsonValues.abbreviate(content)
                     + "' is not a link; expected provider|customer|-1 or peer|peer|0");
         }
         addLink(Asn.parse(columns[0]), Asn.parse(columns[1]), columns[2].strip());

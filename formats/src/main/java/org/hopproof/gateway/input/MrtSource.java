@@ -2,7 +2,8 @@ package org.hopproof.gateway.input;
 
 import java.io.IOException;
 import java.io.InputStream;
-import org.hopproof.gateway.bgp.message.MalformedMessageException;
+import org.hopproof.core.path.Role;
+import org.hopproof.gateway.format.SkippedInput;
 import org.hopproof.gateway.mrt.MrtReader;
 
 /** The routes of an MRT stream. They state no verifier and no role. */
@@ -10,23 +11,26 @@ final class MrtSource implements UpdateReader.Source {
     private final InputStream input;
     private final MrtReader reader;
 
-    MrtSource(InputStream input) {
+    MrtSource(InputStream input, SkippedInput skipped) {
         this.input = input;
-        reader = new MrtReader(input);
+        reader = new MrtReader(input, skipped);
     }
 
     @Override
     public boolean readRecord(InputRecord record) throws IOException {
-        try {
-            if (!reader.nextRoute()) {
-                return false;
-            }
-        } catch (MalformedMessageException e) {
-            throw new IOException(e.getMessage(), e);
+        if (!reader.nextRoute()) {
+            return false;
         }
         record.update = reader.getRoute();
         record.number = reader.getRecordNumber();
         record.error = reader.getError();
+        boolean isSessionTypeKnown = reader.getLocalAsn() != 0;
+        record.peerAsn = isSessionTypeKnown ? 0 : reader.getPeerAsn();
+        record.update.role = Role.UNSPECIFIED;
+        record.update.neighborAsn =
+                isSessionTypeKnown && reader.getPeerAsn() != reader.getLocalAsn() ? reader.getPeerAsn() : 0;
+        record.verifier = 0;
+        record.timeMillis = Double.NaN;
         return true;
     }
 
@@ -36,7 +40,12 @@ final class MrtSource implements UpdateReader.Source {
     }
 
     @Override
-    public String describePosition() {
-        return "MRT record " + reader.getRecordNumber();
+    public String getUnitName() {
+        return "MRT record";
+    }
+
+    @Override
+    public long getCurrentNumber() {
+        return reader.getRecordNumber();
     }
 }

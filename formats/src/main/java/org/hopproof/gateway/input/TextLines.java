@@ -1,59 +1,110 @@
 package org.hopproof.gateway.input;
 
-import java.io.BufferedInputStream;
 import java.io.BufferedReader;
-import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.InputStreamReader;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.hopproof.core.BadInputException;
 
-/** Reads a text file that is usable only as a whole: the first bad line fails it. */
+/** Lines of text as people save them, and files that are usable only as a whole: the first bad line fails them. */
 public final class TextLines {
+    /** What a spreadsheet shows in a failed or too narrow cell, such as {@code #N/A}, {@code #REF!} or {@code ####}. */
+    private static final Pattern SPREADSHEET_ERROR =
+            Pattern.compile("#(?:N/?[ADV]|[\u00A1\u00BF]?[\\p{Lu}/0_]+[!?])(?![^\\s|,;\"])|#{3,}(?=[|,;\\t] ?\\d)");
+
+    private static final Pattern EMPTY_ROW = Pattern.compile("[\\s|,;\"]*");
+
     private TextLines() {}
 
     /**
-     * Passes each line that is neither blank nor a {@code #} comment to {@code parser}, stripped. The file may be
-     * compressed with gzip or bzip2, and is UTF-8, or UTF-16 with a byte order mark.
+     * Passes each line that is neither empty nor a {@code #} comment to {@code parser}, stripped. The file may be a pipe,
+     * {@code -} or compressed, and is UTF-8, or UTF-16 with a byte order mark.
      *
      * @throws BadInputException with the file name and line number, if {@code parser} throws one
      */
     public static void parseFile(Path file, Consumer<String> parser) throws IOException {
-        try (InputStream raw = openFile(file)) {
-            int lineNumber = 0;
+        parseText(file, reader -> {
+            parseLines(reader, parser);
+            return file;
+        });
+    }
+
+    @FunctionalInterface
+    interface TextParser<T> {
+        T parseText(BufferedReader reader) throws IOException;
+    }
+
+    /** Opens {@code file} once, and adds its name to each error. */
+    static <T> T parseText(Path file, TextParser<T> parser) throws IOException {
+        try (InputStream raw = InputFiles.openFile(file)) {
             try (BufferedReader reader = createReader(raw)) {
-                for (String line = reader.readLine(); line != null; line = reader.readLine()) {
-                    lineNumber++;
-                    String content = line.replace("\uFEFF", "").strip();
-                    if (!content.isEmpty() && !content.startsWith("#")) {
-                        parser.accept(content);
-                    }
-                }
+                return parser.parseText(reader);
             } catch (BadInputException e) {
-                throw new BadInputException(file + ": line " + lineNumber + ": " + e.getMessage(), e);
+                throw new BadInputException(InputFiles.getName(file) + ": " + e.getMessage(), e);
             } catch (IOException e) {
-                throw new BadInputException(file + ": unreadable after line " + lineNumber + ": " + e, e);
+                throw UpdateReader.describeFailure(InputFiles.getName(file), e);
             }
         }
     }
 
-    private static InputStream openFile(Path file) throws IOException {
-        // The stream of Files.newInputStream fails on a pipe, but its exceptions name the cause.
-        return Files.exists(file) && !Files.isRegularFile(file) && !Files.isDirectory(file)
-                ? new FileInputStream(file.toFile())
-                : Files.newInputStream(file);
+    static void parseLines(BufferedReader reader, Consumer<String> parser) throws IOException {
+        int lineNumber = 0;
+        for (String line = reader.readLine(); line != null; line = reader.readLine()) {
+            lineNumber++;
+            try {
+                String content = normalizeSpaces(line).strip();
+                if (!isEmptyRow(content)) {
+                    parser.accept(content);
+                }
+            } catch (BadInputException e) {
+                throw new BadInputException("line " + lineNumber + ": " + e.getMessage(), e);
+            }
+        }
     }
 
-    /** Returns a reader of the text in {@code raw}, which may be compressed. */
+    /** Returns the text of {@code raw}, decompressed and without a byte order mark. */
     public static BufferedReader createReader(InputStream raw) throws IOException {
-        InputStream input = UpdateReader.decompress(new BufferedInputStream(raw));
-        byte[] signature = UpdateReader.peekSignature(input);
-        boolean isUtf16 = signature.length > 0 && (signature[0] & 0xFE) == 0xFE;
-        return new BufferedReader(
-                new InputStreamReader(input, isUtf16 ? StandardCharsets.UTF_16 : StandardCharsets.UTF_8));
+        BufferedReader reader = InputFiles.decodeText(InputFiles.decompress(raw), "UTF-8 text");
+        reader.mark(1);
+        if (reader.read() != '\uFEFF') {
+            reader.reset();
+        }
+        return reader;
+    }
+
+    /** Replaces the no-break and zero-width spaces that come with text from a web page or a mail. */
+    static String normalizeSpaces(String text) {
+        return text.replace('\u00A0', ' ')
+                .replace('\u202F', ' ')
+                .replace("\u200B", "")
+                .replace("\uFEFF", "");
+    }
+
+    /** Returns whether the stripped {@code line} is a comment or holds only separators. */
+    static boolean isEmptyRow(String line) {
+        return EMPTY_ROW
+                .matcher(line.startsWith("#") ? removeComment(line) : line)
+                .matches();
+    }
+
+    /**
+     * Returns {@code line} up to its first {@code #}, stripped.
+     *
+     * @throws BadInputException if that is a spreadsheet's error value, which stands for lost data
+     */
+    public static String removeComment(String line) {
+        int index = line.indexOf('#');
+        if (index < 0) {
+            return line.strip();
+        }
+        Matcher error = SPREADSHEET_ERROR.matcher(line).region(index, line.length());
+        if (error.lookingAt() || (index > 0 && line.startsWith("####", index))) {
+            throw new BadInputException("'" + line.substring(index).split("[\\s|,;\"]", 2)[0]
+                    + "' is a spreadsheet error, not a value; start a comment with '# '");
+        }
+        return line.substring(0, index).strip();
     }
 }

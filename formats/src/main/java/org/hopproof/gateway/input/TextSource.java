@@ -1,83 +1,136 @@
 package org.hopproof.gateway.input;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectReader;
 import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.Reader;
 import java.util.regex.Pattern;
 import org.hopproof.core.BadInputException;
+import org.hopproof.gateway.format.SkippedInput;
 import org.hopproof.gateway.format.UpdateJson;
 import org.hopproof.gateway.format.UpdateLine;
+import org.hopproof.net.Json;
+import org.jspecify.annotations.Nullable;
 
-/** The routes of a text stream, one a line. Each line's start decides its format; blanks and comments are skipped. */
+/**
+ * The routes of a text. The start of each line decides its format: JSON, {@link CollectorText}, or else {@link
+ * RouterOutput}, which includes typed paths.
+ */
 final class TextSource implements UpdateReader.Source {
     /** An opening brace starts a JSON object unless an ASN follows, which makes it an AS_SET. */
-    private static final Pattern JSON_START = Pattern.compile("\\{\\s*(?:[^\\s\\d]|$)|\\[\\s*\\{");
+    private static final Pattern OBJECT_START = Pattern.compile("\\{\\s*(?:[^\\s\\d]|$)");
+
+    private static final Pattern ARRAY_START = Pattern.compile("\\[\\s*(?:[{\\[]|$)");
+
+    private static final ObjectReader STRICT_READER =
+            Json.MAPPER.reader().with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
     private final BufferedReader reader;
-    private final UpdateLine parsed = new UpdateLine();
+    private final RouteQueue routes;
+    private final RouterOutput routerOutput;
+    private @Nullable JsonDocument document;
     private long lineNumber;
 
-    /** In indented JSON, a line such as {@code 64500,} must not be taken for a path. */
-    private boolean isIndentedJson;
-
-    TextSource(Reader reader) {
-        this.reader = new BufferedReader(reader, 1 << 16);
+    TextSource(BufferedReader reader, SkippedInput skipped) {
+        this.reader = reader;
+        routes = new RouteQueue(skipped);
+        routerOutput = new RouterOutput(routes);
     }
 
     @Override
     public boolean readRecord(InputRecord record) throws IOException {
-        while (true) {
-            lineNumber++;
+        while (!hasCompleteRecord()) {
+            if (document != null) {
+                if (!document.readValue(routes)) {
+                    lineNumber = document.getLineNumber();
+                    document = null;
+                }
+                continue;
+            }
             String line = reader.readLine();
             if (line == null) {
-                return false;
-            }
-            if (lineNumber == 1 && line.indexOf('\0') >= 0) {
-                throw new BadInputException("the input is binary data of an unknown format; expected MRT or UTF-8"
-                        + " text, either of them plain, gzip or bzip2");
-            }
-            record.number = lineNumber;
-            record.update = parsed.update;
-            parsed.clear();
-            try {
-                if (parseLine((line.startsWith("\uFEFF") ? line.substring(1) : line).strip())) {
-                    record.verifier = parsed.verifier;
-                    record.timeMillis = parsed.timeMillis;
-                    return true;
+                routerOutput.finishOutput();
+                if (routes.peekRecord() == null) {
+                    return false;
                 }
-            } catch (BadInputException e) {
-                record.error = e.getMessage();
-                return true;
+            } else {
+                routes.lineNumber = ++lineNumber;
+                parseLine(TextLines.normalizeSpaces(line));
+            }
+        }
+        record.copyFrom(routes.removeRecord());
+        return true;
+    }
+
+    private boolean hasCompleteRecord() {
+        InputRecord next = routes.peekRecord();
+        return next != null && !routerOutput.isIncomplete(next);
+    }
+
+    private void parseLine(String line) throws IOException {
+        String content = line.strip();
+        if (OBJECT_START.matcher(content).lookingAt()) {
+            routerOutput.finishOutput();
+            parseObjectLine(content);
+        } else if (ARRAY_START.matcher(content).lookingAt()) {
+            routerOutput.finishOutput();
+            document = new JsonDocument(content, lineNumber, reader);
+        } else if (CollectorText.matchesLine(content)) {
+            routerOutput.finishOutput();
+            CollectorText.parseLine(content, routes);
+        } else {
+            routerOutput.parseLine(line);
+        }
+    }
+
+    /** Most lines are updates, which need no tree. */
+    private void parseObjectLine(String content) throws IOException {
+        try {
+            UpdateLine update = UpdateJson.parseLine(content);
+            routes.addRoute(record -> JsonRoutes.copyLine(update, record));
+        } catch (BadInputException notAnUpdate) {
+            try {
+                JsonNode value = STRICT_READER.readTree(content);
+                if (value.hasNonNull("as_path")) {
+                    throw notAnUpdate;
+                }
+                JsonRoutes.addRoutes(value, routes);
+            } catch (JacksonException | BadInputException e) {
+                if (e instanceof JacksonException && isOpen(content) && isContinued()) {
+                    document = new JsonDocument(content, lineNumber, reader);
+                } else {
+                    routes.addError(String.valueOf(notAnUpdate.getMessage()));
+                }
             }
         }
     }
 
-    /** Returns whether {@code line} announces a route. */
-    private boolean parseLine(String line) {
-        if (line.isEmpty() || line.startsWith("#")) {
-            return false;
-        }
-        isIndentedJson |= line.equals("{") || line.equals("[");
-        if (isIndentedJson || JSON_START.matcher(line).lookingAt()) {
-            byte[] bytes = line.getBytes(UTF_8);
-            UpdateJson.parseLine(bytes, 0, bytes.length, parsed);
-        } else if (BgpdumpText.matchesLine(line)) {
-            return BgpdumpText.parseLine(line, parsed.update);
-        } else {
-            PathText.parse(line, parsed.update);
-        }
-        return true;
+    private static boolean isOpen(String json) {
+        return json.chars().map(code -> code == '{' ? 1 : code == '}' ? -1 : 0).sum() > 0;
+    }
+
+    /** Tells an indented object from a truncated line of JSON Lines, which must not cost the following lines. */
+    private boolean isContinued() throws IOException {
+        reader.mark(1);
+        int next = reader.read();
+        reader.reset();
+        return next > 0 && " \t\"}\u00A0".indexOf(next) >= 0;
     }
 
     @Override
     public boolean isReady() throws IOException {
-        return reader.ready();
+        return hasCompleteRecord() || reader.ready();
     }
 
     @Override
-    public String describePosition() {
-        return "line " + lineNumber;
+    public String getUnitName() {
+        return "line";
+    }
+
+    @Override
+    public long getCurrentNumber() {
+        return document == null ? lineNumber : document.getLineNumber();
     }
 }

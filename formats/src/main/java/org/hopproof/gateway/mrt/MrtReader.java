@@ -1,22 +1,30 @@
 package org.hopproof.gateway.mrt;
 
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.util.Set;
 import org.hopproof.core.path.Update;
 import org.hopproof.gateway.bgp.message.ByteReader;
 import org.hopproof.gateway.bgp.message.Family;
 import org.hopproof.gateway.bgp.message.MalformedMessageException;
 import org.hopproof.gateway.bgp.message.MessageHeader;
-import org.hopproof.gateway.bgp.message.Prefixes;
+import org.hopproof.gateway.bgp.message.PathIdDetector;
+import org.hopproof.gateway.bgp.message.RouteDecoder;
 import org.hopproof.gateway.bgp.message.UpdateEncoding;
 import org.hopproof.gateway.bgp.message.UpdateParser;
+import org.hopproof.gateway.format.PrefixText;
+import org.hopproof.gateway.format.SkippedInput;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the announced IPv4 and IPv6 unicast routes of an MRT stream (RFC 6396, with ADD-PATH from RFC 8050): BGP4MP
- * updates and both table dump versions. Withdrawals, state changes and other families are skipped. Not thread-safe.
+ * Reads the announced IPv4 and IPv6 unicast routes of an MRT stream (RFC 6396, with ADD-PATH from RFC 8050): received
+ * updates and table dumps, in their current and their deprecated types. Whatever else it holds is counted as skipped.
+ * Not thread-safe.
  */
 public final class MrtReader {
     public static final int HEADER_LENGTH = 12;
@@ -27,11 +35,15 @@ public final class MrtReader {
     public static final int BGP4MP = 16;
     public static final int BGP4MP_ET = 17;
 
-    private static final int RIB_IPV4_UNICAST = 2;
-    private static final int RIB_IPV6_UNICAST = 4;
-    private static final int RIB_GENERIC = 6;
-    private static final int RIB_IPV4_UNICAST_ADDPATH = 8;
-    private static final int RIB_IPV6_UNICAST_ADDPATH = 10;
+    private static final int BGP = 5;
+    private static final int BGP4PLUS = 9;
+    private static final int BGP4PLUS_01 = 10;
+    private static final int BGP_UPDATE = 1;
+    private static final int BGP4MP_ENTRY = 2;
+    private static final int MAX_SESSION_COUNT = 1 << 16;
+
+    /** The record types of RFC 6396 from BGP on. Lower ones are control records, and match other binary files. */
+    private static final Set<Integer> RECORD_TYPES = Set.of(5, 6, 7, 8, 9, 10, 11, 12, 13, 16, 17, 32, 33, 48, 49);
 
     private static final UpdateEncoding AS2 = new UpdateEncoding(false, 0, false);
     private static final UpdateEncoding AS4 = new UpdateEncoding(true, 0, false);
@@ -42,61 +54,66 @@ public final class MrtReader {
     private final UpdateParser parser = new UpdateParser();
     private final ByteReader record = new ByteReader();
     private final ByteReader field = new ByteReader();
-    private final ByteReader tablePrefix = new ByteReader();
+    private final Long2ObjectMap<PathIdDetector> detectorsBySession = new Long2ObjectOpenHashMap<>();
+    private final SkippedInput skipped;
+    private final TableEntries table;
     private byte[] bytes = new byte[1 << 16];
     private long recordNumber;
     private @Nullable String error;
-
     private boolean isInUpdate;
-    private Family tableFamily = Family.IPV4;
-    private int tablePrefixLength;
-    private int remainingEntryCount;
-    private int entryHeaderLength;
-    private boolean entriesHaveFourByteAsns;
+    private int peerAsn;
+    private int localAsn;
 
     /** {@code input} should be buffered. */
-    public MrtReader(InputStream input) {
+    public MrtReader(InputStream input, SkippedInput skipped) {
         this.input = input;
+        this.skipped = skipped;
+        table = new TableEntries(record, skipped);
     }
 
-    /** Returns whether {@code start}, the first bytes of a stream, holds a record type that text cannot contain. */
+    /** Returns whether {@code start}, the first bytes of a stream, holds a record type, which UTF-8 text cannot. */
     public static boolean matchesHeader(byte[] start) {
         int type = start.length < 6 ? 0 : ByteBuffer.wrap(start).getShort(4);
-        return type == TABLE_DUMP || type == TABLE_DUMP_V2 || type == BGP4MP || type == BGP4MP_ET;
+        return RECORD_TYPES.contains(type);
     }
 
     /**
      * Advances to the next route or malformed record, and returns false at the end of the stream.
      *
      * @throws EOFException if the stream ends inside a record
-     * @throws MalformedMessageException if a record's length is implausible, so that no later record can be located
+     * @throws IOException if a record's length is implausible, so that no later record can be located
      */
     public boolean nextRoute() throws IOException {
-        while (true) {
-            if (isInUpdate && parser.nextAnnouncement()) {
-                error = parser.getAttributeError();
-                return true;
-            }
-            isInUpdate = false;
-            int typeAndSubtype = 0;
-            if (remainingEntryCount == 0) {
+        try {
+            while (!(isInUpdate && parser.nextAnnouncement())) {
+                isInUpdate = false;
+                if (table.hasEntry()) {
+                    localAsn = 0;
+                    peerAsn = table.readEntry(parser);
+                    break;
+                }
                 if (!readHeader()) {
                     return false;
                 }
-                typeAndSubtype = readBody();
-            }
-            try {
-                if (remainingEntryCount > 0) {
-                    readTableEntry();
-                    return true;
-                }
+                int typeAndSubtype = readBody();
                 parseRecord(typeAndSubtype >>> 16, typeAndSubtype & 0xFFFF);
-            } catch (MalformedMessageException e) {
-                remainingEntryCount = 0;
-                error = e.getMessage();
-                return true;
             }
+            String attributeError = parser.getAttributeError();
+            error = attributeError == null ? null : PrefixText.format(getRoute()) + ": " + attributeError;
+        } catch (MalformedMessageException e) {
+            error = e.getMessage();
         }
+        return true;
+    }
+
+    /** Returns the ASN that must lead the current path if the session is eBGP, or 0 when there is none. */
+    public int getPeerAsn() {
+        return peerAsn == RouteDecoder.AS_TRANS || parser.hasConfederationSegment() ? 0 : peerAsn;
+    }
+
+    /** Returns the ASN of the recording router, or 0 when the record does not state it. */
+    public int getLocalAsn() {
+        return localAsn;
     }
 
     /** Returns the current route, which is reused, and undefined when there is an {@link #getError error}. */
@@ -129,7 +146,7 @@ public final class MrtReader {
         int typeAndSubtype = record.readInt();
         int length = record.readInt();
         if (length < 0 || length > MAX_RECORD_LENGTH) {
-            throw new MalformedMessageException(
+            throw new IOException(
                     "record length " + Integer.toUnsignedString(length) + " exceeds the limit of " + MAX_RECORD_LENGTH);
         }
         if (length > bytes.length) {
@@ -149,85 +166,89 @@ public final class MrtReader {
 
     private void parseRecord(int type, int subtype) {
         switch (type) {
-            case TABLE_DUMP -> parseTableDump(Family.find(subtype, Family.UNICAST_SAFI));
-            case TABLE_DUMP_V2 -> parseTableDumpV2(subtype);
-            case BGP4MP -> parseMessage(subtype);
+            case BGP -> parseDeprecatedMessage(subtype, Family.IPV4);
+            case BGP4PLUS, BGP4PLUS_01 -> parseDeprecatedMessage(subtype, Family.IPV6);
+            case TABLE_DUMP -> table.startTableDump(subtype);
+            case TABLE_DUMP_V2 -> table.startTableDumpV2(subtype);
+            case BGP4MP -> parseBgp4mp(subtype);
             case BGP4MP_ET -> {
                 record.skip(4);
-                parseMessage(subtype);
+                parseBgp4mp(subtype);
             }
-            default -> {}
+            default ->
+                skipped.countItem(
+                        RECORD_TYPES.contains(type) ? "MRT records of type " + type : "MRT records of unknown types");
         }
     }
 
-    private void parseMessage(int subtype) {
-        // Subtypes 6, 7, 10 and 11 are the messages that the recording router sent.
-        UpdateEncoding encoding = switch (subtype) {
-            case 1, 6 -> AS2;
-            case 4, 7 -> AS4;
-            case 8, 10 -> AS2_ADD_PATH;
-            case 9, 11 -> AS4_ADD_PATH;
-            default -> null;
-        };
-        if (encoding == null) {
+    /** These records name both ends and hold an UPDATE without its message header (RFC 6396, appendix B.2). */
+    private void parseDeprecatedMessage(int subtype, Family sessionFamily) {
+        if (subtype != BGP_UPDATE) {
+            skipped.countItem("deprecated MRT records other than updates");
             return;
         }
-        // The peer's ASN, the local ASN and the interface index precede the two addresses.
-        record.skip((encoding.hasFourByteAsns() ? 8 : 4) + 2);
+        peerAsn = record.readUnsignedShort();
+        record.skip(sessionFamily.addressBitCount / 8);
+        localAsn = record.readUnsignedShort();
+        record.skip(sessionFamily.addressBitCount / 8);
+        startUpdate(record, AS2, null);
+    }
+
+    private void parseBgp4mp(int subtype) {
+        switch (subtype) {
+            case 0, 5 -> skipped.countItem(SkippedInput.SESSION_EVENTS);
+            case 1 -> parseMessage(AS2);
+            case 4 -> parseMessage(AS4);
+            case 8 -> parseMessage(AS2_ADD_PATH);
+            case 9 -> parseMessage(AS4_ADD_PATH);
+            case 6, 7, 10, 11 -> skipped.countItem(SkippedInput.SENT_MESSAGES);
+            case BGP4MP_ENTRY -> {
+                readSession(false);
+                table.startBgp4mpEntry(peerAsn);
+            }
+            default -> skipped.countItem("BGP4MP records of other subtypes");
+        }
+    }
+
+    /** Reads the ASNs and addresses of both ends, and returns a hash of the addresses and the peer's ASN. */
+    private long readSession(boolean hasFourByteAsns) {
+        peerAsn = record.readAsn(hasFourByteAsns);
+        localAsn = record.readAsn(hasFourByteAsns);
+        // The interface index.
+        record.skip(2);
         int afi = record.readUnsignedShort();
         Family sessionFamily = Family.find(afi, Family.UNICAST_SAFI);
         if (sessionFamily == null) {
             throw new MalformedMessageException("BGP4MP address family " + afi + " is neither IPv4 nor IPv6");
         }
-        record.skip(2 * sessionFamily.addressBitCount / 8);
-        if (MessageHeader.readMessage(record, field) == MessageHeader.UPDATE) {
-            parser.parseUpdate(field, encoding);
-            isInUpdate = true;
+        long hash = peerAsn;
+        for (int bitCount = 0; bitCount < 2 * sessionFamily.addressBitCount; bitCount += Long.SIZE) {
+            hash = HashCommon.mix(hash) + record.readLong();
         }
+        return hash;
     }
 
-    private void parseTableDump(@Nullable Family family) {
-        if (family == null) {
+    private void parseMessage(UpdateEncoding encoding) {
+        long sessionHash = readSession(encoding.hasFourByteAsns());
+        if (MessageHeader.readMessage(record, field) != MessageHeader.UPDATE) {
+            skipped.countItem(SkippedInput.SESSION_EVENTS);
             return;
         }
-        int addressLength = family.addressBitCount / 8;
-        record.skip(4);
-        record.readField("prefix", addressLength, tablePrefix);
-        tablePrefixLength = Prefixes.readPrefixLength(record, family);
-        // The status, the time, the peer's address and its ASN precede the attributes.
-        startTable(family, 1, 1 + 4 + addressLength + 2, false);
-    }
-
-    private void parseTableDumpV2(int subtype) {
-        record.skip(4);
-        Family family = switch (subtype) {
-            case RIB_IPV4_UNICAST, RIB_IPV4_UNICAST_ADDPATH -> Family.IPV4;
-            case RIB_IPV6_UNICAST, RIB_IPV6_UNICAST_ADDPATH -> Family.IPV6;
-            case RIB_GENERIC -> Family.find(record.readUnsignedShort(), record.readUnsignedByte());
-            default -> null;
-        };
-        if (family == null) {
-            return;
+        if (detectorsBySession.size() == MAX_SESSION_COUNT) {
+            detectorsBySession.clear();
         }
-        tablePrefixLength = Prefixes.readPrefixLength(record, family);
-        record.readField("prefix", Prefixes.getByteCount(tablePrefixLength), tablePrefix);
-        // The peer index, the time and any path identifier precede an entry's attributes.
-        startTable(family, record.readUnsignedShort(), 2 + 4 + (subtype >= RIB_IPV4_UNICAST_ADDPATH ? 4 : 0), true);
+        long key = 31 * sessionHash + encoding.addPathFamilies();
+        startUpdate(field, encoding, detectorsBySession.computeIfAbsent(key, unused -> new PathIdDetector()));
     }
 
-    private void startTable(Family family, int entryCount, int headerLength, boolean hasFourByteAsns) {
-        tableFamily = family;
-        remainingEntryCount = entryCount;
-        entryHeaderLength = headerLength;
-        entriesHaveFourByteAsns = hasFourByteAsns;
-    }
-
-    private void readTableEntry() {
-        remainingEntryCount--;
-        record.skip(entryHeaderLength);
-        parser.parseTableEntry(
-                record.readField("path attributes", record.readUnsignedShort(), field), entriesHaveFourByteAsns);
-        Prefixes.readAddress(field.copyRange("prefix", tablePrefix), tableFamily, tablePrefixLength, parser.getRoute());
-        error = parser.getAttributeError();
+    private void startUpdate(ByteReader body, UpdateEncoding encoding, @Nullable PathIdDetector detector) {
+        parser.parseUpdate(body, encoding, detector);
+        while (parser.nextWithdrawal()) {
+            skipped.countItem(SkippedInput.WITHDRAWALS);
+        }
+        if (parser.hasOtherFamily()) {
+            skipped.countItem(SkippedInput.OTHER_FAMILIES);
+        }
+        isInUpdate = true;
     }
 }

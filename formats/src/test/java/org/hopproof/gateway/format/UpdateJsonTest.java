@@ -56,7 +56,7 @@ class UpdateJsonTest {
             {"as_path": [-1]}                           | '-1' is not an ASN
             {"as_path": [1.10]}                         | '1.10' is not an ASN
             {"as_path": [null]}                         | 'null' is not an ASN
-            {"as_path": "1 2"}                          | '1 2' is not a list
+            {"as_path": 12}                             | '12' is not a list
             {"as_path": [1], "as_path": [2]}            | twice
             {"path": [1]}                               | as_path is missing
             {"as_path": [1], "neighbor_role": "friend"} | 'friend'

@@ -120,10 +120,10 @@ class UpdateReaderTest {
                 1 {2
                 BGP4MP|1|A|10.0.0.1|1|192.0.2.0/24|1 2
                 BGP4MP|1|W|10.0.0.1|1|192.0.2.0/24
-                1 -> 2
+                1 - 2
                 {"verifier": 9, "as_path": [3, 4]}
-                [
-                64500,
+                {"as_path": [3,
+                {"as_path": [5]}
                 """;
         assertThat(readRoutes(text.getBytes(UTF_8)))
                 .satisfiesExactly(
@@ -132,10 +132,10 @@ class UpdateReaderTest {
                         line -> assertThat(line).startsWith("input, line 4: ").contains("'x'"),
                         line -> assertThat(line).startsWith("input, line 5: ").contains("closing '}'"),
                         line -> assertThat(line).startsWith("input, line 6: ").contains("truncated"),
-                        line -> assertThat(line).startsWith("input, line 8: ").contains("'->'"),
+                        line -> assertThat(line).startsWith("input, line 8: ").contains("'-'"),
                         line -> assertThat(line).isEqualTo("3 4 at 9"),
                         line -> assertThat(line).startsWith("input, line 10: ").contains("JSON"),
-                        line -> assertThat(line).startsWith("input, line 11: ").contains("JSON"));
+                        line -> assertThat(line).isEqualTo("5"));
     }
 
     @Test
@@ -167,6 +167,102 @@ class UpdateReaderTest {
                         "2001:db8::/32 5");
     }
 
+    private static String readSkipped(String hex) throws IOException {
+        try (UpdateReader reader = UpdateReader.open(new ByteArrayInputStream(decodeHex(hex)), "input")) {
+            assertThat(reader.readRecord(new InputRecord())).isFalse();
+            return reader.getSkipped().formatCounts();
+        }
+    }
+
+    @Test
+    void readsDeprecatedAndGenericRecordTypes() throws IOException {
+        String body = "0000" + prependLength(2, AS2_PATH) + PREFIX;
+        String session = "fbf5 fbfe 0000 0001 0a000001 0a000002";
+        String records = encodeRecord(5, 1, "0007 0a000001 fbfe 0a000002" + body)
+                + encodeRecord(
+                        16, 2, session + "0000 0001 00000000 0001 01 04 0a000001" + PREFIX + prependLength(2, AS2_PATH))
+                + encodeRecord(13, 12, "00000000 0002 01 00000009" + IPV6_PREFIX + "0001" + encodeEntry("", 5));
+        assertThat(readRoutes(decodeHex(records)))
+                .containsExactly("192.0.2.0/24 7 200000", "192.0.2.0/24 7 200000", "2001:db8::/32 5");
+    }
+
+    @Test
+    void countsEveryRecordThatYieldsNoRoute() throws IOException {
+        String announcement = AS4_PEER + encodeUpdate("", encodePath(64510, 1), PREFIX);
+        String vpnRoute = encodePath(1) + encodeAttribute(0x80, 14, "0001 80 00 00");
+        assertThat(readSkipped(encodeRecord(11, 0, "00")
+                        + encodeRecord(16, 7, announcement)
+                        + encodeRecord(17, 11, "00000000" + announcement)
+                        + encodeRecord(16, 5, AS4_PEER + "0001 0002")
+                        + encodeRecord(16, 4, AS4_PEER + encodeUpdate(PREFIX + OTHER_PREFIX, vpnRoute, ""))
+                        + encodeRecord(13, 3, "00000000")))
+                .isEqualTo("MRT records of type 11: 1, messages that the recording router sent: 2, records of families"
+                        + " other than IPv4 and IPv6 unicast: 2, state changes and messages other than updates: 1,"
+                        + " withdrawals: 2");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "4, 00000001 180a0100, 10.1.0.0/24",
+        "4, 00000000 00, 0.0.0.0/0",
+        "4, 00000102 100a01 00000103 100a01, 10.1.0.0/16 10.1.0.0/16",
+        "4, 9abcdef0 180a0100, 10.1.0.0/24",
+        "4, 00 180a0100, 0.0.0.0/0 10.1.0.0/24",
+        "4, 180a0100 180a0200, 10.1.0.0/24 10.2.0.0/24",
+        "9, 180a0100, 10.1.0.0/24",
+        "9, 190a010000, 10.1.0.0/25",
+        "9, 180a0100 180a0200, 10.2.0.0/24"
+    })
+    void detectsPathIdentifiersWhateverTheSubtypeDeclares(int subtype, String prefixes, String expected)
+            throws IOException {
+        String record = encodeRecord(16, subtype, AS4_PEER + encodeUpdate("", encodePath(1), prefixes));
+        assertThat(readRoutes(decodeHex(record)))
+                .map(route -> route.replace(" 1", ""))
+                .containsExactly(expected.split(" "));
+    }
+
+    @Test
+    void refusesPrefixesThatFitBothReadingsOfAnUnknownSession() throws IOException {
+        String record = encodeRecord(16, 4, AS4_PEER + encodeUpdate("", encodePath(1), "170a0101 180a0200"));
+        assertThat(readRoutes(decodeHex(record))).singleElement().asString().contains("ADD-PATH");
+    }
+
+    @Test
+    void readsTableEntriesWithUnsetFlagsAndUndeclaredPathIdentifiers() throws IOException {
+        String attributes = "000101 00" + encodeAttribute(0, 2, encodeSegment(2, 3, 4)) + "000504 00000064";
+        String entry = "0000 00000000 00000009" + prependLength(2, attributes);
+        assertThat(readRoutes(decodeHex(encodeRecord(13, 2, "00000000" + PREFIX + "0001" + entry))))
+                .containsExactly("192.0.2.0/24 3 4");
+    }
+
+    @Test
+    void refusesAConfederationSegmentThatDoesNotLeadThePath() throws IOException {
+        String path = encodeAttribute(0x40, 2, encodeSegment(2, 1) + encodeSegment(3, 2) + encodeSegment(2, 3));
+        assertThat(readRoutes(decodeHex(encodeRecord(16, 4, AS4_PEER + encodeUpdate("", ORIGIN + path, PREFIX)))))
+                .singleElement()
+                .asString()
+                .contains("192.0.2.0/24", "confederation segment after");
+    }
+
+    @Test
+    void takesTheNeighborFromAnExternalSessionOnly() throws IOException {
+        String update = encodeUpdate("", encodePath(1), PREFIX);
+        String records = encodeRecord(16, 4, AS4_PEER + update)
+                + encodeRecord(16, 4, AS4_PEER.replace("fbf5", "fbfe") + update)
+                + PEER_INDEX
+                + encodeRecord(13, 2, "00000000" + PREFIX + "0002" + encodeEntry("", 3) + encodeEntry("", 4));
+        List<Integer> neighbors = new ArrayList<>();
+        try (UpdateReader reader = UpdateReader.open(new ByteArrayInputStream(decodeHex(records)), "input")) {
+            InputRecord record = new InputRecord();
+            for (int verifier : new int[] {64510, 64510, 64510, 64501}) {
+                assertThat(reader.readRecord(record)).isTrue();
+                record.resolveNeighbor(verifier);
+                neighbors.add(record.update.neighborAsn);
+            }
+        }
+        assertThat(neighbors).containsExactly(64501, 0, 64501, 0);
+    }
+
     @Test
     void readsAnMrtFileWhoseTimestampIsTheBzip2Signature() throws IOException {
         assertThat(readRoutes(decodeHex(UPDATE_RECORD.replaceFirst("5f000000", "425a6839"))))
@@ -189,13 +285,13 @@ class UpdateReaderTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"gz", "bzip2"})
+    @ValueSource(strings = {"gz", "bzip2", "xz"})
     void readsConcatenatedCompressedStreamsAndReportsEveryTruncation(String format) throws IOException {
         byte[] compressed = compressBytes(format, MRT);
         byte[] concatenated = Arrays.copyOf(compressed, 2 * compressed.length);
         System.arraycopy(compressed, 0, concatenated, compressed.length, compressed.length);
         assertThat(readRoutes(concatenated)).hasSize(16);
-        for (int length = 4; length < compressed.length; length++) {
+        for (int length = 6; length < compressed.length; length++) {
             byte[] truncated = Arrays.copyOf(compressed, length);
             assertThatThrownBy(() -> readRoutes(truncated))
                     .isInstanceOf(BadInputException.class)

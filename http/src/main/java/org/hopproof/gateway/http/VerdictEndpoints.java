@@ -12,11 +12,12 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
+import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.gateway.format.JsonValues;
 import org.hopproof.gateway.format.ResultJson;
-import org.hopproof.gateway.input.PathText;
+import org.hopproof.gateway.input.PastedText;
 import org.hopproof.node.host.Host;
 import org.hopproof.node.host.Node;
 import org.hopproof.node.store.Access;
@@ -75,9 +76,8 @@ final class VerdictEndpoints implements AutoCloseable {
             throw new BadInputException("query parameter path is missing; expected a form such as path=64502,64501");
         }
         UpdateDefaults defaults = UpdateDefaults.read(request.getNode().getAsn(), query);
-        Update update = new Update();
-        PathText.parse(path, update);
-        update.role = defaults.role();
+        Update update = PastedText.parseRoute(path);
+        update.role = update.role == Role.UNSPECIFIED ? defaults.role() : update.role;
         return verifyUpdate(request.getNode(), update, defaults.withEvidence());
     }
 

@@ -26,9 +26,10 @@ public final class PathAttributes {
     /**
      * Indexes all of {@code input}. An error that invalidates only this message's routes is left in {@link #getError}.
      *
+     * @param isTableEntry whether the attributes are a router's stored form, in which BIRD leaves flags unset
      * @throws MalformedMessageException if the affected prefixes cannot be determined
      */
-    public void parse(ByteReader input, boolean isInternalSession) {
+    public void parse(ByteReader input, boolean isInternalSession, boolean isTableEntry) {
         while (count > 0) {
             isPresent[codes[--count]] = false;
         }
@@ -56,7 +57,8 @@ public final class PathAttributes {
                 input.skip(length);
             } else {
                 input.readField("path attribute", length, values[code]);
-                addAttribute(code, attributeFlags, length, isInternalSession);
+                AttributeType type = isTableEntry ? AttributeType.find(code) : null;
+                addAttribute(code, type == null ? attributeFlags : type.flags, length, isInternalSession);
             }
         }
         if (error == null && contains(AttributeType.ORIGIN)) {

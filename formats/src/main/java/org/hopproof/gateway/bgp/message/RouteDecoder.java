@@ -3,7 +3,7 @@ package org.hopproof.gateway.bgp.message;
 import org.hopproof.core.path.Update;
 
 /**
- * Decodes the AS path and the large communities from indexed attributes. Confederation segments are dropped, since
+ * Decodes the AS path and the large communities from indexed attributes. Leading confederation segments are dropped, since
  * their hops lie inside one network, and AS4_PATH is merged as in RFC 6793. Not thread-safe.
  */
 public final class RouteDecoder {
@@ -26,7 +26,7 @@ public final class RouteDecoder {
     public void decodeRoute(PathAttributes attributes, boolean hasFourByteAsns, Update route) {
         route.clear();
         hasConfederationSegment = false;
-        int hopCount = countHops(attributes.getValue(AttributeType.AS_PATH, value), hasFourByteAsns);
+        int hopCount = countHops(attributes.getValue(AttributeType.AS_PATH, value), hasFourByteAsns, false);
         int as4HopCount = hasFourByteAsns ? 0 : countAs4Hops(attributes);
         boolean usesAs4Path = as4HopCount > 0 && as4HopCount <= hopCount;
         attributes.getValue(AttributeType.AS_PATH, value);
@@ -53,14 +53,14 @@ public final class RouteDecoder {
             return 0;
         }
         try {
-            return countHops(attributes.getValue(AttributeType.AS4_PATH, value), true);
+            return countHops(attributes.getValue(AttributeType.AS4_PATH, value), true, true);
         } catch (MalformedMessageException e) {
             return 0;
         }
     }
 
     /** Checks the segments and returns the path length as route selection counts it. */
-    private static int countHops(ByteReader path, boolean hasFourByteAsns) {
+    private static int countHops(ByteReader path, boolean hasFourByteAsns, boolean isAs4Path) {
         int hopCount = 0;
         while (path.hasRemaining()) {
             int segmentType = path.readUnsignedByte();
@@ -68,6 +68,10 @@ public final class RouteDecoder {
             if (segmentType < AS_SET || segmentType > AS_CONFED_SET || asnCount == 0) {
                 throw new MalformedMessageException(
                         "AS_PATH has a segment of type " + segmentType + " with " + asnCount + " ASNs");
+            }
+            if (segmentType >= AS_CONFED_SEQUENCE && hopCount > 0 && !isAs4Path) {
+                throw new MalformedMessageException(
+                        "AS_PATH has a confederation segment after " + hopCount + " other ASNs");
             }
             path.skip(asnCount * (hasFourByteAsns ? 4 : 2));
             hopCount += segmentType == AS_SEQUENCE ? asnCount : segmentType == AS_SET ? 1 : 0;

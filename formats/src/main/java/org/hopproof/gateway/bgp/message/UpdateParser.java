@@ -18,13 +18,16 @@ public final class UpdateParser {
         private boolean hasPathIds;
 
         /** Checks the whole list, so that a malformed message has no partial effect. */
-        void check(@Nullable Family listFamily, UpdateEncoding encoding) {
+        void check(@Nullable Family listFamily, UpdateEncoding encoding, @Nullable PathIdDetector detector) {
             if (listFamily == null) {
                 input.skipRemaining();
                 return;
             }
             family = listFamily;
             hasPathIds = family.isIn(encoding.addPathFamilies());
+            if (detector != null && input.hasRemaining()) {
+                hasPathIds = detector.detectPathIds(input, family, hasPathIds);
+            }
             scratch.copyRange("prefix list", input);
             while (scratch.hasRemaining()) {
                 scratch.skip(hasPathIds ? 4 : 0);
@@ -53,6 +56,7 @@ public final class UpdateParser {
     private final PrefixList multiprotocolAnnounced = new PrefixList();
     private @Nullable String attributeError;
     private boolean isMultiprotocol;
+    private boolean hasOtherFamily;
     private int pathId;
 
     /**
@@ -61,15 +65,23 @@ public final class UpdateParser {
      * @throws MalformedMessageException if the prefixes cannot be determined, which resets a BGP session
      */
     public void parseUpdate(ByteReader body, UpdateEncoding encoding) {
+        parseUpdate(body, encoding, null);
+    }
+
+    /** Parses a recorded message. With a {@code detector}, its prefixes decide whether they have path identifiers. */
+    public void parseUpdate(ByteReader body, UpdateEncoding encoding, @Nullable PathIdDetector detector) {
         body.readField("withdrawn routes", body.readUnsignedShort(), withdrawn.input);
-        attributes.parse(body.readField("path attributes", body.readUnsignedShort(), scratch), encoding.isInternal());
+        attributes.parse(
+                body.readField("path attributes", body.readUnsignedShort(), scratch), encoding.isInternal(), false);
         body.readField("NLRI", body.getRemaining(), announced.input);
-        withdrawn.check(Family.IPV4, encoding);
-        announced.check(Family.IPV4, encoding);
-        multiprotocolWithdrawn.check(readFamily(AttributeType.MP_UNREACH_NLRI, multiprotocolWithdrawn.input), encoding);
+        withdrawn.check(Family.IPV4, encoding, detector);
+        announced.check(Family.IPV4, encoding, detector);
+        multiprotocolWithdrawn.check(
+                readFamily(AttributeType.MP_UNREACH_NLRI, multiprotocolWithdrawn.input), encoding, detector);
 
         ByteReader reach = multiprotocolAnnounced.input;
         Family reachFamily = readFamily(AttributeType.MP_REACH_NLRI, reach);
+        hasOtherFamily = reachFamily == null && reach.hasRemaining();
         if (reachFamily != null) {
             int nextHopLength = reach.readUnsignedByte();
             if (nextHopLength != 16 && nextHopLength != 32 && (nextHopLength != 4 || reachFamily != Family.IPV4)) {
@@ -78,12 +90,11 @@ public final class UpdateParser {
             reach.readField("next hop", nextHopLength, multiprotocolNextHop);
             reach.skip(1);
         }
-        multiprotocolAnnounced.check(reachFamily, encoding);
+        multiprotocolAnnounced.check(reachFamily, encoding, detector);
 
         decodeRoute(encoding.hasFourByteAsns());
-        if (announced.input.hasRemaining()) {
-            requireAttribute(AttributeType.NEXT_HOP);
-        }
+        // NEXT_HOP is not required: FRR omits it from an IPv4 route with an IPv6 next hop, and no verdict depends on
+        // it.
         if (announced.input.hasRemaining() || reach.hasRemaining()) {
             requireAttribute(AttributeType.ORIGIN);
             requireAttribute(AttributeType.AS_PATH);
@@ -92,7 +103,7 @@ public final class UpdateParser {
 
     /** Parses the attributes of a table dump entry. None is mandatory there, and the caller sets the prefix. */
     public void parseTableEntry(ByteReader attributeBytes, boolean hasFourByteAsns) {
-        attributes.parse(attributeBytes, false);
+        attributes.parse(attributeBytes, false, true);
         decodeRoute(hasFourByteAsns);
     }
 
@@ -145,6 +156,11 @@ public final class UpdateParser {
 
     public PathAttributes getAttributes() {
         return attributes;
+    }
+
+    /** Returns whether the message announces routes of a family other than IPv4 and IPv6 unicast. */
+    public boolean hasOtherFamily() {
+        return hasOtherFamily;
     }
 
     public boolean hasConfederationSegment() {
