@@ -1,0 +1,183 @@
+package org.hopproof.cli.compatibility;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.hopproof.lab.cluster.Polling;
+import org.hopproof.net.Json;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * The stored data and the documented clients of release 0.1.0 against this build. AS64502 is a customer of AS64501 and
+ * of the verifier AS64510. AS64501 starts from its backup, the others from their data directories.
+ */
+@Timeout(300)
+class ReleaseCompatibilityTest {
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
+    private static final HttpClient HTTP =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private static final String VERIFY_LEAK = "verify?path=64502,64501";
+    private static ReleasedFederation federation;
+
+    @TempDir
+    private static Path directory;
+
+    @BeforeAll
+    static void startFederation() throws Exception {
+        federation = new ReleasedFederation(directory);
+        for (String replica : List.of("log1", "log2", "log3")) {
+            federation.startDaemon("log", replica);
+        }
+        federation.runCommand("restore --config as64501/node.toml --input as64501.backup --replace");
+        for (String member : List.of("as64501", "as64502", "as64510")) {
+            federation.startDaemon("node", member);
+        }
+        waitForResponse(64510, "GET", VERIFY_LEAK, "", body -> body.contains("\"route_leak\""));
+    }
+
+    @AfterAll
+    static void stopFederation() throws Exception {
+        federation.stopDaemons();
+    }
+
+    private static JsonNode readProfile(int asn, String access) throws IOException {
+        return Json.TOML.readTree(
+                directory.resolve("as" + asn + "/" + access + ".toml").toFile());
+    }
+
+    /** Repeats the request while the node starts, or until {@code isExpected} accepts the body of a 200 response. */
+    private static String waitForResponse(
+            int asn, String method, String path, String body, Predicate<String> isExpected) throws IOException {
+        JsonNode profile = readProfile(asn, "operator");
+        HttpRequest request = HttpRequest.newBuilder(URI.create(
+                        "http://" + profile.path("http_address").asText() + "/v1/networks/" + asn + "/" + path))
+                .header("Authorization", "Bearer " + profile.path("credential").asText())
+                .method(method, HttpRequest.BodyPublishers.ofString(body))
+                .build();
+        return Polling.waitForValue("the expected response to " + request, TIMEOUT, () -> {
+            federation.checkDaemons();
+            try {
+                HttpResponse<String> response = HTTP.send(request, HttpResponse.BodyHandlers.ofString());
+                assertThat(response.statusCode()).as(response.body()).isIn(200, 503);
+                return Optional.of(response.body())
+                        .filter(text -> response.statusCode() == 200 && isExpected.test(text));
+            } catch (ConnectException e) {
+                return Optional.empty();
+            } catch (InterruptedException e) {
+                throw new IOException(e);
+            }
+        });
+    }
+
+    /** A first request may miss its deadline on a loaded machine, so Unknown results are repeated. */
+    private static JsonNode requestJson(int asn, String method, String path, String body) throws IOException {
+        return Json.MAPPER.readTree(waitForResponse(asn, method, path, body, ReleaseCompatibilityTest::isDecided));
+    }
+
+    private static boolean isDecided(String body) {
+        return !body.contains("\"timeout\"") && !body.contains("\"overloaded\"") && !body.contains("\"unreachable\"");
+    }
+
+    @Test
+    void policiesKeepTheirListsAndEpochs() throws IOException {
+        JsonNode stored = requestJson(64502, "GET", "policy", "");
+        assertThat(stored.path("providers")).hasToString("[64501,64510]");
+        assertThat(stored.path("epoch").asInt()).isEqualTo(2);
+        assertThat(requestJson(64501, "GET", "policy", "").path("customers")).hasToString("[64502]");
+    }
+
+    @Test
+    void theLedgerTheBlocksAndTheRotatedTokenKeySurvive() throws IOException {
+        JsonNode budget = requestJson(64502, "GET", "budget", "");
+        assertThat(budget.path("status").asText()).isEqualTo("open");
+        assertThat(budget.path("blocked_queriers")).hasToString("[64507]");
+        assertThat(budget.at("/queriers/0/subjects")).hasToString("[64505]");
+        assertThat(requestJson(64502, "GET", "tokens", "").path("links"))
+                .isEqualTo(Json.MAPPER
+                        .readTree(directory.resolve("tokens.json").toFile())
+                        .path("links"));
+    }
+
+    @Test
+    void savedEvidencePassesTheAuditOfTheContinuedLog() throws Exception {
+        federation.runCommand("log export --node-config as64510/node.toml --output log.export");
+        assertThat(federation.runCommand(
+                        "audit --log log.export --federation federation/federation.toml --evidence evidence.jsonl"))
+                .contains("1 results confirmed", "0 failed");
+    }
+
+    @Test
+    void anHttpClientVerifiesPathsAndBatches() throws IOException {
+        JsonNode leak = requestJson(
+                64510, "POST", "verify", "{\"as_path\": [64502, \"AS64501\"], \"neighbor_role\": \"customer\"}");
+        assertThat(leak.path("verdict").asText()).isEqualTo("invalid");
+        assertThat(leak.path("leaker").asInt()).isEqualTo(64502);
+        assertThat(leak.path("leak_hop").asInt()).isEqualTo(1);
+        assertThat(leak.at("/hops/0/citations/1")).hasToString("{\"asn\":64502,\"epoch\":2,\"answer\":\"provider\"}");
+        String batch = "{\"as_path\": [64502]}\n{\"as_path\": [0]}\n";
+        assertThat(waitForResponse(64510, "POST", "batch", batch, ReleaseCompatibilityTest::isDecided)
+                        .lines())
+                .satisfiesExactly(
+                        line -> assertThat(line).contains("\"verdict\":\"valid\""),
+                        line -> assertThat(line).contains("\"reason\":\"malformed_path\""));
+        assertThat(requestJson(64510, "GET", "status", "").path("state").asText())
+                .isEqualTo("ready");
+    }
+
+    @Test
+    void aStreamClientWatchesARouteThatAnHttpClientSeesAndChanges() throws Exception {
+        String update = "00 00 04 18 00000000 0002 0000 c0000200 0000fbf6 0000fbf5";
+        String route = "0000000000000007";
+        // Invalid, route_leak, no flags; a down hop in which AS64502 cites epoch 2, then the up hop to the verifier.
+        String leak = "01010100" + "0002" + "0000fbf50000fbf60000fbfe" + "26.{8}00000002" + "18.{16}";
+        try (VersionOneClient client = new VersionOneClient(readProfile(64510, "router"))) {
+            assertThat(client.readFrame()).isEqualTo("81" + "48505253" + "0001");
+            assertThat(client.readFrame()).isEqualTo("82" + "00000000");
+            Polling.waitUntil("an invalid RESULT", TIMEOUT, () -> {
+                client.sendFrame(0x03, "00000000 00000001" + update);
+                return client.readFrame().matches("83" + "00000000" + "00000001" + leak);
+            });
+            Polling.waitUntil("an invalid ROUTE_RESULT", TIMEOUT, () -> {
+                client.sendFrame(0x04, "00000000 00000002" + route + update);
+                return client.readFrame().matches("84" + "00000000" + "00000002" + route + leak);
+            });
+            waitForResponse(
+                    64510,
+                    "GET",
+                    "events?recent=10&follow=false",
+                    "",
+                    body -> body.lines()
+                            .anyMatch(line -> line.contains("\"type\":\"leak\"") && line.contains("192.0.2.0/24")));
+
+            String change = "{\"remove_customers\": [64502], \"add_providers\": [64502]}";
+            assertThat(requestJson(64510, "PATCH", "policy", change)
+                            .path("epoch")
+                            .asInt())
+                    .isGreaterThan(1);
+            try {
+                Polling.waitUntil(
+                        "a valid VERDICT_CHANGE",
+                        TIMEOUT,
+                        () -> client.readFrame().startsWith("85" + "00000000" + route + "000000"));
+            } finally {
+                requestJson(64510, "PUT", "policy", "{\"providers\": [], \"peers\": [], \"customers\": [64502]}");
+                waitForResponse(64510, "GET", VERIFY_LEAK, "", body -> body.contains("\"route_leak\""));
+            }
+        }
+    }
+}
