@@ -6,18 +6,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.hopproof.core.BadInputException;
-import org.hopproof.core.path.Asn;
 import org.hopproof.gateway.bgp.BgpSettings;
-import org.hopproof.gateway.bgp.BgpSpeaker;
-import org.hopproof.gateway.bmp.BmpListener;
 import org.hopproof.gateway.bmp.BmpSettings;
 import org.hopproof.gateway.client.ClientProfile;
 import org.hopproof.gateway.http.HttpServer;
 import org.hopproof.gateway.http.HttpSettings;
+import org.hopproof.gateway.router.RouterListener;
+import org.hopproof.gateway.router.RouterStatus;
 import org.hopproof.gateway.stream.StreamServer;
 import org.hopproof.log.client.LogClient;
 import org.hopproof.log.client.RemoteLogClient;
@@ -50,6 +50,7 @@ public final class NodeDaemon implements Closeable {
     private final Deque<AutoCloseable> resources;
 
     private final Host host;
+    private final RouterServer routerServer;
     private final StreamServer streamServer;
     private final HttpServer httpServer;
 
@@ -79,6 +80,8 @@ public final class NodeDaemon implements Closeable {
                         environment.interceptor(),
                         config.replicationListen,
                         config.resolvePath(RejoinFile.FILE_NAME)));
+        routerServer = new RouterServer(host, LoggerFactory.getLogger(RouterListener.class));
+        resources.push(routerServer);
         // A small host saves two thread hand-offs for each update by reading the streams on its verifiers' loops.
         Transport streamTransport = host.getTransport();
         if (threadCount >= VERIFIER_LOOPS_PER_STREAM_LOOP) {
@@ -92,10 +95,10 @@ public final class NodeDaemon implements Closeable {
         resources.push(httpServer);
         httpServer.monitorTransport(streamTransport);
         for (BgpSettings bgp : config.bgp) {
-            resources.push(BgpSpeaker.start(bgp, getVerifier("bgp", bgp.asn())));
+            routerServer.listen(bgp);
         }
         for (BmpSettings bmp : config.bmp) {
-            resources.push(BmpListener.start(bmp, getVerifier("bmp", bmp.asn())));
+            routerServer.listen(bmp);
         }
     }
 
@@ -167,12 +170,9 @@ public final class NodeDaemon implements Closeable {
         }
     }
 
-    private Verifier getVerifier(String table, long asn) {
-        Node node = host.findNode(Asn.fromLong(asn));
-        if (node == null) {
-            throw new BadInputException("[[" + table + "]] asn " + asn + " is not a network of this host");
-        }
-        return node.getVerifier();
+    /** Returns a snapshot of each router of each BGP and BMP listener, connected or not. */
+    public List<RouterStatus> getRouterStatuses() {
+        return routerServer.getStatuses();
     }
 
     /** Completes when the host is ready and the warm-up has ended. Requests are served before that, more slowly. */

@@ -1,7 +1,5 @@
 package org.hopproof.gateway.daemon;
 
-import static java.util.Objects.requireNonNull;
-
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -12,15 +10,13 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.hopproof.core.path.Update;
 import org.hopproof.gateway.bgp.BgpSettings;
-import org.hopproof.gateway.bgp.BgpSpeaker;
-import org.hopproof.gateway.bmp.BmpListener;
 import org.hopproof.gateway.bmp.BmpSettings;
 import org.hopproof.gateway.router.RouterListener;
 import org.hopproof.gateway.synthetic.TableEncoder;
 import org.hopproof.net.Address;
 import org.hopproof.net.Transport;
 import org.hopproof.node.host.Host;
-import org.hopproof.node.verifier.Verifier;
+import org.slf4j.helpers.NOPLogger;
 
 /** Sends a table to the warm-up's federation over BGP and over BMP, each only if the node is configured for it. */
 final class RouterWarmUp implements AutoCloseable {
@@ -45,32 +41,30 @@ final class RouterWarmUp implements AutoCloseable {
     }
 
     private final Transport transport;
-    private final Verifier verifier;
-    private final List<RouterListener> listeners = new ArrayList<>();
+    private final RouterServer server;
 
     RouterWarmUp(Host host) {
         transport = host.getTransport();
-        verifier = requireNonNull(host.findNode(ASN)).getVerifier();
+        server = new RouterServer(host, NOPLogger.NOP_LOGGER);
     }
 
     static Tables encodeTables(NodeConfig config) {
         return new Tables(
-                config.bgp.isEmpty() ? Unpooled.EMPTY_BUFFER : createEncoder().encodeBgp(),
+                config.bgp.isEmpty() ? Unpooled.EMPTY_BUFFER : createEncoder().encodeBgp(true),
                 config.bmp.isEmpty() ? Unpooled.EMPTY_BUFFER : createEncoder().encodeBmp());
     }
 
     /** Starts the transfers, which run until they are complete or this object is closed. */
     void sendTables(Tables tables) throws IOException {
         if (tables.bgp().isReadable()) {
-            sendStream(BgpSpeaker.start(BgpSettings.of(ASN, ANY_PORT, ROUTERS), verifier), tables.bgp());
+            sendStream(server.listen(BgpSettings.of(ASN, ANY_PORT, ROUTERS)), tables.bgp());
         }
         if (tables.bmp().isReadable()) {
-            sendStream(BmpListener.start(BmpSettings.of(ASN, ANY_PORT, ROUTERS), verifier), tables.bmp());
+            sendStream(server.listen(BmpSettings.of(ASN, ANY_PORT, ROUTERS)), tables.bmp());
         }
     }
 
     private void sendStream(RouterListener listener, ByteBuf stream) {
-        listeners.add(listener);
         var connected = transport.connect(
                 transport.getNextEventLoop(),
                 listener.getAddresses().get(0),
@@ -104,6 +98,6 @@ final class RouterWarmUp implements AutoCloseable {
 
     @Override
     public void close() {
-        listeners.forEach(RouterListener::close);
+        server.close();
     }
 }

@@ -15,7 +15,8 @@ import org.hopproof.lab.cluster.Polling;
  * closed or the test's JVM exits, because its first process then reads the end of its standard input.
  */
 final class Namespace implements AutoCloseable {
-    static final Duration TIMEOUT = Duration.ofMinutes(3);
+    /** {@code -Dhopproof.timeout=SECONDS} makes a failing test end sooner. */
+    static final Duration TIMEOUT = Duration.ofSeconds(Long.getLong("hopproof.timeout", 180));
 
     private final Path directory;
     private final Process holder;
@@ -116,7 +117,9 @@ final class Namespace implements AutoCloseable {
         Process process = builder.redirectErrorStream(true).start();
         String output = new String(process.getInputStream().readAllBytes(), UTF_8);
         if (process.onExit().join().exitValue() != 0) {
-            throw new IOException(builder.command() + " failed: " + output);
+            throw new IOException(
+                    builder.command().get(builder.command().size() - 1).replaceAll("-cp '.*?' ", "") + " failed: "
+                            + output);
         }
         return output;
     }

@@ -8,7 +8,9 @@ import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import org.hopproof.core.path.Asn;
+import org.hopproof.gateway.bgp.message.AttributeType;
 import org.hopproof.gateway.bgp.message.ByteReader;
 import org.hopproof.gateway.bgp.message.ByteWriter;
 import org.hopproof.gateway.bgp.message.Family;
@@ -17,43 +19,56 @@ import org.hopproof.gateway.bgp.message.MessageHeader;
 import org.hopproof.gateway.bgp.message.OpenMessage;
 import org.hopproof.gateway.bgp.message.UpdateEncoding;
 import org.hopproof.gateway.bgp.message.UpdateParser;
+import org.hopproof.gateway.router.ConfiguredRouter;
 import org.hopproof.gateway.router.RouterConnection;
-import org.hopproof.node.verifier.Verifier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The passive end of one iBGP session (RFC 4271). The router's ADD-PATH capability decides its function: with "send" it
- * carries candidate routes, with "receive" it gets them back with their verdicts.
+ * carries candidate routes, with "receive" it gets the {@link ReturnedRoutes}, and with "receive" alone it is in strict mode.
  *
- * <p>Runs on the verifier's event loop only.
+ * <p>Runs on its listener's event loop only.
  */
 final class BgpSession extends RouterConnection {
     private static final int HOLD_SECONDS = 30;
     private static final int MIN_HOLD_SECONDS = 3;
 
+    /** The shortest body of each message type, from OPEN to ROUTE-REFRESH. */
+    private static final int[] MIN_BODY_LENGTHS = {10, 4, 2, 0, 4};
+
+    /** MP_UNREACH_NLRI with a family and no prefix. */
+    private static final int END_OF_RIB_ATTRIBUTE_LENGTH = 3;
+
     /** 192.0.0.8, the dummy address of RFC 7600, which no router has as its own identifier. */
     private static final int ROUTER_ID = 0xC0000008;
 
     private enum State {
-        OPEN_SENT,
-        OPEN_CONFIRM,
-        ESTABLISHED
+        OPEN_SENT(Notification.UNEXPECTED_IN_OPEN_SENT),
+        OPEN_CONFIRM(Notification.UNEXPECTED_IN_OPEN_CONFIRM),
+        ESTABLISHED(Notification.UNEXPECTED_IN_ESTABLISHED);
+
+        final Notification unexpectedMessageError;
+
+        State(Notification unexpectedMessageError) {
+            this.unexpectedMessageError = unexpectedMessageError;
+        }
     }
 
     private final int asn;
-    private final Verifier verifier;
+    private final InetAddress address;
     private final RouterState router;
     private final OpenMessage ownOpen = new OpenMessage();
     private final UpdateParser parser = new UpdateParser();
     private final ByteReader body = new ByteReader();
+    private final ByteReader attributes = new ByteReader();
     private State state = State.OPEN_SENT;
     private OpenMessage routerOpen = new OpenMessage();
     private UpdateEncoding encoding = new UpdateEncoding(true, 0, true);
     private @Nullable CandidateRoutes routes;
 
-    BgpSession(BgpSettings settings, InetAddress address, Verifier verifier, RouterState router) {
-        super("BGP", address, MessageHeader.LENGTH, settings);
-        this.verifier = verifier;
+    BgpSession(BgpSettings settings, ConfiguredRouter configuredRouter, RouterState router) {
+        super(configuredRouter, MessageHeader.LENGTH);
+        address = configuredRouter.getAddress();
         this.router = router;
         asn = Asn.fromLong(settings.asn());
         Long sessionAsn = settings.sessionAsn();
@@ -63,6 +78,7 @@ final class BgpSession extends RouterConnection {
         ownOpen.hasFourByteAsns = true;
         ownOpen.hasExtendedMessages = true;
         ownOpen.hasExtendedNextHops = true;
+        ownOpen.sendsEndOfRib = true;
         ownOpen.families = Family.ALL_MASK;
         ownOpen.addPathSendFamilies = Family.ALL_MASK;
         ownOpen.addPathReceiveFamilies = Family.ALL_MASK;
@@ -78,12 +94,41 @@ final class BgpSession extends RouterConnection {
 
     @Override
     protected int getMessageLength(ByteBuf header) {
-        int length = header.getUnsignedShort(header.readerIndex() + MessageHeader.MARKER_LENGTH);
-        if (length < MessageHeader.LENGTH
-                || (length > MessageHeader.MAX_MESSAGE_LENGTH && !routerOpen.hasExtendedMessages)) {
-            throw new MalformedMessageException("BGP message length " + length + " is outside the negotiated range");
+        int start = header.readerIndex();
+        int length = header.getUnsignedShort(start + MessageHeader.MARKER_LENGTH);
+        int type = header.getUnsignedByte(start + MessageHeader.LENGTH - 1);
+        if ((header.getLong(start) & header.getLong(start + Long.BYTES)) != -1) {
+            throw rejectHeader(Notification.BAD_MARKER, new ByteWriter(), "the message marker is not all ones");
+        }
+        if (type < MessageHeader.OPEN || type > MessageHeader.ROUTE_REFRESH) {
+            throw rejectHeader(
+                    Notification.BAD_MESSAGE_TYPE,
+                    new ByteWriter().writeByte(type),
+                    "message type " + type + " is unknown");
+        }
+        if (length < MessageHeader.LENGTH + MIN_BODY_LENGTHS[type - MessageHeader.OPEN]
+                || length > getMaxLength(type)) {
+            throw rejectHeader(
+                    Notification.BAD_MESSAGE_LENGTH,
+                    new ByteWriter().writeShort(length),
+                    "length " + length + " is outside the range of message type " + type);
         }
         return length;
+    }
+
+    private int getMaxLength(int type) {
+        if (type == MessageHeader.KEEPALIVE) {
+            return MessageHeader.LENGTH;
+        }
+        return routerOpen.hasExtendedMessages
+                ? MessageHeader.MAX_EXTENDED_MESSAGE_LENGTH
+                : MessageHeader.MAX_MESSAGE_LENGTH;
+    }
+
+    /** Ends the session and returns the exception that stops the frame decoder. */
+    private MalformedMessageException rejectHeader(Notification notification, ByteWriter data, String cause) {
+        failSession(notification, data, cause);
+        return new MalformedMessageException(cause);
     }
 
     @Override
@@ -104,11 +149,22 @@ final class BgpSession extends RouterConnection {
                     "the router sent error code " + body.readUnsignedByte() + ", subcode " + body.readUnsignedByte(),
                     Unpooled.EMPTY_BUFFER);
         } else {
-            failSession(Notification.UNEXPECTED_MESSAGE, "message type " + type + " is unexpected in state " + state);
+            failSession(
+                    state.unexpectedMessageError,
+                    new ByteWriter().writeByte(type),
+                    "message type " + type + " is unexpected in state " + state);
         }
     }
 
     private void handleOpen() {
+        int version = new ByteReader().copyRange("OPEN", body).readUnsignedByte();
+        if (version != OpenMessage.VERSION) {
+            failSession(
+                    Notification.UNSUPPORTED_VERSION,
+                    new ByteWriter().writeShort(OpenMessage.VERSION),
+                    "BGP version " + version + " is not " + OpenMessage.VERSION);
+            return;
+        }
         try {
             routerOpen = OpenMessage.parse(body);
         } catch (MalformedMessageException e) {
@@ -116,8 +172,8 @@ final class BgpSession extends RouterConnection {
             return;
         }
         int holdSeconds = Math.min(routerOpen.holdSeconds, HOLD_SECONDS);
-        if (routerOpen.version != OpenMessage.VERSION) {
-            failSession(Notification.UNSUPPORTED_VERSION, "BGP version " + routerOpen.version + " is not 4");
+        if (routerOpen.hasUnknownParameter) {
+            failSession(Notification.UNSUPPORTED_PARAMETER, "OPEN has an optional parameter other than capabilities");
         } else if (routerOpen.asn != ownOpen.asn) {
             failSession(
                     Notification.BAD_PEER_AS,
@@ -126,11 +182,15 @@ final class BgpSession extends RouterConnection {
             failSession(
                     Notification.BAD_IDENTIFIER,
                     "router id " + NetUtil.intToIpAddress(routerOpen.routerId) + " is reserved");
-        } else if (holdSeconds > 0 && holdSeconds < MIN_HOLD_SECONDS) {
+        } else if (holdSeconds < MIN_HOLD_SECONDS) {
+            // With hold time 0 the router would keep the returned routes of a hung node forever.
             failSession(Notification.UNACCEPTABLE_HOLD_TIME, "hold time " + holdSeconds + " s is less than 3 s");
         } else if (!routerOpen.hasFourByteAsns || (!sendsCandidates() && !receivesVerdicts())) {
+            ByteWriter requiredCapabilities = new ByteWriter();
+            ownOpen.writeEncodingCapabilities(requiredCapabilities);
             failSession(
                     Notification.UNSUPPORTED_CAPABILITY,
+                    requiredCapabilities,
                     "the router must offer 4-byte ASNs, and ADD-PATH for IPv4 or IPv6 unicast");
         } else {
             state = State.OPEN_CONFIRM;
@@ -152,32 +212,53 @@ final class BgpSession extends RouterConnection {
 
     private void establishSession() {
         state = State.ESTABLISHED;
-        logEvent("established; sends candidate routes: " + sendsCandidates() + ", receives verdicts: "
+        markEstablished("established; sends candidate routes: " + sendsCandidates() + ", receives verdicts: "
                 + receivesVerdicts());
         if (sendsCandidates()) {
-            routes = new CandidateRoutes(asn, routerOpen.routerId, verifier, this);
+            routes = new CandidateRoutes(
+                    asn, routerOpen.routerId, routerOpen.sendsEndOfRib ? routerOpen.families : 0, this);
             router.setCandidateSession(this, routes);
         }
         if (receivesVerdicts()) {
-            router.setVerdictSession(this, new VerdictSender(getChannel(), routerOpen));
+            InetAddress ownAddress = ((InetSocketAddress) getChannel().localAddress()).getAddress();
+            VerdictSender sender = new VerdictSender(getChannel(), routerOpen, new NextHops(ownAddress, address));
+            if (routerOpen.isRestarting) {
+                sender.writeEndOfRib(Family.ALL_MASK);
+                sender.flush();
+            }
+            router.setVerdictSession(this, sender);
         }
     }
 
     private void handleUpdate() {
-        try {
-            parser.parseUpdate(body, encoding);
-        } catch (MalformedMessageException e) {
-            failSession(Notification.MALFORMED_UPDATE, "malformed UPDATE: " + e.getMessage());
-            return;
-        }
+        attributes.copyRange("UPDATE", body);
+        parser.parseUpdate(body, encoding);
         if (parser.getAttributeError() != null) {
             logWarning("treating the routes of an UPDATE as withdrawn: " + parser.getAttributeError());
         }
-        if (routes != null) {
-            routes.applyUpdate(parser);
-        } else if (parser.nextAnnouncement()) {
-            logWarning("ignoring routes from a session that did not negotiate ADD-PATH send");
+        if (routes == null) {
+            if (parser.nextAnnouncement()) {
+                logWarning("ignoring routes from a session that did not negotiate ADD-PATH send");
+            }
+            return;
         }
+        Family completeFamily = findEndOfRib(attributes.getRemaining());
+        if (completeFamily != null) {
+            routes.returnedRoutes.onEndOfRib(completeFamily);
+        }
+        attributes.skip(attributes.readUnsignedShort());
+        routes.applyUpdate(parser, attributes.readField("path attributes", attributes.readUnsignedShort(), attributes));
+    }
+
+    /** Returns the family whose End-of-RIB marker (RFC 4724) the parsed UPDATE is, or null. */
+    private @Nullable Family findEndOfRib(int bodyLength) {
+        if (bodyLength == 2 * Short.BYTES) {
+            return Family.IPV4;
+        }
+        parser.getAttributes().getValue(AttributeType.MP_UNREACH_NLRI, body);
+        return body.getRemaining() == END_OF_RIB_ATTRIBUTE_LENGTH
+                ? Family.find(body.readUnsignedShort(), body.readUnsignedByte())
+                : null;
     }
 
     private void sendKeepalive() {
@@ -203,13 +284,18 @@ final class BgpSession extends RouterConnection {
     }
 
     @Override
-    protected void onMessagesHandled() {
+    protected void onBurstEnd() {
         router.sendQueuedRoutes();
     }
 
     @Override
     protected void onMalformedStream(String cause) {
-        failSession(Notification.BAD_HEADER, cause);
+        failSession(Notification.MALFORMED_UPDATE, cause);
+    }
+
+    @Override
+    protected void onResourceLimit(String cause) {
+        failSession(Notification.OUT_OF_RESOURCES, cause);
     }
 
     @Override
@@ -222,7 +308,11 @@ final class BgpSession extends RouterConnection {
     }
 
     private void failSession(Notification notification, String cause) {
-        endSession(cause, notification.encodeMessage());
+        failSession(notification, new ByteWriter(), cause);
+    }
+
+    private void failSession(Notification notification, ByteWriter data, String cause) {
+        endSession(cause, notification.encodeMessage(data));
     }
 
     @Override

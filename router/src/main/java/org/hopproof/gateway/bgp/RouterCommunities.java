@@ -2,50 +2,52 @@ package org.hopproof.gateway.bgp;
 
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
-import org.hopproof.core.verdict.Reason;
-import org.hopproof.core.verdict.Result;
 import org.hopproof.gateway.bgp.message.PeeringRoles;
+import org.hopproof.gateway.router.RouteVerdict;
 
 /** The large communities between a router and its node. Their first field is the network's own ASN. */
 public final class RouterCommunities {
-    /** {@code asn:7908:code} is the verdict that the node attaches. */
+    /** {@code asn:7908:code} says why the node returns a route: a {@link RouteVerdict} or one of the codes below. */
     public static final int VERDICT_FUNCTION = 7908;
 
-    /** {@code asn:9234:number} is the neighbor's role, which the router may attach on import. */
+    /** {@code asn:9234:number} is the neighbor's role. The router may attach it and the next two on import. */
     public static final int ROLE_FUNCTION = 9234;
 
-    public static final byte VALID = 1;
-    public static final byte INVALID = 2;
-    public static final byte UNKNOWN = 3;
-    public static final byte MALFORMED = 4;
+    /** {@code asn:9235:neighbor} is the ASN of the session's peer, which must be first in the path. */
+    public static final int NEIGHBOR_FUNCTION = 9235;
+
+    /** {@code asn:9236:number} names an alias for a next hop that iBGP cannot carry; see {@link NextHops}. */
+    public static final int ALIAS_FUNCTION = 9236;
+
+    /** A route that the router learned over eBGP, for a prefix with a rejected route. */
+    public static final byte EXTERNAL_ALTERNATIVE = 5;
+
+    /** The same for a route that the router learned over iBGP. */
+    public static final byte INTERNAL_ALTERNATIVE = 6;
+
+    /** Returned by {@link #findValue} for a community that is absent or has several values. */
+    static final long NO_VALUE = -1;
 
     private RouterCommunities() {}
 
-    /** A refusal for another reason than the path itself is {@link #UNKNOWN}, so that the router keeps the route. */
-    public static byte encodeVerdict(Result result) {
-        return switch (result.verdict) {
-            case VALID -> VALID;
-            case INVALID -> INVALID;
-            case UNKNOWN -> UNKNOWN;
-            case REFUSED -> result.reason == Reason.MALFORMED_PATH ? MALFORMED : UNKNOWN;
-        };
+    /** Sets the role and the neighbor of {@code route} to those that its communities state. */
+    static void readNeighbor(Update route, int asn) {
+        long role = findValue(route, asn, ROLE_FUNCTION);
+        long neighborAsn = findValue(route, asn, NEIGHBOR_FUNCTION);
+        route.role = role == NO_VALUE ? Role.UNSPECIFIED : PeeringRoles.decodeRole((int) role);
+        route.neighborAsn = neighborAsn == NO_VALUE ? 0 : (int) neighborAsn;
     }
 
-    /** Returns whether the shipped router configurations reject a route with {@code verdictCode}. */
-    static boolean isRejected(byte verdictCode) {
-        return verdictCode == INVALID || verdictCode == MALFORMED;
-    }
-
-    /** Returns the role that {@code route} states, or {@link Role#UNSPECIFIED} if it states none or several. */
-    static Role findRole(Update route, int asn) {
-        Role role = Role.UNSPECIFIED;
-        int roleCount = 0;
+    /** Returns the unsigned last field of the community {@code asn:function:*}, or {@link #NO_VALUE}. */
+    static long findValue(Update route, int asn, int function) {
+        long value = NO_VALUE;
+        int matchCount = 0;
         for (int offset = 0; offset < 3 * route.communityCount; offset += 3) {
-            if (route.communities[offset] == asn && route.communities[offset + 1] == ROLE_FUNCTION) {
-                role = PeeringRoles.decodeRole(route.communities[offset + 2]);
-                roleCount++;
+            if (route.communities[offset] == asn && route.communities[offset + 1] == function) {
+                value = Integer.toUnsignedLong(route.communities[offset + 2]);
+                matchCount++;
             }
         }
-        return roleCount == 1 ? role : Role.UNSPECIFIED;
+        return matchCount == 1 ? value : NO_VALUE;
     }
 }

@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Joins one router's sessions: the one that sends candidate routes and the one that receives verdicts, which may be the
- * same. A new session replaces the one that had its function. Runs on the verifier's event loop only.
+ * same. A new session replaces the one that had its function. Runs on its listener's event loop only.
  */
 final class RouterState {
     private @Nullable BgpSession candidateSession;
@@ -18,7 +18,7 @@ final class RouterState {
         }
         candidateSession = session;
         routes = sessionRoutes;
-        routes.setSender(sender);
+        routes.returnedRoutes.setSender(sender);
     }
 
     void setVerdictSession(BgpSession session, VerdictSender sessionSender) {
@@ -28,7 +28,7 @@ final class RouterState {
         verdictSession = session;
         sender = sessionSender;
         if (routes != null) {
-            routes.setSender(sender);
+            routes.returnedRoutes.setSender(sender);
         }
     }
 
@@ -38,11 +38,11 @@ final class RouterState {
             verdictSession = null;
             sender = null;
             if (routes != null) {
-                routes.setSender(null);
+                routes.returnedRoutes.setSender(null);
             }
         }
         if (session == candidateSession && routes != null) {
-            routes.close();
+            routes.returnedRoutes.close();
             routes = null;
             candidateSession = null;
             if (verdictSession != null) {
@@ -53,13 +53,13 @@ final class RouterState {
 
     void sendQueuedRoutes() {
         if (routes != null) {
-            routes.sendQueuedRoutes();
+            routes.returnedRoutes.sendQueuedRoutes();
         }
     }
 
     void resendRoutes() {
         if (routes != null) {
-            routes.resendRoutes();
+            routes.returnedRoutes.resendRoutes();
         }
     }
 }

@@ -2,6 +2,7 @@ package org.hopproof.gateway.bgp;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import java.util.Arrays;
 import org.hopproof.core.path.Update;
 import org.hopproof.gateway.bgp.message.ByteWriter;
 import org.hopproof.gateway.bgp.message.Family;
@@ -14,20 +15,27 @@ import org.jspecify.annotations.Nullable;
 final class VerdictSender {
     private static final int BATCH_SIZE = 1 << 15;
 
+    final NextHops nextHops;
+
+    /** Whether the session only receives, and so gets every route with its verdict. */
+    final boolean isStrict;
+
     private final Channel channel;
-    private final OpenMessage routerOpen;
+    private final int families;
     private final UpdateWriter writer;
     private final ByteWriter batch = new ByteWriter();
 
-    /** The writer's current group, to which the next route can be added. */
-    private @Nullable ReturnedAttributes groupAttributes;
+    /** The attributes of the writer's current group of announcements, to which the next route can be added. */
+    private @Nullable ByteWriter groupAttributes;
 
+    private byte[] groupNextHop = {};
     private int groupIpVersion;
-    private byte groupVerdictCode;
 
-    VerdictSender(Channel channel, OpenMessage routerOpen) {
+    VerdictSender(Channel channel, OpenMessage routerOpen, NextHops nextHops) {
         this.channel = channel;
-        this.routerOpen = routerOpen;
+        this.nextHops = nextHops;
+        isStrict = (routerOpen.addPathSendFamilies & routerOpen.families) == 0;
+        families = routerOpen.families & routerOpen.addPathReceiveFamilies;
         writer = new UpdateWriter(
                 routerOpen.hasExtendedMessages
                         ? MessageHeader.MAX_EXTENDED_MESSAGE_LENGTH
@@ -40,34 +48,43 @@ final class VerdictSender {
         return channel.isWritable();
     }
 
-    /** Returns whether the router negotiated the family and the kind of next hop. */
-    boolean acceptsRoute(Update route, ReturnedAttributes attributes) {
-        Family family = Family.ofIpVersion(route.ipVersion);
-        return family.isIn(routerOpen.families & routerOpen.addPathReceiveFamilies)
-                && (family == Family.IPV6 || attributes.nextHop().length == 4 || routerOpen.hasExtendedNextHops);
+    /** Returns whether the router negotiated ADD-PATH receive for {@code family}. */
+    boolean acceptsFamily(Family family) {
+        return family.isIn(families);
     }
 
-    boolean hasRoomFor(ReturnedAttributes attributes) {
-        return writer.hasRoomFor(attributes.getLength());
-    }
-
-    void writeAnnouncement(Update route, int pathId, ReturnedAttributes attributes, byte verdictCode) {
-        if (verdictCode != groupVerdictCode
+    /** Returns false, and writes nothing, if the route exceeds the message length limit. */
+    boolean writeAnnouncement(Update route, int pathId, byte[] nextHop, ByteWriter attributes) {
+        if (!writer.hasRoomFor(attributes.getLength())) {
+            return false;
+        }
+        if (groupAttributes == null
                 || route.ipVersion != groupIpVersion
-                || !attributes.equals(groupAttributes)) {
-            groupAttributes = attributes;
+                || !Arrays.equals(nextHop, groupNextHop)
+                || !attributes.hasContent(groupAttributes)) {
             groupIpVersion = route.ipVersion;
-            groupVerdictCode = verdictCode;
-            attributes.write(
-                    writer.startAnnouncements(Family.ofIpVersion(route.ipVersion), attributes.nextHop()), verdictCode);
+            groupNextHop = nextHop;
+            groupAttributes = writer.startAnnouncements(Family.ofIpVersion(route.ipVersion), nextHop)
+                    .writeBytes(attributes);
         }
         writer.addPrefix(route, pathId);
+        return true;
     }
 
     void writeWithdrawal(Update route, int pathId) {
         groupAttributes = null;
         writer.startWithdrawals(Family.ofIpVersion(route.ipVersion));
         writer.addPrefix(route, pathId);
+    }
+
+    /** Writes End-of-RIB for those of the set {@code markedFamilies} that the router receives. */
+    void writeEndOfRib(int markedFamilies) {
+        for (Family family : Family.values()) {
+            if (family.isIn(markedFamilies & families)) {
+                groupAttributes = null;
+                writer.writeEndOfRib(family);
+            }
+        }
     }
 
     void flush() {

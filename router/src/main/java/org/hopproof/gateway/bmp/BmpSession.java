@@ -2,7 +2,6 @@ package org.hopproof.gateway.bmp;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import java.net.InetAddress;
 import java.util.HashMap;
 import java.util.Map;
 import org.hopproof.core.path.Asn;
@@ -11,12 +10,12 @@ import org.hopproof.gateway.bgp.message.MalformedMessageException;
 import org.hopproof.gateway.bgp.message.MessageHeader;
 import org.hopproof.gateway.bgp.message.OpenMessage;
 import org.hopproof.gateway.bgp.message.UpdateParser;
+import org.hopproof.gateway.router.ConfiguredRouter;
 import org.hopproof.gateway.router.RouterConnection;
-import org.hopproof.node.verifier.Verifier;
 
 /**
  * One router's BMP stream. A malformed message is logged and skipped; only a malformed common header, after which no
- * message can be located, ends the session. Runs on the verifier's event loop only.
+ * message can be located, ends the session. Runs on its listener's event loop only.
  */
 final class BmpSession extends RouterConnection {
     private static final int MAX_PEER_COUNT = 16_384;
@@ -24,16 +23,14 @@ final class BmpSession extends RouterConnection {
     private record PeerKey(int type, long distinguisher, long addressHigh, long addressLow) {}
 
     private final int asn;
-    private final Verifier verifier;
     private final Map<PeerKey, MonitoredPeer> peers = new HashMap<>();
     private final UpdateParser parser = new UpdateParser();
     private final ByteReader body = new ByteReader();
 
-    BmpSession(BmpSettings settings, InetAddress address, Verifier verifier) {
-        super("BMP", address, BmpFormat.HEADER_LENGTH, settings);
-        this.verifier = verifier;
+    BmpSession(BmpSettings settings, ConfiguredRouter router) {
+        super(router, BmpFormat.HEADER_LENGTH);
         asn = Asn.fromLong(settings.asn());
-        logEvent("established");
+        markEstablished("established");
     }
 
     @Override
@@ -85,7 +82,7 @@ final class BmpSession extends RouterConnection {
                 onRouteLimit("the router reports more than " + MAX_PEER_COUNT + " peers");
                 return;
             }
-            peer = new MonitoredPeer(asn, peerAsn, verifier, this);
+            peer = new MonitoredPeer(asn, peerAsn, this);
             peers.put(key, peer);
         }
         if (type == BmpFormat.PEER_UP) {
@@ -119,11 +116,5 @@ final class BmpSession extends RouterConnection {
         if (type != expectedType) {
             throw new MalformedMessageException("BGP message type " + type + " is not the expected " + expectedType);
         }
-    }
-
-    @Override
-    protected void onSessionEnd() {
-        peers.values().forEach(MonitoredPeer::close);
-        peers.clear();
     }
 }

@@ -1,6 +1,5 @@
 package org.hopproof.gateway.bmp;
 
-import java.util.Arrays;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.gateway.bgp.message.ByteReader;
@@ -9,40 +8,34 @@ import org.hopproof.gateway.bgp.message.OpenMessage;
 import org.hopproof.gateway.bgp.message.PeeringRoles;
 import org.hopproof.gateway.bgp.message.UpdateEncoding;
 import org.hopproof.gateway.bgp.message.UpdateParser;
-import org.hopproof.gateway.router.RouteTable;
+import org.hopproof.gateway.router.PrefixIndex;
+import org.hopproof.gateway.router.RouteStore;
 import org.hopproof.gateway.router.RouterConnection;
-import org.hopproof.gateway.router.WatchedRoutes;
-import org.hopproof.node.verifier.Verifier;
 
 /**
  * The routes that a monitored router received from one BGP peer. Where the router reports them both before and after
- * its import policy, only the former are watched, so that a leak is reported once. Runs on the verifier's event loop.
+ * its import policy, only the former are watched, so that a leak is reported once. Runs on its session's event loop.
  */
 final class MonitoredPeer {
     private final int ownAsn;
     private final int peerAsn;
-    private final Verifier verifier;
     private final RouterConnection connection;
     private final ByteReader body = new ByteReader();
-    private WatchedRoutes routes;
+    private RouteStore routes;
     private UpdateEncoding encoding;
     private Role role = Role.UNSPECIFIED;
     private boolean hasPrePolicyRoutes;
 
-    /** By route index. Routers report an unchanged route again, which must not repeat its leak event. */
-    private long[] contentHashes = new long[16];
-
-    MonitoredPeer(int ownAsn, int peerAsn, Verifier verifier, RouterConnection connection) {
+    MonitoredPeer(int ownAsn, int peerAsn, RouterConnection connection) {
         this.ownAsn = ownAsn;
         this.peerAsn = peerAsn;
-        this.verifier = verifier;
         this.connection = connection;
-        routes = createRoutes(verifier, connection);
+        routes = createRoutes(connection);
         encoding = new UpdateEncoding(true, 0, peerAsn == ownAsn);
     }
 
-    private static WatchedRoutes createRoutes(Verifier verifier, RouterConnection connection) {
-        return new WatchedRoutes(verifier, connection, (index, result) -> {});
+    private static RouteStore createRoutes(RouterConnection connection) {
+        return new RouteStore(connection, (index, code) -> {});
     }
 
     /** Only the router's own role counts. A peer that could state one could turn its leaks into role conflicts. */
@@ -86,11 +79,10 @@ final class MonitoredPeer {
             if (!isPostPolicy && !hasPrePolicyRoutes) {
                 hasPrePolicyRoutes = true;
                 routes.close();
-                routes = createRoutes(verifier, connection);
-                Arrays.fill(contentHashes, 0);
+                routes = createRoutes(connection);
             }
             if (isVerified) {
-                announceRoute(route, parser.getPathId());
+                routes.watchRoute(routes.addRoute(route, parser.getPathId()), route);
             } else {
                 withdrawRoute(route, parser.getPathId());
             }
@@ -110,23 +102,9 @@ final class MonitoredPeer {
         }
     }
 
-    private void announceRoute(Update route, int pathId) {
-        int index = routes.addRoute(route, pathId);
-        if (index == contentHashes.length) {
-            contentHashes = Arrays.copyOf(contentHashes, 2 * index);
-        }
-        long contentHash = routes.getTable().hashContent(route);
-        if (contentHashes[index] != contentHash) {
-            contentHashes[index] = contentHash;
-            routes.watchRoute(index, route);
-        }
-    }
-
     private void withdrawRoute(Update route, int pathId) {
-        int index = routes.getTable().find(route, pathId);
-        if (index != RouteTable.ABSENT) {
-            contentHashes[index] = 0;
-            routes.unwatchRoute(index);
+        int index = routes.getPrefixes().findRoute(route, pathId);
+        if (index != PrefixIndex.ABSENT) {
             routes.removeRoute(index);
         }
     }

@@ -43,9 +43,9 @@ public interface ListenerSettings {
                 throw new BadInputException("routers: '" + router + "' is not an IP address");
             }
         }
-        if (maxRoutes != null && (maxRoutes < 1 || maxRoutes > RouteTable.MAX_CAPACITY)) {
+        if (maxRoutes != null && (maxRoutes < 1 || maxRoutes > PrefixIndex.MAX_CAPACITY)) {
             throw new BadInputException(
-                    "max_routes " + maxRoutes + " is outside the range 1 to " + RouteTable.MAX_CAPACITY);
+                    "max_routes " + maxRoutes + " is outside the range 1 to " + PrefixIndex.MAX_CAPACITY);
         }
     }
 }

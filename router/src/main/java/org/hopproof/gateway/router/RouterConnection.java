@@ -5,55 +5,102 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
 import io.netty.channel.FixedRecvByteBufAllocator;
-import io.netty.util.NetUtil;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import java.io.IOException;
-import java.net.InetAddress;
+import java.nio.ByteOrder;
+import java.util.List;
 import java.util.Objects;
 import org.hopproof.gateway.bgp.message.ByteReader;
 import org.hopproof.gateway.bgp.message.MalformedMessageException;
+import org.hopproof.node.verifier.VerifierClient;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * A router's BGP or BMP connection. It splits the stream into messages and stops reading while too many routes await
- * their first verdict, so that TCP slows a fast router and the verifier never has to refuse its routes.
+ * A router's BGP or BMP connection. It stops reading while too many routes await their first verdict, so that TCP
+ * slows a fast router and the verifier never has to refuse its routes, and it ends a session that exceeds a limit.
  *
- * <p>Runs on the verifier's event loop only.
+ * <p>Runs on the {@link RouterContext#eventLoop} only.
  */
 public abstract class RouterConnection extends ChannelInboundHandlerAdapter {
-    /** Reading stops at this many routes without a first verdict. The routes of one message can exceed it. */
+    /** Reading stops at this many routes without a first verdict. The routes of one read can exceed it. */
     public static final int MAX_PENDING_ROUTES = 65_536;
 
     /** A route whose path differs from its predecessor's may need questions, and counts as this many routes. */
     public static final byte NEW_PATH_WEIGHT = 32;
 
-    private static final Logger LOG = LoggerFactory.getLogger(RouterConnection.class);
+    /** Reading also stops at this many bytes of routes that the verifier's event loops have not taken yet. */
+    private static final int MAX_QUEUED_BYTES = 1 << 20;
 
-    /** One read per turn of the event loop bounds the delay that a table transfer adds to other verdicts. */
+    /** More partitions would only make the batches smaller: one loop parses as fast as this many verify. */
+    private static final int MAX_PARTITION_COUNT = 8;
+
+    /** One read per turn of the event loop bounds the delay that a table transfer adds to other connections. */
     private static final int READ_SIZE = 1 << 16;
 
-    private final String name;
+    /** The input, the output up to its high water mark and the parser, apart from the longest message. */
+    private static final int BUFFER_BYTES = 1 << 18;
+
+    private final ConfiguredRouter router;
+    private final PartitionSession[] partitions;
     private final int headerLength;
     private final int maxRouteCount;
-    private final ByteBuf input = Unpooled.buffer();
     private final ByteReader message = new ByteReader();
-    private final WarningLog warnings = new WarningLog();
     private byte[] messageBytes = new byte[4096];
     private @Nullable Channel channel;
-    private boolean isPaused;
+    private boolean isEstablished;
     private boolean isClosed;
+    private int maxMessageLength;
+    private long usedBytes = BUFFER_BYTES;
+    private long reportedBytes;
 
-    /** Maintained by this connection's {@link WatchedRoutes}. */
+    /** Maintained by this connection's stores and partitions. */
+    final NeighborCounts neighbors = new NeighborCounts();
+
     int pendingWeight;
-
+    long queuedBytes;
     int routeCount;
 
-    protected RouterConnection(String protocol, InetAddress router, int headerLength, ListenerSettings settings) {
-        name = protocol + " session with " + NetUtil.toAddressString(router);
+    protected RouterConnection(ConfiguredRouter router, int headerLength) {
+        this.router = router;
         this.headerLength = headerLength;
-        maxRouteCount = ListenerSettings.getMaxRouteCount(settings);
+        maxRouteCount = ListenerSettings.getMaxRouteCount(router.settings);
+        VerifierClient client = router.context.verifier().createClient(router.describeSession());
+        List<EventLoop> eventLoops = router.context.verifier().getEventLoops();
+        partitions = new PartitionSession[Math.min(eventLoops.size(), MAX_PARTITION_COUNT)];
+        int firstLoopIndex = router.getAddress().hashCode() * partitions.length;
+        for (int index = 0; index < partitions.length; index++) {
+            EventLoop eventLoop = eventLoops.get(Math.floorMod(firstLoopIndex + index, eventLoops.size()));
+            partitions[index] = new PartitionSession(this, client, eventLoop);
+        }
+    }
+
+    /** Takes each length from the subclass, which checks the whole header, and discards the input of a closed session. */
+    private final class FrameDecoder extends LengthFieldBasedFrameDecoder {
+        FrameDecoder() {
+            super(Integer.MAX_VALUE, 0, headerLength, -headerLength, 0);
+        }
+
+        @Override
+        protected long getUnadjustedFrameLength(ByteBuf input, int offset, int length, ByteOrder order) {
+            int messageLength = getMessageLength(input);
+            maxMessageLength = Math.max(maxMessageLength, messageLength);
+            return messageLength;
+        }
+
+        @Override
+        protected @Nullable Object decode(ChannelHandlerContext context, ByteBuf input) throws Exception {
+            try {
+                if (!isClosed) {
+                    return super.decode(context, input);
+                }
+            } catch (MalformedMessageException e) {
+                onMalformedStream("malformed message: " + e.getMessage());
+            }
+            input.skipBytes(input.readableBytes());
+            return null;
+        }
     }
 
     /** Returns the length of the message, header included, whose header starts at the reader index. */
@@ -62,11 +109,11 @@ public abstract class RouterConnection extends ChannelInboundHandlerAdapter {
     /** Handles one whole message. A {@link MalformedMessageException} goes to {@link #onMalformedStream}. */
     protected abstract void onMessage(ByteReader message);
 
-    /** Follows each burst of messages. */
-    protected void onMessagesHandled() {}
+    /** Follows each burst of messages or of verdicts. */
+    protected void onBurstEnd() {}
 
-    /** Called once, when the session ends for any reason. */
-    protected abstract void onSessionEnd();
+    /** Called once, when the session ends for any reason. Its routes are no longer watched by then. */
+    protected void onSessionEnd() {}
 
     /** Must end the session. */
     protected void onMalformedStream(String cause) {
@@ -78,16 +125,40 @@ public abstract class RouterConnection extends ChannelInboundHandlerAdapter {
         endSession(cause, Unpooled.EMPTY_BUFFER);
     }
 
+    /** Must end the session. */
+    protected void onResourceLimit(String cause) {
+        endSession(cause, Unpooled.EMPTY_BUFFER);
+    }
+
     public final Channel getChannel() {
         return Objects.requireNonNull(channel, "the connection is not in a pipeline");
     }
 
-    public final void logWarning(String warning) {
-        warnings.logWarning(name, warning);
+    final RouterContext getContext() {
+        return router.context;
     }
 
-    protected final void logEvent(String event) {
-        LOG.info("{}: {}", name, event);
+    final PartitionSession getPartition(long contentHash) {
+        return partitions[(int) (((contentHash >>> 32) * partitions.length) >>> 32)];
+    }
+
+    public final boolean hasPendingVerdicts() {
+        return pendingWeight > 0;
+    }
+
+    /** Counts memory against the {@link RouterMemory} bound, which is checked after each read. */
+    public final void addMemoryUsage(long byteCount) {
+        usedBytes += byteCount;
+    }
+
+    public final void logWarning(String warning) {
+        router.warnings.logWarning(router.describeSession(), warning);
+    }
+
+    protected final void markEstablished(String event) {
+        isEstablished = true;
+        router.addEstablishedSession();
+        getContext().log().info("{}: {}", router.describeSession(), event);
     }
 
     /** Sends {@code lastMessage} if the socket accepts it at once, and closes the connection. */
@@ -97,69 +168,68 @@ public abstract class RouterConnection extends ChannelInboundHandlerAdapter {
             return;
         }
         isClosed = true;
-        logEvent("closed: " + cause);
+        getContext().log().info("{}: closed: {}", router.describeSession(), cause);
+        router.removeConnection(this, isEstablished);
+        getContext().memory().addUsage(-reportedBytes);
+        for (PartitionSession partition : partitions) {
+            partition.close();
+        }
         getChannel().writeAndFlush(lastMessage);
         getChannel().close();
         onSessionEnd();
     }
 
     @Override
-    public void handlerAdded(ChannelHandlerContext context) {
+    public final void handlerAdded(ChannelHandlerContext context) {
         channel = context.channel();
         channel.config().setRecvByteBufAllocator(new FixedRecvByteBufAllocator(READ_SIZE).maxMessagesPerRead(1));
+        context.pipeline().addBefore(context.name(), null, new FrameDecoder());
+        router.addConnection(this);
     }
 
     @Override
     public final void channelRead(ChannelHandlerContext context, Object received) {
-        ByteBuf bytes = (ByteBuf) received;
-        if (!isClosed) {
-            input.writeBytes(bytes);
-        }
-        bytes.release();
-        handleMessages();
-    }
-
-    private void handleMessages() {
-        try {
-            while (!isClosed && pendingWeight < MAX_PENDING_ROUTES && readMessage()) {
-                onMessage(message);
-                if (routeCount > maxRouteCount) {
-                    onRouteLimit("the router sent more than max_routes = " + maxRouteCount + " routes");
-                }
-            }
-        } catch (MalformedMessageException e) {
-            onMalformedStream("malformed message: " + e.getMessage());
-        }
-        if (!isClosed) {
-            input.discardSomeReadBytes();
-            isPaused = pendingWeight >= MAX_PENDING_ROUTES;
-            getChannel().config().setAutoRead(!isPaused);
-            onMessagesHandled();
-        }
-    }
-
-    private boolean readMessage() {
-        if (input.readableBytes() < headerLength) {
-            return false;
-        }
-        int length = getMessageLength(input);
-        if (input.readableBytes() < length) {
-            return false;
-        }
+        ByteBuf frame = (ByteBuf) received;
+        int length = frame.readableBytes();
         if (length > messageBytes.length) {
             messageBytes = new byte[length];
         }
-        input.readBytes(messageBytes, 0, length);
-        message.wrap("message", messageBytes, length);
-        return true;
+        frame.getBytes(frame.readerIndex(), messageBytes, 0, length);
+        frame.release();
+        try {
+            onMessage(message.wrap("message", messageBytes, length));
+        } catch (MalformedMessageException e) {
+            onMalformedStream("malformed message: " + e.getMessage());
+        }
+        if (routeCount > maxRouteCount) {
+            onRouteLimit("the router sent more than max_routes = " + maxRouteCount + " routes");
+        }
     }
 
-    /** Resumes in a separate task, because a verdict listener must not call back into its session. */
-    final void resumeIfDrained() {
-        if (isPaused && pendingWeight <= MAX_PENDING_ROUTES / 2) {
-            isPaused = false;
-            getChannel().eventLoop().execute(this::handleMessages);
+    @Override
+    public final void channelReadComplete(ChannelHandlerContext context) {
+        if (isClosed) {
+            return;
         }
+        for (PartitionSession partition : partitions) {
+            partition.sendBatch();
+        }
+        long growthBytes = usedBytes + queuedBytes + 2L * maxMessageLength + neighbors.getByteCount() - reportedBytes;
+        reportedBytes += growthBytes;
+        RouterMemory memory = getContext().memory();
+        if (memory.addUsage(growthBytes)) {
+            finishBurst();
+        } else {
+            String cause = "the routers of this host exceed their memory limit of " + (memory.getLimitBytes() >> 20)
+                    + " MiB; give the node a larger heap";
+            logWarning(cause);
+            onResourceLimit(cause);
+        }
+    }
+
+    final void finishBurst() {
+        getChannel().config().setAutoRead(pendingWeight < MAX_PENDING_ROUTES && queuedBytes < MAX_QUEUED_BYTES);
+        onBurstEnd();
     }
 
     @Override
@@ -170,7 +240,7 @@ public abstract class RouterConnection extends ChannelInboundHandlerAdapter {
     @Override
     public final void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
         if (!(failure instanceof IOException)) {
-            LOG.error("{}: unexpected failure", name, failure);
+            getContext().log().error("{}: unexpected failure", router.describeSession(), failure);
         }
         endSession(String.valueOf(failure.getMessage()), Unpooled.EMPTY_BUFFER);
     }

@@ -1,22 +1,25 @@
 package org.hopproof.gateway.router;
 
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Logs warnings that a remote party can cause at will: the first few, then only at each power of two. */
 final class WarningLog {
-    private static final Logger LOG = LoggerFactory.getLogger(WarningLog.class);
     private static final int UNLIMITED_COUNT = 16;
 
+    private final Logger log;
     private long count;
+
+    WarningLog(Logger log) {
+        this.log = log;
+    }
 
     /** Not thread-safe. */
     void logWarning(String source, String message) {
         count++;
         if (count <= UNLIMITED_COUNT) {
-            LOG.warn("{}: {}", source, message);
+            log.warn("{}: {}", source, message);
         } else if (Long.bitCount(count) == 1) {
-            LOG.warn("{}: {} (warning {}; most are not logged)", source, message, count);
+            log.warn("{}: {} (warning {}; most are not logged)", source, message, count);
         }
     }
 }

@@ -46,15 +46,21 @@ public record TableEncoder(int asn, int routeCount, RouteSource source) {
     private static final int MRT_PEER_HEADER_LENGTH = 20;
 
     /** Returns a whole iBGP session from its OPEN on. Each route's index is its path identifier. */
-    public ByteBuf encodeBgp() {
-        ByteWriter output = new ByteWriter();
-        OpenMessage open = createOpen(asn, Role.UNSPECIFIED);
-        open.addPathSendFamilies = Family.ALL_MASK;
-        open.addPathReceiveFamilies = Family.ALL_MASK;
-        open.write(output);
-        MessageHeader.finishMessage(output, MessageHeader.startMessage(output, MessageHeader.KEEPALIVE));
+    public ByteBuf encodeBgp(boolean receivesVerdicts) {
+        ByteWriter output = encodeSessionStart(Family.ALL_MASK, receivesVerdicts ? Family.ALL_MASK : 0);
         encodeUpdates(true, (route, message) -> output.writeBytes(message));
         return output.copyToBuffer();
+    }
+
+    /** Returns the OPEN and the KEEPALIVE of an iBGP session with these sets of ADD-PATH families. */
+    public ByteWriter encodeSessionStart(int sendFamilies, int receiveFamilies) {
+        ByteWriter output = new ByteWriter();
+        OpenMessage open = createOpen(asn, Role.UNSPECIFIED);
+        open.addPathSendFamilies = sendFamilies;
+        open.addPathReceiveFamilies = receiveFamilies;
+        open.write(output);
+        MessageHeader.finishMessage(output, MessageHeader.startMessage(output, MessageHeader.KEEPALIVE));
+        return output;
     }
 
     /** Returns a BMP stream with one peer for each neighbor. */
@@ -111,6 +117,7 @@ public record TableEncoder(int asn, int routeCount, RouteSource source) {
         OpenMessage open = new OpenMessage();
         open.asn = senderAsn;
         open.role = senderRole;
+        open.holdSeconds = 90;
         open.routerId = ROUTER_ID;
         open.hasFourByteAsns = true;
         open.families = Family.ALL_MASK;

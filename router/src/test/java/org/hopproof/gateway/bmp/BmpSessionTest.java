@@ -8,7 +8,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -21,6 +20,7 @@ import org.hopproof.gateway.bgp.message.MalformedMessageException;
 import org.hopproof.gateway.bgp.message.OpenMessage;
 import org.hopproof.gateway.bgp.message.TestMessages;
 import org.hopproof.gateway.router.ManualVerifier;
+import org.hopproof.gateway.router.RouterMemory;
 import org.junit.jupiter.api.Test;
 
 class BmpSessionTest {
@@ -28,12 +28,12 @@ class BmpSessionTest {
     private static final int POST_POLICY = 0x40;
     private static final String ROUTE = encodeUpdate("", encodePath(64501, 64500), PREFIX);
 
-    private final ManualVerifier verifier = new ManualVerifier(null);
+    private final ManualVerifier verifier = new ManualVerifier();
     private final EmbeddedChannel channel = new EmbeddedChannel(createSession());
 
     private BmpSession createSession() {
-        return new BmpSession(
-                new BmpSettings(ASN, null, List.of("127.0.0.1"), null), InetAddress.getLoopbackAddress(), verifier);
+        BmpSettings settings = new BmpSettings(ASN, null, List.of("127.0.0.1"), null);
+        return new BmpSession(settings, verifier.createRouter(settings, RouterMemory.createForHeap()));
     }
 
     /** The peer's address is derived from its ASN. */
@@ -156,12 +156,15 @@ class BmpSessionTest {
                 decodeHex(encodePeerUp(64501, Role.PEER, Role.PEER, Family.IPV6.getMask())),
                 decodeHex(encodePeerMessage(0, 0, 64501, ROUTE)),
                 decodeHex(encodePeerMessage(2, 0, 64501, "04")));
-        BmpSession session = (BmpSession) channel.pipeline().first();
+        EmbeddedChannel target = channel;
         Random random = new Random(1);
         for (int iteration = 0; iteration < 20_000; iteration++) {
             byte[] mutant = mutateBytes(messages.get(iteration % messages.size()), random);
+            target = target.isOpen() ? target : new EmbeddedChannel(createSession());
             try {
-                session.onMessage(new ByteReader().wrap("message", mutant, mutant.length));
+                ((BmpSession) target.pipeline().last())
+                        .onMessage(new ByteReader().wrap("message", mutant, mutant.length));
+                target.pipeline().fireChannelReadComplete();
             } catch (MalformedMessageException e) {
                 assertThat(mutant.length).isLessThan(BmpFormat.HEADER_LENGTH);
             }

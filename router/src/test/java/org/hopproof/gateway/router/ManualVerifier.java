@@ -1,12 +1,15 @@
 package org.hopproof.gateway.router;
 
+import io.netty.channel.DefaultEventLoop;
 import io.netty.channel.EventLoop;
+import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.core.verdict.Result;
@@ -15,6 +18,8 @@ import org.hopproof.gateway.bgp.message.TestMessages;
 import org.hopproof.node.verifier.VerdictListener;
 import org.hopproof.node.verifier.Verifier;
 import org.hopproof.node.verifier.VerifierSession;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.helpers.NOPLogger;
 
 /** Records watched routes, and reports verdicts only when a test calls {@link #reportVerdicts}. */
 public final class ManualVerifier implements Verifier {
@@ -22,16 +27,40 @@ public final class ManualVerifier implements Verifier {
     public final List<Update> announcements = new ArrayList<>();
 
     private final List<Session> sessions = new CopyOnWriteArrayList<>();
-    private final EventLoop eventLoop;
+    private final List<EventLoop> eventLoops = List.of(new InlineEventLoop(), new InlineEventLoop());
 
-    public ManualVerifier(EventLoop eventLoop) {
-        this.eventLoop = eventLoop;
+    /** While set, tasks of the event loops are collected here and not run. */
+    public @Nullable List<Runnable> deferredTasks;
+
+    /** Runs each task in the calling thread. */
+    private final class InlineEventLoop extends DefaultEventLoop {
+        @Override
+        public void execute(Runnable task) {
+            if (deferredTasks == null) {
+                task.run();
+            } else {
+                deferredTasks.add(task);
+            }
+        }
+    }
+
+    public ConfiguredRouter createRouter(ListenerSettings settings, RouterMemory memory) {
+        return new ConfiguredRouter(
+                "BGP",
+                InetAddress.getLoopbackAddress(),
+                settings,
+                new RouterContext(this, getEventLoop(), memory, NOPLogger.NOP_LOGGER));
+    }
+
+    @Override
+    public List<EventLoop> getEventLoops() {
+        return eventLoops;
     }
 
     private final class Session implements VerifierSession {
         final VerdictListener listener;
         final Map<Long, Update> routes = new LinkedHashMap<>();
-        final Map<Long, Verdict> reportedVerdicts = new LinkedHashMap<>();
+        final Map<Long, Byte> reportedVerdicts = new LinkedHashMap<>();
 
         Session(VerdictListener listener) {
             this.listener = listener;
@@ -64,23 +93,29 @@ public final class ManualVerifier implements Verifier {
         }
     }
 
-    public void reportVerdicts(Verdict verdict) {
+    public static Result createResult(Verdict verdict) {
         Result result = new Result();
         result.verdict = verdict;
-        reportVerdicts(result);
+        result.leakProven = verdict == Verdict.INVALID;
+        return result;
     }
 
-    /** Gives every watched route {@code result}, as its first verdict or as a change. */
-    public void reportVerdicts(Result result) {
+    public void reportVerdicts(Verdict verdict) {
+        reportVerdicts(route -> createResult(verdict));
+    }
+
+    /** Gives every watched route its result, as its first verdict or as a change. */
+    public void reportVerdicts(Function<Update, Result> resultFunction) {
         for (Session session : sessions) {
-            for (long routeId : session.routes.keySet()) {
-                Verdict previous = session.reportedVerdicts.put(routeId, result.verdict);
+            session.routes.forEach((routeId, route) -> {
+                Result result = resultFunction.apply(route);
+                Byte previous = session.reportedVerdicts.put(routeId, RouteVerdict.encodeResult(result));
                 if (previous == null) {
                     session.listener.onVerdict(routeId, result);
-                } else if (previous != result.verdict) {
+                } else if (previous != RouteVerdict.encodeResult(result)) {
                     session.listener.onVerdictChange(routeId, result);
                 }
-            }
+            });
             session.listener.onFlush();
         }
     }
@@ -89,12 +124,13 @@ public final class ManualVerifier implements Verifier {
         return sessions.stream()
                 .flatMap(session -> session.routes.values().stream())
                 .map(TestMessages::describeRoute)
+                .sorted()
                 .toList();
     }
 
     @Override
     public EventLoop getEventLoop() {
-        return eventLoop;
+        return eventLoops.get(0);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package org.hopproof.gateway.bgp.message;
 
+import java.util.Arrays;
 import org.hopproof.core.crypto.Sha256;
 
 /**
@@ -81,6 +82,11 @@ public final class ByteReader {
     public void readRemaining(ByteWriter output) {
         int length = getRemaining();
         output.writeBytes(buffer, advance(length), length);
+    }
+
+    /** Returns a copy of the unread bytes. */
+    public byte[] readRemainingBytes() {
+        return Arrays.copyOfRange(buffer, advance(getRemaining()), limit);
     }
 
     private int advance(int length) {

@@ -74,6 +74,10 @@ public final class ByteWriter {
         return Arrays.equals(bytes, 0, length, other, 0, other.length);
     }
 
+    public boolean hasContent(ByteWriter other) {
+        return Arrays.equals(bytes, 0, length, other.bytes, 0, other.length);
+    }
+
     public byte[] copyBytes() {
         return Arrays.copyOf(bytes, length);
     }

@@ -13,6 +13,8 @@ public final class OpenMessage {
     private static final int EXTENDED_NEXT_HOP = 5;
     private static final int EXTENDED_MESSAGE = 6;
     private static final int ROLE = 9;
+    private static final int GRACEFUL_RESTART = 64;
+    private static final int RESTART_STATE_FLAG = 0x8000;
     private static final int FOUR_BYTE_ASN = 65;
     private static final int ADD_PATH = 69;
     private static final int ADD_PATH_RECEIVE = 1;
@@ -27,6 +29,15 @@ public final class OpenMessage {
 
     /** Whether the sender accepts IPv4 routes with IPv6 next hops (RFC 8950). */
     public boolean hasExtendedNextHops;
+
+    /** Whether the sender marks the end of its first table (RFC 4724). Written without families, so no route is retained. */
+    public boolean sendsEndOfRib;
+
+    /** Whether the sender has restarted, and may send no route until it has received End-of-RIB. Only parsed. */
+    public boolean isRestarting;
+
+    /** Whether an optional parameter was not a list of capabilities. Only parsed. */
+    public boolean hasUnknownParameter;
 
     /** The sender's own role (RFC 9234). */
     public Role role = Role.UNSPECIFIED;
@@ -59,6 +70,7 @@ public final class OpenMessage {
             int type = parameters.readUnsignedByte();
             int parameterLength = isExtended ? parameters.readUnsignedShort() : parameters.readUnsignedByte();
             ByteReader parameter = parameters.readField("OPEN parameter", parameterLength, new ByteReader());
+            open.hasUnknownParameter |= type != CAPABILITIES_PARAMETER;
             while (type == CAPABILITIES_PARAMETER && parameter.hasRemaining()) {
                 int code = parameter.readUnsignedByte();
                 open.parseCapability(
@@ -86,6 +98,10 @@ public final class OpenMessage {
             }
             case EXTENDED_MESSAGE -> hasExtendedMessages = true;
             case ROLE -> role = PeeringRoles.decodeRole(value.readUnsignedByte());
+            case GRACEFUL_RESTART -> {
+                sendsEndOfRib = true;
+                isRestarting = value.getRemaining() >= 2 && (value.readUnsignedShort() & RESTART_STATE_FLAG) != 0;
+            }
             case FOUR_BYTE_ASN -> {
                 hasFourByteAsns = true;
                 asn = value.readInt();
@@ -146,6 +162,14 @@ public final class OpenMessage {
         if (PeeringRoles.encodeRole(role) >= 0) {
             output.writeByte(ROLE).writeByte(1).writeByte(PeeringRoles.encodeRole(role));
         }
+        if (sendsEndOfRib) {
+            output.writeByte(GRACEFUL_RESTART).writeByte(2).writeShort(0);
+        }
+        writeEncodingCapabilities(output);
+    }
+
+    /** Writes the capabilities for 4-byte ASNs and ADD-PATH, each only if this message has it. */
+    public void writeEncodingCapabilities(ByteWriter output) {
         if (hasFourByteAsns) {
             output.writeByte(FOUR_BYTE_ASN).writeByte(4).writeInt(asn);
         }

@@ -85,9 +85,18 @@ public final class UpdateWriter {
 
     /** Emits the prefixes added since the last message. The group stays current. */
     public void finishMessage() {
-        if (prefixes.getLength() == 0) {
-            return;
+        if (prefixes.getLength() > 0) {
+            writeMessage();
         }
+    }
+
+    /** Emits the End-of-RIB marker of RFC 4724, which is a withdrawal of no prefix. */
+    public void writeEndOfRib(Family markerFamily) {
+        startGroup(markerFamily, true);
+        writeMessage();
+    }
+
+    private void writeMessage() {
         int startIndex = MessageHeader.startMessage(message.clear(), MessageHeader.UPDATE);
         boolean isMultiprotocol = family != Family.IPV4 || (!isWithdrawal && nextHop.length != 4);
         if (isWithdrawal && !isMultiprotocol) {

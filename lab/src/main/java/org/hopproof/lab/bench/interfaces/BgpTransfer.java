@@ -11,12 +11,12 @@ import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Verdict;
-import org.hopproof.gateway.bgp.RouterCommunities;
 import org.hopproof.gateway.bgp.message.ByteReader;
 import org.hopproof.gateway.bgp.message.Family;
 import org.hopproof.gateway.bgp.message.MessageHeader;
 import org.hopproof.gateway.bgp.message.UpdateEncoding;
 import org.hopproof.gateway.bgp.message.UpdateParser;
+import org.hopproof.gateway.router.RouteVerdict;
 import org.hopproof.gateway.synthetic.TableEncoder;
 import org.hopproof.net.Address;
 
@@ -26,20 +26,25 @@ final class BgpTransfer implements Transfer {
 
     private final Address address;
     private final ByteBuf stream;
+    private final byte[] verdictSessionStart;
     private final Verdict[] verdicts;
 
     BgpTransfer(TableEncoder encoder, Address address) {
         this.address = address;
-        stream = encoder.encodeBgp();
+        stream = encoder.encodeBgp(false);
+        verdictSessionStart = encoder.encodeSessionStart(0, Family.ALL_MASK).copyBytes();
         verdicts = new Verdict[encoder.routeCount()];
     }
 
     @Override
     public void sendTable() throws IOException {
-        try (Socket socket = new Socket(address.host(), address.port())) {
+        try (Socket socket = new Socket(address.host(), address.port());
+                Socket candidateSocket = new Socket(address.host(), address.port())) {
+            socket.getOutputStream().write(verdictSessionStart);
             socket.setSoTimeout((int) TIMEOUT.toMillis());
             // A failed write needs no report of its own, because the read then fails too.
-            CompletableFuture.runAsync(() -> writeStream(socket), task -> new Thread(task, "bgp-sender").start());
+            CompletableFuture.runAsync(
+                    () -> writeStream(candidateSocket), task -> new Thread(task, "bgp-sender").start());
             readReturnedRoutes(new DataInputStream(new BufferedInputStream(socket.getInputStream(), 1 << 16)));
         } catch (EOFException e) {
             throw new IOException("the node closed the BGP session before it returned every route", e);
@@ -81,9 +86,9 @@ final class BgpTransfer implements Transfer {
     /** The verdict is the last community. */
     private static Verdict readVerdict(Update route) {
         return switch (route.communities[3 * route.communityCount - 1]) {
-            case RouterCommunities.VALID -> Verdict.VALID;
-            case RouterCommunities.INVALID -> Verdict.INVALID;
-            case RouterCommunities.UNKNOWN -> Verdict.UNKNOWN;
+            case RouteVerdict.VALID -> Verdict.VALID;
+            case RouteVerdict.LEAK -> Verdict.INVALID;
+            case RouteVerdict.UNKNOWN -> Verdict.UNKNOWN;
             default -> Verdict.REFUSED;
         };
     }

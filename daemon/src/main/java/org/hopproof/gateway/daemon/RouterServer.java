@@ -1,0 +1,69 @@
+package org.hopproof.gateway.daemon;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.hopproof.core.BadInputException;
+import org.hopproof.core.path.Asn;
+import org.hopproof.gateway.bgp.BgpSettings;
+import org.hopproof.gateway.bgp.BgpSpeaker;
+import org.hopproof.gateway.bmp.BmpListener;
+import org.hopproof.gateway.bmp.BmpSettings;
+import org.hopproof.gateway.router.RouterContext;
+import org.hopproof.gateway.router.RouterListener;
+import org.hopproof.gateway.router.RouterMemory;
+import org.hopproof.gateway.router.RouterStatus;
+import org.hopproof.net.Transport;
+import org.hopproof.node.host.Host;
+import org.hopproof.node.host.Node;
+import org.slf4j.Logger;
+
+/** A host's BGP and BMP listeners, with the event loops that parse their sessions. Thread-safe. */
+final class RouterServer implements AutoCloseable {
+    /** Listeners take the loops in turn. A loop's thread starts only when it gets one. */
+    private static final int THREAD_COUNT = 4;
+
+    private final Transport transport = new Transport("router", THREAD_COUNT, Transport.Interceptor.NONE);
+    private final RouterMemory memory = RouterMemory.createForHeap();
+    private final List<RouterListener> listeners = new CopyOnWriteArrayList<>();
+    private final Host host;
+    private final Logger log;
+
+    RouterServer(Host host, Logger log) {
+        this.host = host;
+        this.log = log;
+    }
+
+    RouterListener listen(BgpSettings settings) throws IOException {
+        return addListener(BgpSpeaker.start(settings, createContext("bgp", settings.asn())));
+    }
+
+    RouterListener listen(BmpSettings settings) throws IOException {
+        return addListener(BmpListener.start(settings, createContext("bmp", settings.asn())));
+    }
+
+    private RouterListener addListener(RouterListener listener) {
+        listeners.add(listener);
+        return listener;
+    }
+
+    private RouterContext createContext(String table, long asn) {
+        Node node = host.findNode(Asn.fromLong(asn));
+        if (node == null) {
+            throw new BadInputException("[[" + table + "]] asn " + asn + " is not a network of this host");
+        }
+        return new RouterContext(node.getVerifier(), transport.getNextEventLoop(), memory, log);
+    }
+
+    List<RouterStatus> getStatuses() {
+        return listeners.stream()
+                .flatMap(listener -> listener.getStatuses().stream())
+                .toList();
+    }
+
+    @Override
+    public void close() {
+        listeners.forEach(RouterListener::close);
+        transport.close();
+    }
+}

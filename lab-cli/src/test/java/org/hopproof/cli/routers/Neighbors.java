@@ -1,0 +1,142 @@
+package org.hopproof.cli.routers;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** One BIRD in a namespace of its own that plays every {@link Neighbor}, with separate tables for each session. */
+final class Neighbors implements AutoCloseable {
+    private static final String CLIENT = "birdc -s neighbors.ctl ";
+    private static final Pattern ROUTE_LINE = Pattern.compile("^([0-9a-f.:]+/\\d+)? +\\w+ \\[(\\w+) .*");
+    private static final Pattern ATTRIBUTE_LINE = Pattern.compile("\tBGP\\.(as_path|community|large_community): (.*)");
+    private static final Pattern UPDATE_COUNT = Pattern.compile("Import (?:updates|withdraws): +(\\d+)");
+
+    private final Namespace namespace;
+    private int routerCount;
+
+    Neighbors(Path directory) throws IOException {
+        namespace = new Namespace(directory);
+    }
+
+    /** Links the next router, whose addresses are in 198.51.(100 + its index).0/24, to each neighbor. */
+    void connectRouter(Namespace router) throws IOException {
+        int routerIndex = routerCount++;
+        for (Neighbor neighbor : Neighbor.values()) {
+            String linkName = neighbor.getLinkName(routerIndex);
+            router.connectTo(namespace, linkName);
+            String script = "ip address add fe80::%1$d/64 dev %2$s";
+            if (!neighbor.isLinkLocal()) {
+                script +=
+                        "; ip address add 198.51.10%3$d.%1$d/30 dev %2$s; ip address add 2001:db8:%3$d::%1$x/126 dev %2$s";
+            }
+            namespace.runScript(script.formatted(neighbor.hostNumber, linkName, routerIndex));
+            router.runScript(script.formatted(neighbor.hostNumber + 1, linkName, routerIndex));
+        }
+    }
+
+    void start() throws IOException {
+        writeConfiguration(List.of());
+        namespace.startProgram("neighbors", "bird -f -c neighbors.conf -s neighbors.ctl");
+        namespace.waitForOutput(CLIENT + "show status", "up and running");
+    }
+
+    /** Replaces all announcements. Those that do not change are not sent again. */
+    void setAnnouncements(Collection<Announcement> announcements) throws IOException {
+        writeConfiguration(announcements);
+        String output = namespace.runScript(CLIENT + "configure");
+        if (!output.contains("Reconfigur")) {
+            throw new IOException("the neighbors refused their configuration: " + output);
+        }
+    }
+
+    private void writeConfiguration(Collection<Announcement> announcements) throws IOException {
+        StringBuilder text = new StringBuilder("router id 1; log stderr all; protocol device {}\n");
+        for (int routerIndex = 0; routerIndex < routerCount; routerIndex++) {
+            for (Neighbor neighbor : Neighbor.values()) {
+                appendSession(text, routerIndex, neighbor, announcements);
+            }
+        }
+        namespace.writeFile("neighbors.conf", text.toString());
+    }
+
+    /** As a route server the session prepends nothing, so an announcement states its whole path. */
+    private static void appendSession(
+            StringBuilder text, int routerIndex, Neighbor neighbor, Collection<Announcement> announcements) {
+        String name = neighbor.getLinkName(routerIndex);
+        StringBuilder channels = new StringBuilder();
+        for (int version : List.of(4, 6)) {
+            text.append("ipv%1$d table %2$s_%1$d;\nprotocol static %2$s_static%1$d { ipv%1$d { table %2$s_%1$d; };\n"
+                    .formatted(version, name));
+            announcements.stream()
+                    .filter(route -> route.routerIndex() == routerIndex
+                            && route.neighbor() == neighbor
+                            && route.getIpVersion() == version)
+                    .forEach(route -> text.append(route.formatStaticRoute()));
+            text.append("}\n");
+            channels.append(
+                    "ipv%1$d { table %2$s_%1$d; import all; export where source = RTS_STATIC; next hop self; %3$s };"
+                            .formatted(
+                                    version, name, neighbor.isLinkLocal() && version == 4 ? "extended next hop;" : ""));
+        }
+        String address = neighbor.isLinkLocal() ? "fe80::" : "198.51.10" + routerIndex + ".";
+        text.append("""
+                protocol bgp %1$s {
+                  router id 198.51.10%2$d.%3$d; local %4$s%3$d as %5$d; neighbor %4$s%6$d%7$s as 64510;
+                  rs client; interpret communities off; connect delay time 1; connect retry time 1; error wait time 1, 1;
+                  %8$s
+                }
+                """.formatted(
+                        name,
+                        routerIndex,
+                        neighbor.hostNumber,
+                        address,
+                        neighbor.asn,
+                        neighbor.hostNumber + 1,
+                        neighbor.isLinkLocal() ? "%" + name : "",
+                        channels));
+    }
+
+    /** {@code command} is {@code restart}, {@code disable} or {@code enable}. */
+    void controlSession(String command, int routerIndex, Neighbor neighbor) throws IOException {
+        namespace.runScript(CLIENT + command + " " + neighbor.getLinkName(routerIndex));
+    }
+
+    /** Returns the AS path and the communities of each received route, by "prefix to session". */
+    Map<String, String> readReceivedRoutes() throws IOException {
+        Map<String, String> routes = new TreeMap<>();
+        String prefix = "";
+        String key = "";
+        for (String line : namespace
+                .runScript(CLIENT + "show route table all all where source = RTS_BGP")
+                .split("\n", -1)) {
+            Matcher route = ROUTE_LINE.matcher(line);
+            Matcher attribute = ATTRIBUTE_LINE.matcher(line);
+            if (route.matches()) {
+                prefix = route.group(1) == null ? prefix : route.group(1);
+                key = prefix + " to " + route.group(2);
+            } else if (attribute.matches()) {
+                routes.merge(key, attribute.group(2).strip(), (first, second) -> (first + " " + second).strip());
+            }
+        }
+        return routes;
+    }
+
+    /** Returns the announcements and withdrawals that all sessions have received since they were established. */
+    long countReceivedUpdates() throws IOException {
+        return UPDATE_COUNT
+                .matcher(namespace.runScript(CLIENT + "show protocols all '\"as?????r?\"'"))
+                .results()
+                .mapToLong(count -> Long.parseLong(count.group(1)))
+                .sum();
+    }
+
+    @Override
+    public void close() throws IOException {
+        namespace.close();
+    }
+}

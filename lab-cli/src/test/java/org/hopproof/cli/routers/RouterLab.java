@@ -1,0 +1,114 @@
+package org.hopproof.cli.routers;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.hopproof.cli.Main;
+import org.hopproof.lab.cluster.JvmOptions;
+import org.hopproof.net.Json;
+import org.hopproof.node.budget.LinkTokenList;
+
+/** A lab in a namespace of its own, whose AS64510 accepts routers on loopback and over management links. */
+final class RouterLab implements AutoCloseable {
+    static final String NODE_ADDRESS = "192.0.2.2";
+    private static final int FIRST_ROUTER = 10;
+    private static final int MAX_ROUTER_COUNT = 8;
+
+    final Namespace namespace;
+    private final Path directory;
+    private int routerCount;
+
+    RouterLab(Path directory, String options) throws IOException, InterruptedException {
+        assumeTrue(
+                Namespace.isSupported("ip", "bird", "gobgpd", "/usr/lib/frr/bgpd"),
+                "needs root, iproute2, bird2, gobgpd and frr");
+        this.directory = directory;
+        namespace = new Namespace(directory);
+        namespace.writeFile("policies.jsonl", readResource("policies.jsonl"));
+        namespace.runScript("ip address add " + NODE_ADDRESS + "/32 dev lo");
+        runHopproof("lab up --policies policies.jsonl --log-replicas 1 --host-setting warm_up_seconds=0 " + options
+                + " --router-as 64510 --bgp-listen 0.0.0.0:1790 --bgp-listen 127.0.0.1:1791 --router 127.0.0.1"
+                + IntStream.range(FIRST_ROUTER, FIRST_ROUTER + MAX_ROUTER_COUNT)
+                        .mapToObj(number -> " --router 192.0.2." + number)
+                        .collect(Collectors.joining())
+                + " --jvm-option=" + String.join(" --jvm-option=", JvmOptions.QUICK_START));
+        for (String format : new String[] {"bird", "frr"}) {
+            runHopproof("tokens export --as 64510 --format " + format + " --output " + getTokenFile(format));
+        }
+    }
+
+    static String readResource(String name) throws IOException {
+        try (InputStream resource = RouterLab.class.getResourceAsStream("/routers/" + name)) {
+            return new String(requireNonNull(resource).readAllBytes(), UTF_8);
+        }
+    }
+
+    static String readShippedFile(String name) throws IOException {
+        return Files.readString(Path.of(System.getProperty("hopproof.root"), "routers", name));
+    }
+
+    Path getTokenFile(String format) {
+        return directory.resolve("tokens." + format);
+    }
+
+    String runHopproof(String arguments) throws IOException {
+        return runCommand(arguments + " --lab lab");
+    }
+
+    void revokeMember(int asn) throws IOException {
+        runCommand("federation revoke --federation lab/log-0/federation.toml " + asn);
+    }
+
+    private String runCommand(String arguments) throws IOException {
+        return namespace.runScript("'%s/bin/java' -XX:TieredStopAtLevel=1 -XX:+UseSerialGC -cp '%s' %s %s"
+                .formatted(
+                        System.getProperty("java.home"),
+                        System.getProperty("java.class.path"),
+                        Main.class.getName(),
+                        arguments));
+    }
+
+    /** Returns the import and the export token of AS64510 for each neighbor, as BIRD prints them. */
+    Map<Integer, List<String>> readTokens() throws IOException {
+        LinkTokenList tokens =
+                Json.MAPPER.readValue(runHopproof("tokens export --as 64510 --format json"), LinkTokenList.class);
+        return tokens.links().stream()
+                .collect(Collectors.toMap(
+                        link -> (int) link.neighbor(),
+                        link -> Stream.of(link.importCommunity(), link.exportCommunity())
+                                .map(community -> "(" + community.replace(":", ", ") + ")")
+                                .toList()));
+    }
+
+    String findHostName(int asn) throws IOException {
+        return Json.MAPPER
+                .readTree(runHopproof("lab status --json --as " + asn))
+                .at("/processes/0/name")
+                .asText();
+    }
+
+    /** Gives {@code router} a link to the node, and returns its address there. */
+    synchronized String connectRouter(Namespace router) throws IOException {
+        String linkName = "node" + routerCount;
+        String address = "192.0.2." + (FIRST_ROUTER + routerCount++);
+        router.connectTo(namespace, linkName);
+        router.runScript("ip address add " + address + "/24 dev " + linkName);
+        namespace.runScript("ip route add " + address + " dev " + linkName);
+        return address;
+    }
+
+    @Override
+    public void close() throws IOException {
+        namespace.close();
+    }
+}

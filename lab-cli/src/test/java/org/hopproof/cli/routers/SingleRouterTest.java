@@ -1,0 +1,177 @@
+package org.hopproof.cli.routers;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.hopproof.cli.routers.Neighbor.CUSTOMER;
+import static org.hopproof.cli.routers.Neighbor.PEER;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.hopproof.lab.cluster.Polling;
+import org.hopproof.net.Json;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs shipped configurations, unchanged, on one router that shares its machine with the node. */
+class SingleRouterTest {
+    private static final Path SHIPPED = Path.of(System.getProperty("hopproof.root"), "routers");
+
+    @TempDir
+    private static Path directory;
+
+    private static RouterLab lab;
+    private static Neighbors neighbors;
+
+    private final Deque<String> routerPids = new ArrayDeque<>();
+
+    /** With three hosts, AS64531 shares its host with neither AS64510 nor AS64501. */
+    @BeforeAll
+    static void startLab() throws Exception {
+        lab = new RouterLab(directory, "--hosts 3");
+        neighbors = new Neighbors(Files.createDirectory(directory.resolve("neighbors")));
+        neighbors.connectRouter(lab.namespace);
+        neighbors.start();
+    }
+
+    @AfterAll
+    static void stopLab() throws IOException {
+        if (lab != null) {
+            neighbors.close();
+            lab.close();
+        }
+    }
+
+    @AfterEach
+    void stopRouters() throws IOException {
+        for (String pid : routerPids) {
+            lab.namespace.runScript(
+                    "kill " + pid + "; while grep -qs '^State:.[^Z]' /proc/" + pid + "/status; do sleep 0.1; done");
+        }
+    }
+
+    private void startBird(String configName) throws IOException {
+        routerPids.push(
+                lab.namespace.startProgram("bird", "bird -f -s router.ctl -c '" + SHIPPED.resolve(configName) + "'"));
+    }
+
+    /** Announces a leak and a valid route for 10.n.1.0/24, and leaks alone for 10.n.2.0/24 and 2001:db8:n::/48. */
+    private static void announceRoutes(int number) throws IOException {
+        List<Announcement> routes = new ArrayList<>();
+        for (String prefix : formatLeakedPrefixes(number)) {
+            routes.add(new Announcement(0, CUSTOMER, prefix, "64502 64500"));
+        }
+        routes.add(new Announcement(0, PEER, routes.get(0).prefix(), "64501 64500"));
+        neighbors.setAnnouncements(routes);
+    }
+
+    private static List<String> formatLeakedPrefixes(int number) {
+        return List.of("10." + number + ".1.0/24", "10." + number + ".2.0/24", "2001:db8:" + number + "::/48");
+    }
+
+    /** Waits until the kernel's routes in 10.0.0.0/8 are exactly {@code routes}, given as prefix and next hop. */
+    private static void waitForRoutes(String... routes) throws IOException {
+        lab.namespace.waitForOutput(
+                "ip route | sed -En 's/^(10[.][^ ]+) .*(via [^ ]+) .*/\\1 \\2/p' | sort",
+                "^" + Pattern.quote(String.join("\n", routes)) + "\n\\z");
+    }
+
+    private static void waitForUndecidedLeak(int leaker) throws IOException {
+        Polling.waitUntil("an Unknown verdict with a proven leak of AS" + leaker, Namespace.TIMEOUT, () -> {
+            JsonNode result =
+                    Json.MAPPER.readTree(lab.runHopproof("verify --as 64510 --json 64502 " + leaker + " 64501"));
+            return result.path("verdict").asText().equals("unknown")
+                    && result.path("leak_proven").asBoolean();
+        });
+    }
+
+    @Test
+    void birdRejectsTheLeakOfANonMemberAndOfASilentBlockingOrRevokedMember() throws IOException {
+        lab.runHopproof("budget block --as 64532 64510");
+        lab.runHopproof("policy add --as 64532 --peers 64520");
+        lab.revokeMember(64533);
+        for (int leaker : List.of(64530, 64532, 64533)) {
+            waitForUndecidedLeak(leaker);
+        }
+        String silentHost = lab.findHostName(64531);
+        lab.runHopproof("lab pause " + silentHost);
+        try {
+            waitForUndecidedLeak(64531);
+            List<Announcement> routes = new ArrayList<>();
+            List<String> expectedRoutes = new ArrayList<>();
+            for (int leaker = 64530; leaker <= 64533; leaker++) {
+                String prefix = "10.1." + (leaker - 64530) + ".0/24";
+                routes.add(new Announcement(0, CUSTOMER, prefix, "64502 " + leaker + " 64501"));
+                routes.add(new Announcement(0, PEER, prefix, "64501"));
+                expectedRoutes.add(prefix + " via 198.51.100.1");
+            }
+            neighbors.setAnnouncements(routes);
+            startBird("bird.conf");
+            lab.namespace.waitForOutput(
+                    "birdc -s router.ctl show route count protocol hopproof table master4", "\n8 of");
+            waitForRoutes(expectedRoutes.toArray(String[]::new));
+            Polling.waitUntil("the peer's routes at the customer alone", Namespace.TIMEOUT, () -> {
+                var received = neighbors.readReceivedRoutes();
+                return received.size() == 4 && received.values().stream().allMatch("64510 64501"::equals);
+            });
+        } finally {
+            lab.runHopproof("lab resume " + silentHost);
+        }
+    }
+
+    @Test
+    void birdInStrictModeInstallsOnlyVerifiedRoutes() throws IOException {
+        announceRoutes(2);
+        startBird("bird-strict.conf");
+        lab.namespace.waitForOutput("birdc -s router.ctl show route count table pending4", "3 of 3 routes");
+        waitForRoutes("10.2.1.0/24 via 198.51.100.1");
+    }
+
+    /** Returns the events of {@link #announceRoutes}, once there are three. */
+    private static List<JsonNode> waitForLeaks(int number) throws IOException {
+        List<JsonNode> leaks = new ArrayList<>();
+        Polling.waitUntil("three leak events", Namespace.TIMEOUT, () -> {
+            leaks.clear();
+            for (String line : lab.runHopproof("events --as 64510 --recent 1000 --json")
+                    .lines()
+                    .toList()) {
+                JsonNode event = Json.MAPPER.readTree(line);
+                if (formatLeakedPrefixes(number).contains(event.path("prefix").asText())) {
+                    leaks.add(event);
+                }
+            }
+            return leaks.size() >= 3;
+        });
+        assertThat(leaks)
+                .map(leak -> leak.path("prefix").asText())
+                .containsExactlyInAnyOrderElementsOf(formatLeakedPrefixes(number));
+        assertThat(leaks).map(leak -> leak.path("as_path").toString()).containsOnly("[64502,64500]");
+        return leaks;
+    }
+
+    @Test
+    void frrReportsLeaksAndRolesOverBmp() throws IOException {
+        announceRoutes(3);
+        RouterKind.startFrr(lab.namespace, RouterLab.readShippedFile("frr-bmp.conf"), "")
+                .forEach(routerPids::push);
+        assertThat(waitForLeaks(3))
+                .map(leak -> leak.path("neighbor_role").asText())
+                .containsOnly("customer");
+    }
+
+    @Test
+    void gobgpReportsLeaksOverBmp() throws IOException {
+        announceRoutes(4);
+        routerPids.push(lab.namespace.startProgram(
+                "gobgpd", "gobgpd --pprof-disable -f '" + SHIPPED.resolve("gobgp-bmp.toml") + "'"));
+        waitForLeaks(4);
+    }
+}

@@ -1,0 +1,106 @@
+package org.hopproof.gateway.router;
+
+import java.util.Arrays;
+import java.util.function.IntConsumer;
+import org.hopproof.core.path.Role;
+import org.hopproof.core.path.Update;
+import org.hopproof.node.verifier.VerifierSession;
+
+/** Announcements and withdrawals on their way to another thread, in one reusable array. One thread owns it at a time. */
+final class RouteBatch {
+    /** A withdrawal is one word, the complement of its id. An announcement has this header, its path and communities. */
+    private static final int HEADER_LENGTH = 9;
+
+    private static final Role[] ROLES = Role.values();
+
+    private int[] words = new int[256];
+    private int length;
+
+    private long lastContentHash;
+
+    int getByteCount() {
+        return length * Integer.BYTES;
+    }
+
+    void clear() {
+        length = 0;
+        lastContentHash = 0;
+    }
+
+    void addWithdrawal(int routeId) {
+        int offset = reserveWords(1);
+        words[offset] = ~routeId;
+    }
+
+    /** A route with the previous one's {@code contentHash} omits its lists, so a batch is never much longer than its input. */
+    void addAnnouncement(int routeId, Update route, long contentHash) {
+        int pathLength = contentHash == lastContentHash ? 0 : route.pathLength;
+        int communityCount = contentHash == lastContentHash ? 0 : route.communityCount;
+        lastContentHash = contentHash;
+        int offset = reserveWords(HEADER_LENGTH + pathLength + 3 * communityCount);
+        words[offset] = routeId;
+        words[offset + 1] = pathLength;
+        words[offset + 2] = communityCount;
+        words[offset + 3] =
+                (route.hasAsSet ? 1 << 24 : 0) | route.role.ordinal() << 16 | route.ipVersion << 8 | route.prefixLength;
+        words[offset + 4] = route.neighborAsn;
+        words[offset + 5] = (int) (route.prefixHigh >> 32);
+        words[offset + 6] = (int) route.prefixHigh;
+        words[offset + 7] = (int) (route.prefixLow >> 32);
+        words[offset + 8] = (int) route.prefixLow;
+        System.arraycopy(route.path, 0, words, offset + HEADER_LENGTH, pathLength);
+        System.arraycopy(route.communities, 0, words, offset + HEADER_LENGTH + pathLength, 3 * communityCount);
+    }
+
+    /** Applies the batch in order. {@code route} is overwritten. */
+    void applyTo(VerifierSession session, Update route) {
+        for (int offset = 0; offset < length; offset = getNextOffset(offset)) {
+            if (words[offset] < 0) {
+                session.withdraw(~words[offset]);
+            } else {
+                readRoute(offset, route);
+                session.announce(words[offset], route);
+            }
+        }
+    }
+
+    void forEachWithdrawal(IntConsumer routeIdConsumer) {
+        for (int offset = 0; offset < length; offset = getNextOffset(offset)) {
+            if (words[offset] < 0) {
+                routeIdConsumer.accept(~words[offset]);
+            }
+        }
+    }
+
+    private int getNextOffset(int offset) {
+        return offset + (words[offset] < 0 ? 1 : HEADER_LENGTH + words[offset + 1] + 3 * words[offset + 2]);
+    }
+
+    private void readRoute(int offset, Update route) {
+        if (words[offset + 1] > 0) {
+            route.clear();
+        }
+        route.hasAsSet = words[offset + 3] >> 24 != 0;
+        route.role = ROLES[words[offset + 3] >> 16 & 0xFF];
+        route.ipVersion = words[offset + 3] >> 8 & 0xFF;
+        route.prefixLength = words[offset + 3] & 0xFF;
+        route.neighborAsn = words[offset + 4];
+        route.prefixHigh = (long) words[offset + 5] << 32 | Integer.toUnsignedLong(words[offset + 6]);
+        route.prefixLow = (long) words[offset + 7] << 32 | Integer.toUnsignedLong(words[offset + 8]);
+        int position = offset + HEADER_LENGTH;
+        for (int end = position + words[offset + 1]; position < end; position++) {
+            route.addAsn(words[position]);
+        }
+        for (int end = getNextOffset(offset); position < end; position += 3) {
+            route.addCommunity(words[position], words[position + 1], words[position + 2]);
+        }
+    }
+
+    private int reserveWords(int count) {
+        if (count > words.length - length) {
+            words = Arrays.copyOf(words, Math.max(2 * words.length, length + count));
+        }
+        length += count;
+        return length - count;
+    }
+}
