@@ -11,21 +11,40 @@ public final class NormalizedPath {
     /** Limit on the path without prepends. A longer path is refused as malformed. */
     public static final int MAX_LENGTH = 255;
 
+    /** More than a BGP message of 4,096 bytes holds. Further communities are ignored. */
+    public static final int MAX_TOKEN_COUNT = 512;
+
+    private static final int TOKEN_END_SHIFT = 56;
+    private static final int MAX_TOKEN_END = 255;
+    private static final int INITIAL_CAPACITY = 8;
+    private static final int INITIAL_TOKEN_CAPACITY = 12;
+
     public Role role = Role.UNSPECIFIED;
     public int length;
-    public int[] asns = new int[8];
-    public boolean hasTokens;
+    public int[] asns = new int[INITIAL_CAPACITY];
+    public int tokenCount;
 
-    /** With {@link #hasTokens}: the sender's token at {@code 2 * hop} and the receiver's after it, or 0. */
-    public long[] tokens = new long[16];
+    /** The candidates for the link tokens, each with the index of its end in the upper 8 bits. */
+    public long[] tokens = new long[INITIAL_TOKEN_CAPACITY];
 
-    /** Sets the length and makes room for it. The contents are then undefined. */
-    public void resize(int newLength) {
+    /** Sets the length and the token count, and grows the arrays. Their contents are then undefined. */
+    public void resize(int newLength, int newTokenCount) {
         if (newLength > asns.length) {
             asns = new int[newLength];
-            tokens = new long[2 * newLength];
+        }
+        if (newTokenCount > tokens.length) {
+            tokens = new long[newTokenCount];
         }
         length = newLength;
+        tokenCount = newTokenCount;
+    }
+
+    /** Frees the arrays of an unusually long path. The contents are then undefined. */
+    public void trimArrays() {
+        if (asns.length > 4 * INITIAL_CAPACITY || tokens.length > 2 * INITIAL_TOKEN_CAPACITY) {
+            asns = new int[INITIAL_CAPACITY];
+            tokens = new long[INITIAL_TOKEN_CAPACITY];
+        }
     }
 
     public int getHopCount() {
@@ -36,11 +55,16 @@ public final class NormalizedPath {
         return asns[length - 1];
     }
 
-    public long getToken(int hop, boolean isReceiver) {
-        return hasTokens ? tokens[2 * hop + (isReceiver ? 1 : 0)] : 0;
+    public long getToken(int index) {
+        return tokens[index] & LinkTokens.TOKEN_MASK;
     }
 
-    /** Loads {@code update}, and returns why it is malformed or null when it is not. */
+    /** Returns whose token the one at {@code index} claims to be: {@code 2 * hop} for a sender, plus 1 for a receiver. */
+    public int getTokenEnd(int index) {
+        return (int) (tokens[index] >>> TOKEN_END_SHIFT);
+    }
+
+    /** Loads the role and the path of {@code update}, with no tokens. Returns why it is malformed, or null. */
     public @Nullable String loadUpdate(Update update) {
         if (update.hasAsSet) {
             return "as_path holds an AS_SET";
@@ -55,7 +79,7 @@ public final class NormalizedPath {
             return "as_path starts with " + Asn.format(update.path[0]) + ", but the neighbor is "
                     + Asn.format(update.neighborAsn);
         }
-        resize(Math.min(update.pathLength, MAX_LENGTH));
+        resize(Math.min(update.pathLength, MAX_LENGTH), 0);
         int count = 0;
         int previous = 0;
         for (int i = update.pathLength - 1; i >= 0; i--) {
@@ -72,12 +96,32 @@ public final class NormalizedPath {
             }
         }
         length = count;
-        role = update.role;
-        hasTokens = false;
+        if (role != update.role) {
+            // A store of a reference costs a barrier of the garbage collector.
+            role = update.role;
+        }
+        return null;
+    }
+
+    /** Like {@link #loadUpdate(Update)}, for a route that {@code verifierAsn} has received. */
+    public @Nullable String loadUpdate(Update update, int verifierAsn) {
+        String error = loadUpdate(update);
+        if (error == null && getNeighbor() == verifierAsn && role != Role.OBSERVER) {
+            return "as_path starts with " + Asn.format(verifierAsn)
+                    + ", the verifier's own ASN; start it with the neighbor, or state the role observer";
+        }
+        return error;
+    }
+
+    /**
+     * Loads the link tokens of the loaded {@code update}. Any network on the path can add a community that looks like
+     * one, so every candidate is kept. Only the 128 hops nearest to the origin can have tokens.
+     */
+    public void loadTokens(Update update) {
+        tokenCount = 0;
         for (int i = 0; i < 3 * update.communityCount; i += 3) {
             loadToken(update.communities[i], update.communities[i + 1], update.communities[i + 2]);
         }
-        return null;
     }
 
     /** Writes the role and the path, neighbor first, to {@code update}. Tokens are left out. */
@@ -94,15 +138,16 @@ public final class NormalizedPath {
         if (marker != LinkTokens.IMPORT_MARKER && marker != LinkTokens.EXPORT_MARKER) {
             return;
         }
+        long token = LinkTokens.getToken(localData1, localData2);
+        int endCount = Math.min(2 * getHopCount(), MAX_TOKEN_END + 1);
         for (int i = 0; i < length; i++) {
             // Network i is the sender of hop i and the receiver of hop i - 1.
             int index = marker == LinkTokens.EXPORT_MARKER ? 2 * i : 2 * i - 1;
-            if (asns[i] == network && index >= 0 && index < 2 * getHopCount()) {
-                if (!hasTokens) {
-                    Arrays.fill(tokens, 0, 2 * getHopCount(), 0);
-                    hasTokens = true;
+            if (asns[i] == network && index >= 0 && index < endCount && token != 0 && tokenCount < MAX_TOKEN_COUNT) {
+                if (tokenCount == tokens.length) {
+                    tokens = Arrays.copyOf(tokens, 2 * tokenCount);
                 }
-                tokens[index] = LinkTokens.getToken(localData1, localData2);
+                tokens[tokenCount++] = (long) index << TOKEN_END_SHIFT | token;
             }
         }
     }

@@ -52,12 +52,22 @@ class NormalizedPathTest {
         Update update = Update.of(Role.PEER, 3, 2, 1);
         addToken(update, 2, LinkTokens.IMPORT_MARKER, LinkTokens.TOKEN_MASK);
         addToken(update, 2, LinkTokens.EXPORT_MARKER, 23);
+        addToken(update, 2, LinkTokens.EXPORT_MARKER, 24);
         addToken(update, 1, LinkTokens.IMPORT_MARKER, 99);
         addToken(update, 3, LinkTokens.EXPORT_MARKER, 99);
         update.addCommunity(1, 100, 200);
 
         assertThat(path.loadUpdate(update)).isNull();
-        assertThat(Arrays.copyOf(path.tokens, 4)).containsExactly(0, LinkTokens.TOKEN_MASK, 23, 0);
+        path.loadTokens(update);
+        assertThat(IntStream.range(0, path.tokenCount).map(path::getTokenEnd)).containsExactly(1, 2, 2);
+        assertThat(IntStream.range(0, path.tokenCount).mapToLong(path::getToken))
+                .containsExactly(LinkTokens.TOKEN_MASK, 23L, 24L);
+    }
+
+    @Test
+    void onlyAnObservedPathMayStartWithTheVerifier() {
+        assertThat(path.loadUpdate(Update.of(Role.PEER, 3, 3, 2), 3)).contains("AS3", "own ASN");
+        assertThat(path.loadUpdate(Update.of(Role.OBSERVER, 3, 2), 3)).isNull();
     }
 
     private static void addToken(Update update, int network, int marker, long token) {

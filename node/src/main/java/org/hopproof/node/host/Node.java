@@ -4,7 +4,7 @@ import org.hopproof.node.budget.Budget;
 import org.hopproof.node.prover.Prover;
 import org.hopproof.node.store.Access;
 import org.hopproof.node.verifier.Verifier;
-import org.hopproof.node.verifier.VerifierGroup;
+import org.hopproof.node.verifier.NetworkVerifier;
 import org.hopproof.node.verifier.WatchedTable;
 import org.jspecify.annotations.Nullable;
 
@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
 public final class Node {
 
     private final Prover prover;
-    private final Verifier verifier;
+    private final NetworkVerifier verifier;
 
-    Node(Prover prover, Verifier verifier) {
+    Node(Prover prover, NetworkVerifier verifier) {
         this.prover = prover;
         this.verifier = verifier;
     }
@@ -32,7 +32,7 @@ public final class Node {
     }
 
     public WatchedTable getWatchedTable() {
-        return VerifierGroup.getWatchedTable(verifier);
+        return verifier;
     }
 
     public Budget getBudget() {

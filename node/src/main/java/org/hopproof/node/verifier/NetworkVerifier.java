@@ -1,132 +1,154 @@
 package org.hopproof.node.verifier;
 
 import io.netty.channel.EventLoop;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 import java.util.function.IntFunction;
-import java.util.function.Supplier;
+import org.hopproof.core.path.Role;
+import org.hopproof.core.path.Update;
 import org.hopproof.core.policy.Policy;
-import org.hopproof.core.verdict.Evidence;
 import org.hopproof.core.verdict.Result;
-import org.hopproof.core.verdict.Verdict;
-import org.hopproof.log.directory.Directory;
 import org.hopproof.node.prover.CommittedPolicy;
+import org.hopproof.node.verifier.cache.AnswerCache;
+import org.hopproof.node.verifier.evaluation.OwnPolicy;
+import org.hopproof.node.verifier.fetch.Querier;
+import org.hopproof.node.verifier.fetch.SubjectLimit;
+import org.hopproof.node.verifier.watch.PolicyPreview;
+import org.hopproof.node.verifier.watch.RouteTable;
+import org.hopproof.node.verifier.watch.WatchScheduler;
 import org.jspecify.annotations.Nullable;
 
-/** The state that one network's sessions share, and that no other network sees. */
-final class NetworkVerifier implements Verifier {
-    final int asn;
+/** The state that one network's sessions share, and that no other network sees. Thread-safe. */
+public final class NetworkVerifier implements Verifier, WatchedTable {
+    private record NeighborRole(int neighbor, Role role) {}
 
-    final LeakRegistry leaks = new LeakRegistry(this);
-    final LinkCache cache;
-    int questionsInFlight;
-    private final IntFunction<@Nullable CommittedPolicy> commitmentsByEpoch;
-    private final List<LeakListener> leakListeners = new CopyOnWriteArrayList<>();
-    private final Supplier<VerifierShard> shardSource;
-    private @Nullable VerifierShard shard;
-    private int directoryIndex = -1;
-    private @Nullable CommittedPolicy checkedCommitment;
+    final OwnPolicy ownPolicy;
+    final List<Listener> leakListeners = new CopyOnWriteArrayList<>();
+    private final List<LeakListener> oldLeakListeners = new CopyOnWriteArrayList<>();
+    private final int asn;
+    private final VerifierGroup group;
 
-    NetworkVerifier(
-            int asn,
-            Supplier<VerifierShard> shardSource,
-            LinkCache cache,
-            IntFunction<@Nullable CommittedPolicy> commitmentsByEpoch) {
+    // Created at first use, because most networks of a lab never verify.
+    private @Nullable List<EventLoop> eventLoops;
+    private @Nullable AnswerCache cache;
+
+    NetworkVerifier(int asn, IntFunction<@Nullable CommittedPolicy> commitmentsByEpoch, VerifierGroup group) {
         this.asn = asn;
-        this.shardSource = shardSource;
-        this.cache = cache;
-        this.commitmentsByEpoch = commitmentsByEpoch;
+        this.group = group;
+        ownPolicy = new OwnPolicy(asn, commitmentsByEpoch);
     }
 
     @Override
     public EventLoop getEventLoop() {
-        return getShard().eventLoop;
+        return getEventLoops().get(0);
+    }
+
+    @Override
+    public synchronized List<EventLoop> getEventLoops() {
+        if (eventLoops == null) {
+            eventLoops = group.rotateEventLoops();
+        }
+        return eventLoops;
     }
 
     @Override
     public VerifierSession openSession(VerdictListener listener) {
-        return new Session(this, "", listener);
+        return createClient("").openSession(getEventLoop(), listener);
     }
 
     @Override
-    public VerifierClient createClient(String name) {
-        return (eventLoop, listener) -> new Session(this, name, listener);
+    public synchronized VerifierClient createClient(String name) {
+        if (cache == null) {
+            cache = new AnswerCache(group.answerMemory);
+        }
+        Querier querier = new Querier(asn, cache, new SubjectLimit(), null);
+        return (eventLoop, listener) -> new Session(this, querier, name, group.getLoop(eventLoop), listener);
+    }
+
+    @Override
+    public synchronized boolean isCold() {
+        return cache == null || cache.getWriteCount() == 0;
     }
 
     @Override
     public void addLeakListener(LeakListener listener) {
-        leakListeners.add(listener);
+        oldLeakListeners.add(listener);
     }
 
     @Override
     public void removeLeakListener(LeakListener listener) {
+        oldLeakListeners.remove(listener);
+    }
+
+    void reportLeak(Update route, Result result) {
+        oldLeakListeners.forEach(listener -> listener.onLeak(route, result));
+    }
+
+    @Override
+    public void addListener(Listener listener) {
+        leakListeners.add(listener);
+    }
+
+    @Override
+    public void removeListener(Listener listener) {
         leakListeners.remove(listener);
     }
 
     @Override
     public CompletableFuture<Preview> previewPolicy(Policy proposed, int maxChangeCount) {
-        return CompletableFuture.supplyAsync(
-                        () -> new PolicyPreview(this, proposed, maxChangeCount).start(), getShard().eventLoop)
-                .thenCompose(preview -> preview);
+        AtomicLong changeCount = new AtomicLong();
+        ConcurrentLinkedQueue<RouteChange> changes = new ConcurrentLinkedQueue<>();
+        PolicyPreview.ChangeListener listener = (route, before, after) -> {
+            if (changeCount.getAndIncrement() < maxChangeCount) {
+                changes.add(new RouteChange(route, before, after));
+            }
+        };
+        return visitTables((table, watcher) -> new PolicyPreview(table, watcher, proposed, listener).start())
+                .thenApply(routeCounts -> new Preview(
+                        routeCounts.stream().mapToLong(Long::longValue).sum(), changeCount.get(), List.copyOf(changes)));
     }
 
-    /** Returns the shard, which is chosen at the first call. Thread-safe. */
-    synchronized VerifierShard getShard() {
-        if (shard == null) {
-            shard = shardSource.get();
-        }
-        return shard;
+    @Override
+    public CompletableFuture<List<NeighborCount>> countRoutesByNeighbor() {
+        return visitTables((table, watcher) -> {
+                    Map<NeighborRole, Long> counts = new HashMap<>();
+                    table.visitNeighbors(
+                            (neighbor, role, count) -> counts.merge(new NeighborRole(neighbor, role), count, Long::sum));
+                    return CompletableFuture.completedFuture(counts);
+                })
+                .thenApply(tableCounts -> {
+                    Map<NeighborRole, Long> sums = new HashMap<>();
+                    tableCounts.forEach(counts -> counts.forEach((key, count) -> sums.merge(key, count, Long::sum)));
+                    List<NeighborCount> result = new ArrayList<>();
+                    sums.forEach((key, count) -> result.add(new NeighborCount(key.neighbor(), key.role(), count)));
+                    return result;
+                });
     }
 
-    int getEpoch(Directory directory) {
-        if (directoryIndex < 0) {
-            directoryIndex = directory.findIndex(asn);
-        }
-        return directoryIndex < 0 ? 0 : directory.getEpoch(directoryIndex);
+    /** Calls {@code visitor} for each of this network's route tables, on the table's event loop. */
+    private <T> CompletableFuture<List<T>> visitTables(
+            BiFunction<RouteTable, WatchScheduler, CompletableFuture<T>> visitor) {
+        List<CompletableFuture<List<T>>> loopResults = group.loops.stream()
+                .map(loop -> CompletableFuture.supplyAsync(
+                                () -> loop.watcher.findTables(ownPolicy).stream()
+                                        .map(table -> visitor.apply(table, loop.watcher))
+                                        .toList(),
+                                loop.eventLoop)
+                        .thenCompose(NetworkVerifier::joinAll))
+                .toList();
+        return joinAll(loopResults)
+                .thenApply(lists -> lists.stream().flatMap(List::stream).toList());
     }
 
-    /** Returns this network's current policy, or null when the node cannot open the root in {@code directory}. */
-    @Nullable
-    Policy findPolicy(Directory directory) {
-        CommittedPolicy committed = findCommitted(directory);
-        return committed == null ? null : committed.policy();
-    }
-
-    /** A saved tree may have lost its epoch to another commit, so its root is compared once before it is used. */
-    @SuppressWarnings("ReferenceEquality")
-    private @Nullable CommittedPolicy findCommitted(Directory directory) {
-        int epoch = getEpoch(directory);
-        CommittedPolicy committed = epoch == 0 ? null : commitmentsByEpoch.apply(epoch);
-        if (committed != checkedCommitment) {
-            checkedCommitment =
-                    committed != null && committed.hasRoot(directory.getRoot(directoryIndex)) ? committed : null;
-        }
-        return checkedCommitment;
-    }
-
-    /** Adds the proof of this network's own answer about {@code neighbor}. */
-    void addOwnProof(EvidenceCollector evidence, Directory directory, int neighbor) {
-        int epoch = getEpoch(directory);
-        int index = directory.findIndex(neighbor);
-        CommittedPolicy committed = findCommitted(directory);
-        if (committed != null && index >= 0 && index < directory.getLeafCount(directoryIndex)) {
-            evidence.addProof(
-                    new Evidence(asn, epoch, neighbor, committed.createOpening(index), committed.findPeerKey(index)));
-        } else {
-            evidence.addProof(new Evidence(asn, epoch, neighbor, new byte[0], null));
-        }
-    }
-
-    boolean isLeakObserved(Result result) {
-        return result.verdict == Verdict.INVALID && !leakListeners.isEmpty();
-    }
-
-    /** Reports the path of {@code request} with the prefix in its {@code route}. */
-    void reportLeak(PathRequest request, Result result) {
-        request.path.storeUpdate(request.route);
-        for (LeakListener listener : leakListeners) {
-            listener.onLeak(request.route, result);
-        }
+    private static <T> CompletableFuture<List<T>> joinAll(List<CompletableFuture<T>> futures) {
+        return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
+                .thenApply(unused -> futures.stream().map(CompletableFuture::join).toList());
     }
 }

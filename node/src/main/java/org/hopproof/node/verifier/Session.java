@@ -1,60 +1,74 @@
 package org.hopproof.node.verifier;
 
+import java.util.concurrent.atomic.AtomicLong;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
+import org.hopproof.node.verifier.evaluation.PathRequest;
+import org.hopproof.node.verifier.evaluation.RequestSource;
+import org.hopproof.node.verifier.fetch.EvidenceCollector;
+import org.hopproof.node.verifier.fetch.LogReader;
+import org.hopproof.node.verifier.fetch.Querier;
+import org.hopproof.node.verifier.watch.RouteTable;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Connects one client's listener to the verifier. Confined to the verifier's event loop. */
-final class Session implements VerifierSession, PathRequest.Owner {
-    private static final java.util.concurrent.atomic.AtomicLong LAST_ID = new java.util.concurrent.atomic.AtomicLong();
-    final long id = LAST_ID.incrementAndGet();
-    final String clientName;
+/**
+ * Connects one listener to a partition of the verifier. An exception from a listener is logged and affects no other
+ * route or session. Confined to its event loop.
+ */
+final class Session extends RequestSource implements VerifierSession, RouteTable.Listener {
+    private static final Logger LOG = LoggerFactory.getLogger(Session.class);
+    private static final AtomicLong LAST_ID = new AtomicLong();
+
+    private final long id = LAST_ID.incrementAndGet();
     private final NetworkVerifier verifier;
-    private final VerifierShard shard;
+    private final String clientName;
+    private final VerifierLoop loop;
     private final VerdictListener listener;
     private @Nullable RouteTable table;
+    private boolean isInBatch;
+    private long arrivalMillis;
     private int timeLimitMillis = TIME_LIMIT_MILLIS;
     private boolean isFlushPending;
     private boolean isClosed;
 
-    Session(NetworkVerifier verifier, String clientName, VerdictListener listener) {
-        this.clientName = clientName;
+    Session(NetworkVerifier verifier, Querier querier, String clientName, VerifierLoop loop, VerdictListener listener) {
+        super(verifier.ownPolicy, querier);
         this.verifier = verifier;
+        this.clientName = clientName;
+        this.loop = loop;
         this.listener = listener;
-        shard = verifier.getShard();
     }
 
     @Override
     public void verify(long requestId, Update update, boolean withEvidence) {
-        PathRequest request = shard.scheduler.createRequest(verifier, this);
-        String error = request.path.loadUpdate(update);
+        recordArrival();
+        PathRequest request = loop.scheduler.createRequest(this);
+        request.requestId = requestId;
+        String error = request.path.loadUpdate(update, querier.asn());
         if (error != null) {
-            shard.scheduler.releaseRequest(request);
-            sendVerdict(requestId, Result.refuse(Reason.MALFORMED_PATH, error));
+            completeRequest(request, Result.refuse(Reason.MALFORMED_PATH, error));
+            loop.scheduler.releaseRequest(request);
             return;
         }
-        request.requestId = requestId;
-        request.timeLimitMillis = timeLimitMillis;
-        request.route.copyPrefix(update);
         if (withEvidence) {
-            request.evidence = new EvidenceCollector(request.path, verifier.cache);
+            request.querier = EvidenceCollector.createQuerier(request.path, querier);
         }
-        shard.scheduler.submitRequest(request);
+        loop.scheduler.submitRequest(request, arrivalMillis, update);
     }
 
     @Override
     public void announce(long routeId, Update update) {
-
         if (isClosed) {
             return;
         }
+        recordArrival();
         if (table == null) {
-            shard.log.refresh();
-            table = new RouteTable(this, verifier);
-            shard.routeTables.add(table);
+            table = new RouteTable(ownPolicy, querier, loop.watcher, this);
         }
-        table.announceRoute(routeId, update, timeLimitMillis);
+        table.announceRoute(routeId, update, arrivalMillis);
     }
 
     @Override
@@ -64,12 +78,15 @@ final class Session implements VerifierSession, PathRequest.Owner {
 
     @Override
     public void beginBatch(long arrivalNanos) {
-        timeLimitMillis = (int) Math.max(0, TIME_LIMIT_MILLIS - (System.nanoTime() - arrivalNanos) / 1_000_000);
+        isInBatch = true;
+        arrivalMillis = LogReader.toMillis(arrivalNanos);
+        loop.scheduler.beginBatch(arrivalMillis);
+        arrivalMillis = Math.min(arrivalMillis, loop.log.getNowMillis());
     }
 
     @Override
     public void endBatch() {
-        timeLimitMillis = TIME_LIMIT_MILLIS;
+        isInBatch = false;
     }
 
     @Override
@@ -83,49 +100,81 @@ final class Session implements VerifierSession, PathRequest.Owner {
     public void close() {
         isClosed = true;
         if (table != null) {
-            shard.removeRouteTable(table);
             table.close();
             table = null;
         }
     }
 
     @Override
-    public void completeRequest(PathRequest request, Result result) {
-        shard.counters.lookupCounts[result.verdict.ordinal()]++;
-        sendVerdict(request.requestId, result);
-        if (verifier.isLeakObserved(result)) {
-            verifier.reportLeak(request, result);
-        }
-    }
-
-    boolean isClosed() {
-        return isClosed;
-    }
-
-    void sendVerdict(long requestId, Result result) {
+    protected void completeRequest(PathRequest request, Result result) {
         if (!isClosed) {
-            listener.onVerdict(requestId, result);
-            scheduleFlush();
+            loop.counters.lookupCounts[result.verdict.ordinal()]++;
+            sendResult(request.requestId, result, true);
         }
     }
 
-    void sendChange(long routeId, Result result) {
-        shard.counters.pushedChangeCount++;
-        listener.onVerdictChange(routeId, result);
-        scheduleFlush();
+    @Override
+    public void onRouteResult(long routeId, Result result, boolean isFirstResult) {
+        loop.counters.verdictCounts[result.verdict.ordinal()]++;
+        loop.counters.reasonCounts[result.reason.ordinal()]++;
+        loop.counters.pushedChangeCount += isFirstResult ? 0 : 1;
+        sendResult(routeId, result, isFirstResult);
+    }
+
+    @Override
+    public void onLeakStart(long routeId, Update route, Result result, boolean isNew) {
+        loop.counters.provenLeakCount += isNew ? 1 : 0;
+        loop.counters.leakingRouteCount += isNew ? 1 : 0;
+        WatchedTable.Leak leak = new WatchedTable.Leak(id, clientName, routeId, route, result);
+        verifier.leakListeners.forEach(leakListener -> runGuarded(() -> leakListener.onLeakStart(leak)));
+        verifier.reportLeak(route, result);
+    }
+
+    @Override
+    public void onLeakEnd(long routeId) {
+        loop.counters.leakingRouteCount--;
+        verifier.leakListeners.forEach(leakListener -> runGuarded(() -> leakListener.onLeakEnd(id, routeId)));
     }
 
     void flushResults() {
         isFlushPending = false;
         if (!isClosed) {
-            listener.onFlush();
+            runGuarded(listener::onFlush);
         }
     }
 
-    private void scheduleFlush() {
+    private void recordArrival() {
+        if (!isInBatch) {
+            loop.log.refresh();
+            arrivalMillis = loop.log.getNowMillis() - (TIME_LIMIT_MILLIS - timeLimitMillis);
+        }
+    }
+
+    private void sendResult(long requestId, Result result, boolean isFirstResult) {
         if (!isFlushPending) {
             isFlushPending = true;
-            shard.scheduleFlush(this);
+            loop.scheduleFlush(this);
         }
+        try {
+            if (isFirstResult) {
+                listener.onVerdict(requestId, result);
+            } else {
+                listener.onVerdictChange(requestId, result);
+            }
+        } catch (RuntimeException e) {
+            logListenerFailure(e);
+        }
+    }
+
+    private void runGuarded(Runnable call) {
+        try {
+            call.run();
+        } catch (RuntimeException e) {
+            logListenerFailure(e);
+        }
+    }
+
+    private void logListenerFailure(RuntimeException cause) {
+        LOG.error("a listener of the client '{}' failed", clientName, cause);
     }
 }

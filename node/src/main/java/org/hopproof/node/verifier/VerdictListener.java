@@ -3,13 +3,13 @@ package org.hopproof.node.verifier;
 import org.hopproof.core.verdict.Result;
 
 /**
- * Receives a session's results on the verifier's event loop. It must not block or call back into a session. The
+ * Receives a session's results on the session's event loop. It must not block or call back into a session. The
  * result is reused after the call.
  */
 public interface VerdictListener {
     void onVerdict(long requestId, Result result);
 
-    /** Reports that the verdict or reason of a watched route differs from the last one reported. */
+    /** Reports that the verdict, the reason or a flag of a watched route differs from the last one reported. */
     default void onVerdictChange(long routeId, Result result) {}
 
     /** Follows each burst of results, so that the listener can send what it has buffered. */

@@ -8,7 +8,7 @@ import org.hopproof.core.policy.Policy;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.core.verdict.Verdict;
 
-/** One network's verifier. One event loop owns its state; the methods here may be called from any thread. */
+/** One network's verifier. It has a partition on each event loop with a session, and they share its answers. Thread-safe. */
 public interface Verifier {
     /** A watched route whose verdict a proposed policy would change. */
     record RouteChange(Update route, Verdict before, Verdict after) {}

@@ -7,10 +7,6 @@ import org.hopproof.core.verdict.Verdict;
 final class VerifierCounters {
     final long[] verdictCounts = new long[Verdict.values().length];
     final long[] reasonCounts = new long[Reason.values().length];
-    final long[] failedQuestionCounts = new long[Reason.values().length];
-    long sentQuestionCount;
-    long verifiedAnswerCount;
-    long watchedRouteCount;
     final long[] lookupCounts = new long[Verdict.values().length];
     long provenLeakCount;
     long leakingRouteCount;

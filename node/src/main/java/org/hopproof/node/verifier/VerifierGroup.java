@@ -1,10 +1,13 @@
 package org.hopproof.node.verifier;
 
 import io.netty.channel.EventLoop;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -17,12 +20,14 @@ import org.hopproof.log.client.LogView;
 import org.hopproof.net.Clock;
 import org.hopproof.node.prover.CommittedPolicy;
 import org.hopproof.node.transport.QuestionSender;
+import org.hopproof.node.verifier.cache.MemoryLimit;
+import org.hopproof.node.verifier.evaluation.RequestScheduler;
+import org.hopproof.node.verifier.fetch.LogReader;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The verifiers of one host, dealt out to the event loops of its transport in the order of first use, so that the
- * routers that connect together are spread evenly. Each event loop has its own connections, so a question and its
- * answer never change threads. Thread-safe.
+ * The verifiers of one host. Each may use every event loop. Their home loops are assigned in the order of first use,
+ * so that the routers that connect together are spread evenly. Thread-safe.
  */
 public final class VerifierGroup {
     private static final double ANSWER_HEAP_SHARE = 0.25;
@@ -31,95 +36,87 @@ public final class VerifierGroup {
     private static final List<Reason> QUESTION_FAILURES =
             List.of(Reason.UNREACHABLE, Reason.TIMEOUT, Reason.BAD_PROOF, Reason.BUDGET_EXCEEDED, Reason.OVERLOADED);
 
-    private final QuestionSender.Factory senders;
-    private final Supplier<LogView> viewSupplier;
-    private final Clock clock;
-    private final VerifierSettings settings;
-    private final List<EventLoop> eventLoops;
-    private final List<VerifierShard> shards = new CopyOnWriteArrayList<>();
-    private final MemoryLimit answerMemory = createLimit(ANSWER_HEAP_SHARE);
+    final List<VerifierLoop> loops = new CopyOnWriteArrayList<>();
+    final MemoryLimit answerMemory = createLimit(ANSWER_HEAP_SHARE);
     private final MemoryLimit routeMemory = createLimit(ROUTE_HEAP_SHARE);
-    private int assignedCount;
+    private final List<EventLoop> eventLoops;
+    private final AtomicInteger assignedCount = new AtomicInteger();
     private volatile AspaRecords aspaRecords = AspaRecords.EMPTY;
 
     public VerifierGroup(
-            List<EventLoop> eventLoops,
-            QuestionSender.Factory senders,
-            Supplier<LogView> viewSupplier,
-            Clock clock,
-            VerifierSettings settings) {
-        this.senders = senders;
-        this.viewSupplier = viewSupplier;
-        this.clock = clock;
-        this.settings = settings;
-        this.eventLoops = eventLoops;
+            List<EventLoop> eventLoops, QuestionSender.Factory senderFactory, Supplier<LogView> viewSupplier, Clock clock) {
+        this.eventLoops = List.copyOf(eventLoops);
+        if (eventLoops.size() > RequestScheduler.MAX_LOOP_COUNT) {
+            throw new IllegalArgumentException(
+                    "threads is " + eventLoops.size() + "; the limit is " + RequestScheduler.MAX_LOOP_COUNT);
+        }
+        for (EventLoop eventLoop : eventLoops) {
+            loops.add(new VerifierLoop(
+                    eventLoop,
+                    loops,
+                    eventLoops.size(),
+                    new LogReader(viewSupplier, clock),
+                    senderFactory,
+                    () -> aspaRecords,
+                    routeMemory));
+        }
     }
 
     /** Creates the verifier of {@code asn}. {@code commitmentsByEpoch} gives that network's own commitments. */
-    public synchronized Verifier createVerifier(int asn, IntFunction<@Nullable CommittedPolicy> commitmentsByEpoch) {
-        if (shards.size() < eventLoops.size()) {
-            EventLoop eventLoop = eventLoops.get(shards.size());
-            VerifierShard shard = new VerifierShard(
-                    eventLoop,
-                    viewSupplier,
-                    clock,
-                    listener -> senders.createSender(eventLoop, listener),
-                    settings,
-                    routeMemory);
-            shards.add(shard);
-            eventLoop.execute(shard::start);
-        }
-        return new NetworkVerifier(asn, this::takeNextShard, new LinkCache(answerMemory), commitmentsByEpoch);
+    public NetworkVerifier createVerifier(int asn, IntFunction<@Nullable CommittedPolicy> commitmentsByEpoch) {
+        return new NetworkVerifier(asn, commitmentsByEpoch, this);
     }
 
-    public VerifierStatistics getStatistics(int connectedHostCount) {
-        List<Reason> reasons = List.of(Reason.values()).subList(Reason.NONE.ordinal() + 1, Reason.values().length);
-        return new VerifierStatistics(
-                sumByLabel(List.of(Verdict.values()), counters -> counters.verdictCounts),
-                sumByLabel(reasons, counters -> counters.reasonCounts),
-                sumCounter(counters -> counters.sentQuestionCount),
-                sumCounter(counters -> counters.verifiedAnswerCount),
-                sumByLabel(QUESTION_FAILURES, counters -> counters.failedQuestionCounts),
-                sumCounter(counters -> counters.watchedRouteCount),
-                sumCounter(counters -> counters.pushedChangeCount),
-                answerMemory.getUsedBytes(),
-                routeMemory.getUsedBytes(),
-                connectedHostCount,
-                sumByLabel(List.of(Verdict.values()), counters -> counters.lookupCounts),
-                sumCounter(counters -> counters.provenLeakCount),
-                sumCounter(counters -> counters.leakingRouteCount));
-    }
-
-    /** Returns the watched routes of a verifier of this group. */
-    public static WatchedTable getWatchedTable(Verifier verifier) {
-        return ((NetworkVerifier) verifier).leaks;
-    }
-
-    /** Replaces the public records that stand in for non-members. */
+    /** Replaces the public records that stand in for non-members. Watched routes follow within about a second. */
     public void setAspaRecords(AspaRecords records) {
         aspaRecords = records;
     }
 
-    public AspaRecords getAspaRecords() {
-        return aspaRecords;
+    public VerifierStatistics getStatistics() {
+        List<Verdict> verdicts = List.of(Verdict.values());
+        List<Reason> reasons = List.of(Reason.values()).subList(Reason.NONE.ordinal() + 1, Reason.values().length);
+        return new VerifierStatistics(
+                sumByLabel(verdicts, loop -> loop.counters.verdictCounts),
+                sumByLabel(reasons, loop -> loop.counters.reasonCounts),
+                sumCounter(loop -> loop.scheduler.getCounters().sentQuestionCount),
+                sumCounter(loop -> loop.scheduler.getCounters().verifiedAnswerCount),
+                sumByLabel(QUESTION_FAILURES, loop -> loop.scheduler.getCounters().failedQuestionCounts),
+                sumCounter(loop -> loop.watcher.getWatchedRouteCount()),
+                sumCounter(loop -> loop.counters.pushedChangeCount),
+                answerMemory.getUsedBytes(),
+                routeMemory.getUsedBytes(),
+                0,
+                sumByLabel(verdicts, loop -> loop.counters.lookupCounts),
+                sumCounter(loop -> loop.counters.provenLeakCount),
+                sumCounter(loop -> loop.counters.leakingRouteCount));
     }
 
-    private synchronized VerifierShard takeNextShard() {
-        return shards.get(assignedCount++ % shards.size());
+    /** Returns all event loops, starting at the next home loop. */
+    List<EventLoop> rotateEventLoops() {
+        List<EventLoop> rotated = new ArrayList<>(eventLoops);
+        Collections.rotate(rotated, -assignedCount.getAndIncrement());
+        return List.copyOf(rotated);
+    }
+
+    VerifierLoop getLoop(EventLoop eventLoop) {
+        int index = eventLoops.indexOf(eventLoop);
+        if (index < 0) {
+            throw new IllegalArgumentException("eventLoop is not one of the verifier's event loops");
+        }
+        return loops.get(index);
     }
 
     private static MemoryLimit createLimit(double heapShare) {
         return new MemoryLimit((long) (Runtime.getRuntime().maxMemory() * heapShare));
     }
 
-    private long sumCounter(ToLongFunction<VerifierCounters> counter) {
-        return shards.stream().map(shard -> shard.counters).mapToLong(counter).sum();
+    private long sumCounter(ToLongFunction<VerifierLoop> counter) {
+        return loops.stream().mapToLong(counter).sum();
     }
 
-    private Map<String, Long> sumByLabel(List<? extends Enum<?>> labels, Function<VerifierCounters, long[]> counts) {
+    private Map<String, Long> sumByLabel(List<? extends Enum<?>> labels, Function<VerifierLoop, long[]> counts) {
         Map<String, Long> sums = new LinkedHashMap<>();
-        labels.forEach(label ->
-                sums.put(Labels.format(label), sumCounter(counters -> counts.apply(counters)[label.ordinal()])));
+        labels.forEach(label -> sums.put(Labels.format(label), sumCounter(loop -> counts.apply(loop)[label.ordinal()])));
         return sums;
     }
 }

@@ -1,15 +1,16 @@
 package org.hopproof.node.verifier;
 
 import org.hopproof.core.path.Update;
+import org.hopproof.node.verifier.evaluation.RequestScheduler;
 
 /**
- * One client's requests and watched routes. Every method must be called on {@link Verifier#getEventLoop}. The
+ * One client's requests and watched routes. Every method must be called on its event loop. The
  * update is not retained. Each request gets exactly one {@link VerdictListener#onVerdict} by the deadline: during
  * the call when the answers are cached, otherwise later and in any order.
  */
 public interface VerifierSession {
-    /** Leaves 15 ms of the 200 ms for the way from the router and back. */
-    int TIME_LIMIT_MILLIS = 185;
+    /** The time from the arrival of an update to its result. */
+    int TIME_LIMIT_MILLIS = RequestScheduler.TIME_LIMIT_MILLIS;
 
     /** Verifies one path. With {@code withEvidence} the cache is bypassed and the result carries its proofs. */
     void verify(long requestId, Update update, boolean withEvidence);

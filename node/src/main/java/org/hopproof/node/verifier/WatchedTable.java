@@ -8,12 +8,6 @@ import org.hopproof.core.verdict.Result;
 
 /** The watched routes of all of one network's sessions. Thread-safe. */
 public interface WatchedTable {
-    /** The cursor of the first page. */
-    long FIRST_CURSOR = 0;
-
-    /** The next cursor of the last page. */
-    long NO_CURSOR = -1;
-
     /**
      * A watched route with a proven leak. The receiver may keep {@code route} and {@code result}, and must not modify them.
      *
@@ -21,8 +15,6 @@ public interface WatchedTable {
      * @param route the prefix, the role and the path without prepends
      */
     record Leak(long sessionId, String clientName, long routeId, Update route, Result result) {}
-
-    record LeakPage(List<Leak> leaks, long nextCursor) {}
 
     /** The number of watched routes whose path starts with {@code neighbor} and that state {@code role}. */
     record NeighborCount(int neighbor, Role role, long routeCount) {}
@@ -39,9 +31,6 @@ public interface WatchedTable {
     void addListener(Listener listener);
 
     void removeListener(Listener listener);
-
-    /** Lists at most {@code limit} leaks. A route that leaks throughout the paging is on exactly one page. */
-    CompletableFuture<LeakPage> listLeaks(long cursor, int limit);
 
     CompletableFuture<List<NeighborCount>> countRoutesByNeighbor();
 }

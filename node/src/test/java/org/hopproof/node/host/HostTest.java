@@ -24,6 +24,7 @@ import org.hopproof.node.transport.AnswerWriter;
 import org.hopproof.node.transport.Refusal;
 import org.hopproof.node.verifier.Questioning;
 import org.hopproof.node.verifier.Verifier;
+import org.hopproof.node.verifier.WatchedTable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -84,16 +85,43 @@ class HostTest {
     }
 
     @Test
-    void leakIsInvalidAndReachesTheLeakListeners() throws Exception {
-        List<Update> leaks = new CopyOnWriteArrayList<>();
-        federation.getNode(VERIFIER).getVerifier().addLeakListener((route, result) -> leaks.add(route.copy()));
+    void watchedLeakReachesTheListenersWithItsPrefix() throws Exception {
+        List<WatchedTable.Leak> leaks = new CopyOnWriteArrayList<>();
+        federation.getNode(VERIFIER).getWatchedTable().addListener(new WatchedTable.Listener() {
+            @Override
+            public void onLeakStart(WatchedTable.Leak leak) {
+                leaks.add(leak);
+            }
+
+            @Override
+            public void onLeakEnd(long sessionId, long routeId) {}
+        });
         Update update = Update.of(Role.PROVIDER, LEAKED_PATH);
         update.prefixLength = 24;
 
-        assertThat(router.verifyUpdate(update, false).reason).isEqualTo(Reason.ROUTE_LEAK);
-        waitUntil(() -> !leaks.isEmpty());
-        assertThat(leaks.get(0).path).containsExactly(LEAKED_PATH);
-        assertThat(leaks.get(0).prefixLength).isEqualTo(24);
+        router.runOnSession(session -> session.announce(1, update));
+
+        router.waitForReason(1, Reason.ROUTE_LEAK);
+        assertThat(leaks.get(0).route().path).startsWith(LEAKED_PATH);
+        assertThat(leaks.get(0).route().prefixLength).isEqualTo(24);
+    }
+
+    @Test
+    void neighborThatIsNotInThePolicyIsNotTakenForAnObservedPath() throws Exception {
+        Result result = router.verifyPath(Role.UNSPECIFIED, LEAKER, WEST, ORIGIN);
+
+        assertThat(result.reason).isEqualTo(Reason.NEIGHBOR_UNLISTED);
+        assertThat(result.leakProven).isFalse();
+        assertThat(result.asns).endsWith(VERIFIER);
+        assertThat(router.verifyPath(Role.CUSTOMER, LEAKER, WEST, ORIGIN).verdict).isEqualTo(Verdict.INVALID);
+    }
+
+    @Test
+    void pathThatStartsWithTheVerifierIsRefused() throws Exception {
+        Result result = router.verifyPath(Role.PEER, VERIFIER, EAST, LEAKER);
+
+        assertThat(result.reason).isEqualTo(Reason.MALFORMED_PATH);
+        assertThat(result.detail).contains("AS40");
     }
 
     @Test
@@ -122,12 +150,11 @@ class HostTest {
     }
 
     @Test
-    void subjectListedAfterTheCommitmentReadsAsNotProvider() throws Exception {
-        federation.log.listAsns(999);
-        federation.syncHosts();
+    void neighborWithoutALeafLeavesTheOwnHopUnproven() throws Exception {
+        Result result = router.verifyPath(Role.CUSTOMER, 999);
 
-        assertThat(router.verifyPath(Role.OBSERVER, 999, ORIGIN).getSenderAnswer(0))
-                .isEqualTo(Answer.NOT_PROVIDER);
+        assertThat(result.reason).isEqualTo(Reason.NO_COMMITMENT);
+        assertThat(result.getHopType(0)).isEqualTo(HopType.UNPROVEN);
     }
 
     @Test
@@ -214,8 +241,9 @@ class HostTest {
     @Test
     void routeRefusedAsOverloadedStaysWatchedAndGetsItsVerdict() throws Exception {
         router.runOnSession(session -> {
-            session.setTimeLimit(0);
+            session.beginBatch(System.nanoTime() - TimeUnit.SECONDS.toNanos(1));
             session.announce(1, Update.of(Role.PROVIDER, LEAKED_PATH));
+            session.endBatch();
             assertThat(router.routes.get(1L).reason).isEqualTo(Reason.OVERLOADED);
         });
 

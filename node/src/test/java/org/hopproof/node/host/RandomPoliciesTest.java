@@ -19,9 +19,8 @@ import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.core.verdict.VerdictRules;
 import org.hopproof.node.verifier.Questioning;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 
 /** Whatever a verifier chooses to ask, its watched routes must reach the verdict that complete answers give. */
 class RandomPoliciesTest {
@@ -33,15 +32,14 @@ class RandomPoliciesTest {
 
     private record Route(Role role, int[] path) {}
 
-    @ParameterizedTest
-    @EnumSource(names = {"CUSTOMER_FIRST", "BOTH_ENDS"})
-    void watchedRoutesConvergeThroughChurnAndPolicyChanges(Questioning questioning, @TempDir Path directory)
+    @Test
+    void watchedRoutesConvergeThroughChurnAndPolicyChanges(@TempDir Path directory)
             throws Exception {
         List<Policy> initial = IntStream.rangeClosed(1, NETWORK_COUNT)
                 .mapToObj(this::drawPolicy)
                 .toList();
         try (TestFederation federation = new TestFederation(
-                directory, questioning, List.of(initial.subList(0, 7), initial.subList(7, NETWORK_COUNT)))) {
+                directory, Questioning.ADAPTIVE, List.of(initial.subList(0, 7), initial.subList(7, NETWORK_COUNT)))) {
             TestRouter router = new TestRouter(federation, VERIFIER);
             Map<Long, Route> routes = new HashMap<>();
             Set<Reason> seenReasons = EnumSet.noneOf(Reason.class);
@@ -70,12 +68,11 @@ class RandomPoliciesTest {
             router.runOnSession(session -> session.withdraw(routeId));
             return;
         }
-        int[] path = new int[1 + random.nextInt(6)];
-        for (int i = 0; i < path.length; i++) {
-            do {
-                path[i] = 2 + random.nextInt(NETWORK_COUNT - 1);
-            } while (i > 0 && path[i] == path[i - 1]);
-        }
+        // No loop, because a looped path does not get every answer.
+        int[] path = random.ints(2, NETWORK_COUNT + 1)
+                .distinct()
+                .limit(1 + random.nextInt(6))
+                .toArray();
         Route route = new Route(Role.values()[random.nextInt(Role.values().length)], path);
         routes.put(routeId, route);
         router.announceRoute(routeId, route.role(), path);

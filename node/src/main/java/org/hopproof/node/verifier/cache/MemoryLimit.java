@@ -1,25 +1,25 @@
-package org.hopproof.node.verifier;
+package org.hopproof.node.verifier.cache;
 
 import java.util.concurrent.atomic.AtomicLong;
 
 /** A share of the heap that the verifiers of one host draw on. Thread-safe. */
-final class MemoryLimit {
+public final class MemoryLimit {
     private final long limitBytes;
     private final AtomicLong usedBytes = new AtomicLong();
 
-    MemoryLimit(long limitBytes) {
+    public MemoryLimit(long limitBytes) {
         this.limitBytes = limitBytes;
     }
 
-    boolean isExhausted() {
+    public boolean isExhausted() {
         return usedBytes.get() >= limitBytes;
     }
 
-    void addUsage(long changeBytes) {
+    public void addUsage(long changeBytes) {
         usedBytes.addAndGet(changeBytes);
     }
 
-    long getUsedBytes() {
+    public long getUsedBytes() {
         return usedBytes.get();
     }
 }

@@ -1,4 +1,4 @@
-package org.hopproof.node.verifier;
+package org.hopproof.node.verifier.fetch;
 
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
@@ -7,35 +7,38 @@ import org.hopproof.log.directory.Directory;
 import org.hopproof.net.Clock;
 
 /** One event loop's view of the log and the time, constant between calls to {@link #refresh}. Confined to that loop. */
-final class LogReader {
+public final class LogReader {
     private final Supplier<LogView> viewSupplier;
     private final Clock clock;
-    private final BiConsumer<LogView, LogView> changeListener;
+    private BiConsumer<LogView, LogView> changeListener = (previous, current) -> {};
     private LogView view;
     private Directory directory;
     private long wallMillis = Long.MIN_VALUE;
-    private int nowMillis;
+    private long nowMillis;
     private boolean isUsable;
 
-    /** {@code changeListener} gets the old and the new view whenever the directory differs. */
-    LogReader(Supplier<LogView> viewSupplier, Clock clock, BiConsumer<LogView, LogView> changeListener) {
+    public LogReader(Supplier<LogView> viewSupplier, Clock clock) {
         this.viewSupplier = viewSupplier;
         this.clock = clock;
-        this.changeListener = changeListener;
         view = viewSupplier.get();
         directory = view.directory();
     }
 
-    static int toMillis(long monotonicNanos) {
-        return (int) (monotonicNanos / 1_000_000);
+    public static long toMillis(long monotonicNanos) {
+        return Math.floorDiv(monotonicNanos, 1_000_000);
+    }
+
+    /** {@code listener} gets the old and the new view whenever the directory differs. */
+    public void setChangeListener(BiConsumer<LogView, LogView> listener) {
+        changeListener = listener;
     }
 
     /**
-     * Takes the newest view and applies the usability rule. It runs before every verdict, so it reads one clock
-     * only, and repeats the full check when that clock has changed.
+     * Takes the newest view and applies the usability rule. It must run between the arrival of an update and its
+     * verdict. It reads one clock only, and repeats the full check when that clock has changed.
      */
     @SuppressWarnings("ReferenceEquality")
-    void refresh() {
+    public void refresh() {
         LogView newest = viewSupplier.get();
         long newWallMillis = clock.getWallMillis();
         if (newest == view && newWallMillis == wallMillis) {
@@ -52,16 +55,29 @@ final class LogReader {
         }
     }
 
-    Directory getDirectory() {
+    /** Calls {@link #refresh} only if there is a newer view, and so usually reads no clock. */
+    @SuppressWarnings("ReferenceEquality")
+    public void refreshIfOutdated() {
+        if (viewSupplier.get() != view) {
+            refresh();
+        }
+    }
+
+    public Directory getDirectory() {
         return directory;
     }
 
-    boolean isUsable() {
+    public boolean isUsable() {
         return isUsable;
     }
 
-    /** Returns the monotonic time in milliseconds. It wraps, so only differences have a meaning. */
-    int getNowMillis() {
+    /** Returns the monotonic time of the last {@link #refresh}. */
+    public long getNowMillis() {
         return nowMillis;
+    }
+
+    /** Reads the monotonic clock. */
+    public long readNanos() {
+        return clock.getMonotonicNanos();
     }
 }

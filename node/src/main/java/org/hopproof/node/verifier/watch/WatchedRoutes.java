@@ -1,4 +1,4 @@
-package org.hopproof.node.verifier;
+package org.hopproof.node.verifier.watch;
 
 import java.util.Arrays;
 import org.hopproof.core.path.Update;
@@ -8,9 +8,6 @@ import org.hopproof.core.path.Update;
  * path form a doubly linked list, newest first. Not thread-safe.
  */
 final class WatchedRoutes {
-    /** The result code of a route that has not had its first result. */
-    static final int AWAITING = 0xFF;
-
     private static final int NO_ROUTE = WatchedPaths.NO_ROUTE;
     private static final int PAGE_SHIFT = 6;
     private static final int STRIDE = 5;
@@ -45,8 +42,11 @@ final class WatchedRoutes {
         return routesById.containsKey(routeId);
     }
 
-    /** Adds a route on {@code pathId} that awaits its first result, replacing any route with the same id. */
-    void putRoute(long routeId, int pathId, Update update) {
+    /**
+     * Adds a route on {@code pathId} that awaits its first result. Returns the result code of the route with the same
+     * id that it replaced, or {@link ResultCodes#AWAITING}.
+     */
+    int putRoute(long routeId, int pathId, Update update) {
         int route = allocateRoute();
         int next = paths.getFirstRoute(pathId);
         write(route, ROUTE_ID, routeId);
@@ -55,17 +55,18 @@ final class WatchedRoutes {
         write(
                 route,
                 STATE,
-                (long) pathId << 32 | (update.ipVersion & 0xFF) << 16 | (update.prefixLength & 0xFF) << 8 | AWAITING);
+                (long) pathId << 32 | (update.ipVersion & 0xFF) << 16 | (update.prefixLength & 0xFF) << 8 | ResultCodes.AWAITING);
         setLinks(route, next, NO_ROUTE);
         if (next != NO_ROUTE) {
             setLinks(next, getNext(next), route);
         }
         paths.setFirstRoute(pathId, route);
-        freeRoute(routesById.put(routeId, route));
+        return freeRoute(routesById.put(routeId, route));
     }
 
-    void removeRoute(long routeId) {
-        freeRoute(routesById.remove(routeId));
+    /** Returns the result code of the removed route, or {@link ResultCodes#AWAITING}. */
+    int removeRoute(long routeId) {
+        return freeRoute(routesById.remove(routeId));
     }
 
     /** Returns the next route on the same path, or {@link WatchedPaths#NO_ROUTE}. */
@@ -114,9 +115,9 @@ final class WatchedRoutes {
         return allocatedCount++;
     }
 
-    private void freeRoute(int route) {
+    private int freeRoute(int route) {
         if (route == NO_ROUTE) {
-            return;
+            return ResultCodes.AWAITING;
         }
         int pathId = (int) (read(route, STATE) >> 32);
         int next = getNext(route);
@@ -132,6 +133,7 @@ final class WatchedRoutes {
         setLinks(route, firstFreeRoute, NO_ROUTE);
         firstFreeRoute = route;
         paths.freeIfUnused(pathId);
+        return getResultCode(route);
     }
 
     private int getPrevious(int route) {

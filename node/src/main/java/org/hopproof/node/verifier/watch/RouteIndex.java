@@ -1,6 +1,6 @@
-package org.hopproof.node.verifier;
+package org.hopproof.node.verifier.watch;
 
-import static org.hopproof.node.verifier.WatchedPaths.NO_ROUTE;
+import static org.hopproof.node.verifier.watch.WatchedPaths.NO_ROUTE;
 
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;

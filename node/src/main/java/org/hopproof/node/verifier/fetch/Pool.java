@@ -1,4 +1,4 @@
-package org.hopproof.node.verifier;
+package org.hopproof.node.verifier.fetch;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -6,15 +6,15 @@ import java.util.List;
 import java.util.function.IntFunction;
 
 /** Reusable objects with dense ids, so that other structures refer to them by an int. Not thread-safe. */
-final class Pool<T> {
-    private static final int INITIAL_SIZE = 8_192;
+public final class Pool<T> {
+    private static final int INITIAL_SIZE = 2_048;
 
     private final IntFunction<T> factory;
     private final List<T> objects = new ArrayList<>();
     private final IntArrayList freeIds = new IntArrayList();
 
     /** Creates the first objects now. A reset that had to create them would pause for their collection too. */
-    Pool(IntFunction<T> factory) {
+    public Pool(IntFunction<T> factory) {
         this.factory = factory;
         for (int id = 0; id < INITIAL_SIZE; id++) {
             objects.add(factory.apply(id));
@@ -22,7 +22,7 @@ final class Pool<T> {
         }
     }
 
-    T acquire() {
+    public T acquire() {
         if (!freeIds.isEmpty()) {
             return objects.get(freeIds.popInt());
         }
@@ -31,15 +31,15 @@ final class Pool<T> {
         return created;
     }
 
-    T get(int id) {
+    public T get(int id) {
         return objects.get(id);
     }
 
-    void release(int id) {
+    public void release(int id) {
         freeIds.add(id);
     }
 
-    int getAcquiredCount() {
+    public int getAcquiredCount() {
         return objects.size() - freeIds.size();
     }
 }

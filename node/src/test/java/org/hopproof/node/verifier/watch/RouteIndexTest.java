@@ -1,4 +1,4 @@
-package org.hopproof.node.verifier;
+package org.hopproof.node.verifier.watch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

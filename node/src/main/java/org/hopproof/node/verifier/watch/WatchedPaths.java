@@ -1,8 +1,8 @@
-package org.hopproof.node.verifier;
+package org.hopproof.node.verifier.watch;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntHash;
-import it.unimi.dsi.fastutil.ints.IntOpenCustomHashSet;
+import it.unimi.dsi.fastutil.longs.LongHash;
+import it.unimi.dsi.fastutil.longs.LongOpenCustomHashSet;
 import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 import org.hopproof.core.path.NormalizedPath;
@@ -27,7 +27,7 @@ final class WatchedPaths {
     /** An end of the path's peering has a new epoch, and the refresh waits for its window. */
     static final int DEFERRED = 4;
 
-    /** The routes were told Valid or Invalid. */
+    /** The routes were told Valid, or that they leak. */
     static final int DECIDED = 8;
 
     /** A network on the path has a new epoch; the routes' verdict may stand until the expiry. */
@@ -41,34 +41,39 @@ final class WatchedPaths {
     /** The path was refused as overload, and none of its routes holds a decided verdict that could become stale. */
     static final int POSTPONED = 128;
 
+    /** The last result lacked an answer that another route's link tokens might get. */
+    static final int LACKS_TOKEN = 256;
+
     private static final int HASH = 0;
     private static final int FIRST_ROUTE = 1;
 
-    /** Flags (8 bits), the last result's code (8), the peering hop plus one (8). */
+    /** The peering hop plus one (8 bits), the last result's code (8), flags (16). */
     private static final int STATE = 2;
 
     private static final int EXPIRY = 3;
 
-    /** Length (8 bits), role (4), whether tokens follow (1). The ASNs and tokens come next. */
+    /** Token count (16 bits), role (8), length (8). The ASNs and tokens come next. */
     private static final int SHAPE = 4;
 
     private static final int ASNS = 5;
-    private static final int HAS_TOKENS = 1 << 12;
     private static final Role[] ROLES = Role.values();
 
     /** Secret, so that routes cannot be chosen to collide. */
     private static final long HASH_MULTIPLIER = ThreadLocalRandom.current().nextLong() | 1;
 
-    private final IntOpenCustomHashSet ids = new IntOpenCustomHashSet(4, 0.75f, new IntHash.Strategy() {
+    /** Each key is a record's hash (upper half) and its id, so that neither a probe nor growth reads other records. */
+    private final LongOpenCustomHashSet keys = new LongOpenCustomHashSet(4, 0.6f, new LongHash.Strategy() {
         @Override
-        public int hashCode(int id) {
-            return records[id + HASH];
+        public int hashCode(long key) {
+            return (int) (key >>> 32);
         }
 
         @Override
-        public boolean equals(int id, int otherId) {
-            if (id == 0 || otherId == 0 || records[id + HASH] != records[otherId + HASH]) {
-                return id == otherId;
+        public boolean equals(long key, long otherKey) {
+            int id = (int) key;
+            int otherId = (int) otherKey;
+            if ((key ^ otherKey) >>> 32 != 0 || id == 0 || otherId == 0) {
+                return key == otherKey;
             }
             boolean isEqual =
                     Arrays.equals(records, id + SHAPE, getNextId(id), records, otherId + SHAPE, getNextId(otherId));
@@ -88,13 +93,13 @@ final class WatchedPaths {
 
     /** Returns the id of {@code path}, adding it with no route if it is new. */
     int internPath(NormalizedPath path) {
-        int size = getSize(path.length, path.hasTokens);
+        int size = getSize(path.length, path.tokenCount);
         if (endId + size > records.length) {
             records = Arrays.copyOf(records, Math.max(endId + size, records.length + records.length / 2));
         }
         writeRecord(endId, path, size);
         int id = freeIds.isEmpty() ? 0 : freeIds.get(size);
-        if (id == 0 ? !ids.add(endId) : ids.contains(endId)) {
+        if (id == 0 ? !keys.add(getKey(endId)) : keys.contains(getKey(endId))) {
             return matchedId;
         }
         if (id == 0) {
@@ -103,14 +108,19 @@ final class WatchedPaths {
         }
         freeIds.put(size, records[id + FIRST_ROUTE]);
         System.arraycopy(records, endId, records, id, size);
-        ids.add(id);
+        keys.add(getKey(id));
         return id;
+    }
+
+    /** Returns whether {@link #internPath} would not grow the records. */
+    boolean hasCapacity(NormalizedPath path) {
+        return endId + getSize(path.length, path.tokenCount) <= records.length;
     }
 
     /** Frees the path if it has no route and no open request. */
     void freeIfUnused(int id) {
         if (getFirstRoute(id) == NO_ROUTE && !hasFlag(id, EVALUATING)) {
-            ids.remove(id);
+            keys.remove(getKey(id));
             records[id + STATE] = FREE;
             records[id + FIRST_ROUTE] = freeIds.put(getNextId(id) - id, id);
         }
@@ -123,16 +133,20 @@ final class WatchedPaths {
     }
 
     void loadPath(int id, NormalizedPath path) {
-        int shape = records[id + SHAPE];
-        path.resize(getLength(id));
-        path.role = ROLES[shape >> 8 & 15];
-        path.hasTokens = (shape & HAS_TOKENS) != 0;
+        path.resize(getLength(id), records[id + SHAPE] >> 16);
+        path.role = getRole(id);
         System.arraycopy(records, id + ASNS, path.asns, 0, path.length);
-        for (int i = 0, offset = id + ASNS + path.length;
-                path.hasTokens && i < 2 * path.getHopCount();
-                i++, offset += 2) {
+        for (int i = 0, offset = id + ASNS + path.length; i < path.tokenCount; i++, offset += 2) {
             path.tokens[i] = (long) records[offset] << 32 | Integer.toUnsignedLong(records[offset + 1]);
         }
+    }
+
+    Role getRole(int id) {
+        return ROLES[records[id + SHAPE] >> 8 & 0xFF];
+    }
+
+    int getNeighbor(int id) {
+        return getAsn(id, getLength(id) - 1);
     }
 
     /** Returns the id after the last record. Ids from {@link #FIRST_ID} to here are reached by {@link #getNextId}. */
@@ -141,7 +155,7 @@ final class WatchedPaths {
     }
 
     int getNextId(int id) {
-        return id + getSize(getLength(id), (records[id + SHAPE] & HAS_TOKENS) != 0);
+        return id + getSize(getLength(id), records[id + SHAPE] >> 16);
     }
 
     int getLength(int id) {
@@ -169,17 +183,17 @@ final class WatchedPaths {
     }
 
     int getResultCode(int id) {
-        return records[id + STATE] >> 8 & 0xFF;
+        return records[id + STATE] >> 16 & 0xFF;
     }
 
     /** Returns the hop on whose peering a Valid verdict rests, or -1. */
     int getPeeringHop(int id) {
-        return (records[id + STATE] >> 16) - 1;
+        return (records[id + STATE] >>> 24) - 1;
     }
 
     /** Records the result that all routes were told, and clears the flags. */
     void setResult(int id, int resultCode, int peeringHop) {
-        records[id + STATE] = (peeringHop + 1) << 16 | resultCode << 8;
+        records[id + STATE] = (peeringHop + 1) << 24 | resultCode << 16;
     }
 
     int getExpiryMillis(int id) {
@@ -196,17 +210,21 @@ final class WatchedPaths {
 
     /** Returns the memory of the records and, at its lowest load, of the hash set. */
     long getByteCount() {
-        return (long) Integer.BYTES * (records.length + 3L * ids.size());
+        return (long) Integer.BYTES * records.length + 27L * keys.size();
     }
 
-    private static int getSize(int length, boolean hasTokens) {
-        return ASNS + length + (hasTokens ? 4 * (length - 1) : 0);
+    private long getKey(int id) {
+        return (long) records[id + HASH] << 32 | id;
+    }
+
+    private static int getSize(int length, int tokenCount) {
+        return ASNS + length + 2 * tokenCount;
     }
 
     private void writeRecord(int id, NormalizedPath path, int size) {
         records[id + FIRST_ROUTE] = NO_ROUTE;
         records[id + STATE] = 0;
-        records[id + SHAPE] = (path.hasTokens ? HAS_TOKENS : 0) | path.role.ordinal() << 8 | path.length;
+        records[id + SHAPE] = path.tokenCount << 16 | path.role.ordinal() << 8 | path.length;
         System.arraycopy(path.asns, 0, records, id + ASNS, path.length);
         for (int i = 0, offset = id + ASNS + path.length; offset < id + size; i++, offset += 2) {
             records[offset] = (int) (path.tokens[i] >> 32);

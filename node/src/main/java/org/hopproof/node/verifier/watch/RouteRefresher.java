@@ -1,10 +1,11 @@
-package org.hopproof.node.verifier;
+package org.hopproof.node.verifier.watch;
 
-import static org.hopproof.node.verifier.WatchedPaths.DEFERRED;
-import static org.hopproof.node.verifier.WatchedPaths.EVALUATING;
-import static org.hopproof.node.verifier.WatchedPaths.FREE;
-import static org.hopproof.node.verifier.WatchedPaths.POSTPONED;
-import static org.hopproof.node.verifier.WatchedPaths.RETRY;
+import static org.hopproof.node.verifier.watch.WatchedPaths.DEFERRED;
+import static org.hopproof.node.verifier.watch.WatchedPaths.EVALUATING;
+import static org.hopproof.node.verifier.watch.WatchedPaths.FREE;
+import static org.hopproof.node.verifier.watch.WatchedPaths.LACKS_TOKEN;
+import static org.hopproof.node.verifier.watch.WatchedPaths.POSTPONED;
+import static org.hopproof.node.verifier.watch.WatchedPaths.RETRY;
 
 import it.unimi.dsi.fastutil.ints.IntCollection;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -13,11 +14,14 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntConsumer;
-import org.hopproof.core.policy.Policy;
+import org.hopproof.node.verifier.cache.AnswerCache;
+import org.hopproof.node.verifier.cache.LinkState;
+import org.hopproof.node.verifier.evaluation.OwnPolicy;
+import org.hopproof.node.verifier.fetch.LogReader;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when one session's watched paths are evaluated again. Confined to the verifier's event loop.
+ * Decides when one session's watched paths are evaluated again. Confined to the session's event loop.
  *
  * <p>A new epoch invalidates a network's answers at every verifier at once, so the refreshes are spread out. A path
  * that goes up or down through the network needs one of its few provider answers, and is refreshed at a random time
@@ -34,6 +38,7 @@ final class RouteRefresher {
     private static final int MAX_SHORT_WINDOW_MILLIS = 1_000;
     private static final int MAX_DEFERRED_WINDOW_MILLIS = 14_000;
     private static final int RETRY_INTERVAL_MILLIS = 1_000;
+    private static final int TOKEN_RETRY_INTERVAL_MILLIS = 3_000;
 
     /** The time that a refresh gets before the old verdict expires. */
     private static final int REFRESH_MARGIN_MILLIS = 2_000;
@@ -81,30 +86,34 @@ final class RouteRefresher {
     }
 
     private final WatchedPaths paths;
-    private final NetworkVerifier verifier;
-    private final VerifierShard shard;
+    private final OwnPolicy ownPolicy;
+    private final AnswerCache cache;
+    private final LogReader log;
     private final IntConsumer pathRefresher;
     private final Timer changeTimer = new Timer();
     private final Timer deferredTimer = new Timer();
     private final Timer retryTimer = new Timer();
     private final Timer postponedTimer = new Timer();
+    private final Timer tokenTimer = new Timer();
     private @Nullable Changes waitingChanges;
     private @Nullable Changes scannedChanges;
     private @Nullable LongSet deferredLinks;
-    private @Nullable Policy ownPolicy;
+    private OwnPolicy.@Nullable Snapshot lastSnapshot;
+    private int lastWriteCount;
     private boolean wasLogUsable;
     private int scannedFlags;
 
     /** The next path of the running scan, or 0. */
     private int cursor;
 
-    RouteRefresher(WatchedPaths paths, NetworkVerifier verifier, IntConsumer pathRefresher) {
+    RouteRefresher(WatchedPaths paths, OwnPolicy ownPolicy, AnswerCache cache, LogReader log, IntConsumer pathRefresher) {
         this.paths = paths;
-        this.verifier = verifier;
+        this.ownPolicy = ownPolicy;
+        this.cache = cache;
+        this.log = log;
         this.pathRefresher = pathRefresher;
-        shard = verifier.getShard();
-        ownPolicy = findOwnPolicy();
-        wasLogUsable = shard.log.isUsable();
+        lastSnapshot = ownPolicy.findSnapshot(log.getDirectory());
+        wasLogUsable = log.isUsable();
     }
 
     /** Notes new epochs. Verdicts that rest on the old ones may stand until {@code expiryMillis}. */
@@ -116,33 +125,43 @@ final class RouteRefresher {
         }
     }
 
+    /** Evaluates every path again at once. */
+    void refreshAllPaths() {
+        openChanges(getNowMillis() + REFRESH_MARGIN_MILLIS, 0).affectsAllPaths = true;
+    }
+
+    /** Retries the paths that lack a link token, once the cache has an answer that another route may have got. */
+    void scheduleTokenRetry() {
+        tokenTimer.setIfEarlier(getNowMillis() + TOKEN_RETRY_INTERVAL_MILLIS);
+    }
+
     void scheduleRetry() {
-        retryTimer.setIfEarlier(shard.log.getNowMillis() + RETRY_INTERVAL_MILLIS);
+        retryTimer.setIfEarlier(getNowMillis() + RETRY_INTERVAL_MILLIS);
     }
 
     /** Retries the postponed paths once none has been refused for a while, so that they do not prolong an overload. */
     void postponeRetry() {
-        postponedTimer.set(shard.log.getNowMillis() + RETRY_INTERVAL_MILLIS);
+        postponedTimer.set(getNowMillis() + RETRY_INTERVAL_MILLIS);
     }
 
     /** Returns the expiry for a verdict whose renewal failed before a scan reached its path. */
     int getExpiryMillis() {
         Changes oldest = scannedChanges != null ? scannedChanges : waitingChanges;
-        return oldest != null ? oldest.expiryMillis : shard.log.getNowMillis() + REFRESH_MARGIN_MILLIS;
+        return oldest != null ? oldest.expiryMillis : getNowMillis() + REFRESH_MARGIN_MILLIS;
     }
 
-    /** Starts a scan if one is due and none is running, and returns whether it started one. */
+    /** Starts a scan if one is due and none is running. */
     @SuppressWarnings("ReferenceEquality")
-    boolean startScanIfDue() {
-        int nowMillis = shard.log.getNowMillis();
-        Policy policy = findOwnPolicy();
-        if (policy != ownPolicy || (wasLogUsable && !shard.log.isUsable())) {
-            openChanges(nowMillis + REFRESH_MARGIN_MILLIS, 0).affectsAllPaths = true;
+    void startScanIfDue() {
+        int nowMillis = getNowMillis();
+        OwnPolicy.Snapshot snapshot = ownPolicy.findSnapshot(log.getDirectory());
+        if (snapshot != lastSnapshot || (wasLogUsable && !log.isUsable())) {
+            refreshAllPaths();
         }
-        ownPolicy = policy;
-        wasLogUsable = shard.log.isUsable();
+        lastSnapshot = snapshot;
+        wasLogUsable = log.isUsable();
         if (cursor != 0) {
-            return false;
+            return;
         }
         if (changeTimer.resetIfDue(nowMillis)) {
             scannedChanges = waitingChanges;
@@ -151,10 +170,14 @@ final class RouteRefresher {
         scannedFlags = (deferredTimer.resetIfDue(nowMillis) ? DEFERRED : 0)
                 | (wasLogUsable && retryTimer.resetIfDue(nowMillis) ? RETRY : 0)
                 | (wasLogUsable && postponedTimer.resetIfDue(nowMillis) ? POSTPONED : 0);
+        if (tokenTimer.isDue(nowMillis) && cache.getWriteCount() != lastWriteCount) {
+            tokenTimer.resetIfDue(nowMillis);
+            lastWriteCount = cache.getWriteCount();
+            scannedFlags |= LACKS_TOKEN;
+        }
         if (scannedChanges != null || scannedFlags != 0) {
             cursor = WatchedPaths.FIRST_ID;
         }
-        return cursor != 0;
     }
 
     boolean isScanning() {
@@ -203,7 +226,7 @@ final class RouteRefresher {
             if (deferredLinks == null) {
                 deferredLinks = new LongOpenHashSet();
             }
-            deferredLinks.add(LinkCache.getKey(paths.getAsn(pathId, peeringHop), paths.getAsn(pathId, peeringHop + 1)));
+            deferredLinks.add(LinkState.getKey(paths.getAsn(pathId, peeringHop), paths.getAsn(pathId, peeringHop + 1)));
         }
         return isDue;
     }
@@ -213,7 +236,7 @@ final class RouteRefresher {
             // A running window is kept, so that a network that changes every second is refreshed once per window.
             if (!deferredTimer.isSet) {
                 deferredTimer.setIfEarlier(
-                        shard.log.getNowMillis() + getDelayMillis(deferredLinks.size(), MAX_DEFERRED_WINDOW_MILLIS));
+                        getNowMillis() + getDelayMillis(deferredLinks.size(), MAX_DEFERRED_WINDOW_MILLIS));
             }
             deferredTimer.setIfEarlier(scannedChanges.expiryMillis - REFRESH_MARGIN_MILLIS);
         }
@@ -224,7 +247,7 @@ final class RouteRefresher {
 
     private Changes openChanges(int expiryMillis, int delayMillis) {
         if (waitingChanges == null || delayMillis == 0) {
-            changeTimer.setIfEarlier(shard.log.getNowMillis() + delayMillis);
+            changeTimer.setIfEarlier(getNowMillis() + delayMillis);
         }
         if (waitingChanges == null) {
             waitingChanges = new Changes(expiryMillis);
@@ -234,13 +257,12 @@ final class RouteRefresher {
 
     private int getDelayMillis(int questionCount, int maxWindowMillis) {
         long windowMillis =
-                1_000L * questionCount * shard.log.getDirectory().getMemberCount() / TARGET_QUESTIONS_PER_SECOND;
-        return shard.refreshesAtOnce
-                ? 0
-                : ThreadLocalRandom.current().nextInt(1 + (int) Math.min(windowMillis, maxWindowMillis));
+                1_000L * questionCount * log.getDirectory().getMemberCount() / TARGET_QUESTIONS_PER_SECOND;
+        return ThreadLocalRandom.current().nextInt(1 + (int) Math.min(windowMillis, maxWindowMillis));
     }
 
-    private @Nullable Policy findOwnPolicy() {
-        return verifier.findPolicy(shard.log.getDirectory());
+    /** Wraps, so only differences have a meaning. */
+    private int getNowMillis() {
+        return (int) log.getNowMillis();
     }
 }

@@ -1,0 +1,79 @@
+package org.hopproof.node.verifier.fetch;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import org.hopproof.core.commitment.PeerClaimOpener;
+import org.hopproof.node.verifier.cache.LinkState;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The questions in flight to the two ends of one link, for one network. It owns the link's cache entry and works on a
+ * copy of it. Pooled, and confined to one event loop.
+ */
+@SuppressWarnings("NullAway.Init")
+final class LinkQuery {
+    /** The state of the question to one end. */
+    static final class End {
+        /** The peer claim of a not_provider answer, kept until the other end has answered. */
+        final byte[] claim = new byte[PeerClaimOpener.CLAIM_LENGTH];
+
+        /** Handles of this event loop's requests that wait for this end. */
+        final LongArrayList waiters = new LongArrayList(2);
+
+        /** The candidates for the link token. */
+        final LongArrayList linkTokens = new LongArrayList(1);
+
+        /** The limit that counts the subject, after a question without a token. */
+        @Nullable
+        SubjectLimit reservation;
+
+        int sentTokenCount;
+
+        /** Whether a route allows this question; see {@link AnswerFetcher#isSubjectAllowed}. */
+        boolean isAllowed;
+
+        boolean isInFlight;
+        boolean requiresToken;
+        boolean wasSentWithoutToken;
+        boolean hasClaim;
+        int epoch;
+        int subjectEpoch;
+
+        void reset() {
+            linkTokens.clear();
+            isAllowed = false;
+            wasSentWithoutToken = false;
+            hasClaim = false;
+        }
+
+        boolean isReleased() {
+            return hasClaim && PeerClaimOpener.isReleased(claim);
+        }
+    }
+
+    final int id;
+    final LinkState link = new LinkState();
+    Querier querier;
+    boolean isLeakSuspected;
+    private final End end0 = new End();
+    private final End end1 = new End();
+
+    LinkQuery(int id) {
+        this.id = id;
+    }
+
+    End getEnd(int end) {
+        return end == 0 ? end0 : end1;
+    }
+
+    boolean isIdle() {
+        return !end0.isInFlight && !end1.isInFlight;
+    }
+
+    void reset(Querier newQuerier, LinkState source) {
+        querier = newQuerier;
+        link.copyFrom(source);
+        isLeakSuspected = false;
+        end0.reset();
+        end1.reset();
+    }
+}

@@ -1,0 +1,11 @@
+package org.hopproof.node.verifier.fetch;
+
+import org.hopproof.node.verifier.cache.AnswerCache;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * On whose behalf questions are sent, and where their answers go.
+ *
+ * @param evidence keeps the proofs; {@code cache} is then private to one request
+ */
+public record Querier(int asn, AnswerCache cache, SubjectLimit subjectLimit, @Nullable EvidenceCollector evidence) {}

@@ -1,0 +1,168 @@
+package org.hopproof.node.verifier;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.hopproof.node.verifier.SimulatedFederation.createTaggedPath;
+import static org.hopproof.node.verifier.fetch.SubjectLimit.MAX_SUBJECT_COUNT;
+
+import java.util.stream.IntStream;
+import org.hopproof.core.path.LinkTokens;
+import org.hopproof.core.path.Update;
+import org.hopproof.core.policy.Policy;
+import org.hopproof.core.verdict.Reason;
+import org.hopproof.core.verdict.Result;
+import org.hopproof.core.verdict.Verdict;
+import org.hopproof.node.verifier.SimulatedProver.Behavior;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LinkTokenTest extends SimulationTestBase {
+    @Test
+    void peeringWithoutATokenIsAskedAgainWhenARouteBringsOne() {
+        Result result = router.announceRoute(1, createPath(PEERING_PATH));
+        assertThat(result.reason).isEqualTo(Reason.PEERING_UNCONFIRMED);
+        assertThat(result.lacksLinkToken).isTrue();
+        int questionCount = federation.questions.size();
+        federation.advanceTime(10_000);
+        assertThat(federation.questions).hasSize(questionCount);
+
+        assertThat(router.announceRoute(2, createTaggedPath(PEERING_PATH)).verdict).isEqualTo(Verdict.VALID);
+
+        federation.advanceTime(5_000);
+        assertThat(router.results.get(1L).verdict).isEqualTo(Verdict.VALID);
+    }
+
+    @Test
+    void routeWithTokensIsDecidedRightAfterARefusalAndBesideOneInFlight() {
+        exhaustBudgets();
+        Result result = router.verifyUpdate(createPath(PEERING_PATH));
+        assertThat(result.reason).isEqualTo(Reason.BUDGET_EXCEEDED);
+        assertThat(result.lacksLinkToken).isTrue();
+        assertThat(router.verifyUpdate(createTaggedPath(PEERING_PATH)).verdict).isEqualTo(Verdict.VALID);
+
+        router.session.verify(7, createPath(LEAKED_PATH), false);
+        assertThat(router.verifyUpdate(createTaggedPath(LEAKED_PATH)).verdict).isEqualTo(Verdict.INVALID);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 1", "1, 0", "3, 3", "20, 20"})
+    void realTokenIsUsedAmongForgedOnes(int countBefore, int countAfter) {
+        exhaustBudgets();
+        Update update = createPath(PEERING_PATH);
+        attachForgedTokens(update, countBefore);
+        Update tagged = createTaggedPath(PEERING_PATH);
+        for (int i = 0; i < 3 * tagged.communityCount; i += 3) {
+            update.addCommunity(tagged.communities[i], tagged.communities[i + 1], tagged.communities[i + 2]);
+        }
+        attachForgedTokens(update, countAfter);
+
+        assertThat(router.verifyUpdate(update).verdict).isEqualTo(Verdict.VALID);
+    }
+
+    @Test
+    void forgedTokensAloneNeitherHideALeakNorAreSentTwice() {
+        Update leak = createPath(LEAKED_PATH);
+        attachForgedTokens(leak, 1);
+        assertThat(router.verifyUpdate(leak).verdict).isEqualTo(Verdict.INVALID);
+
+        Update peering = createPath(PEERING_PATH);
+        attachForgedTokens(peering, 1);
+        assertThat(router.verifyUpdate(peering).lacksLinkToken).isTrue();
+        router.verifyUpdate(peering);
+        assertThat(router.latencyMillis).isZero();
+    }
+
+    @Test
+    void typedPathUsesTheTokensOfRoutes() {
+        exhaustBudgets();
+        router.announceRoute(1, createTaggedPath(PEERING_PATH));
+        router.announceRoute(2, createTaggedPath(WEST, LEAKER));
+        router.announceRoute(3, createTaggedPath(EAST, LEAKER));
+        router.session.close();
+        federation.commitPolicy(new Policy(WEST, NONE, listAsns(EAST), NONE));
+        Router operator = new Router(verifier.createClient("operator"), 1);
+
+        assertThat(operator.verifyUpdate(createPath(PEERING_PATH)).verdict).isEqualTo(Verdict.VALID);
+        // No route needed an answer of WEST or EAST about LEAKER.
+        assertThat(operator.verifyUpdate(createPath(LEAKED_PATH)).verdict).isEqualTo(Verdict.INVALID);
+    }
+
+    @Test
+    void loopedRouteAsksANetworkAboutTwoSubjectsAlsoInItsRetries() {
+        federation.provers.get(WEST).behavior = Behavior.EXHAUSTED;
+        int[] path = IntStream.range(0, STRANGER_COUNT / 2)
+                .flatMap(i -> IntStream.of(FIRST_STRANGER + 2 * i, WEST, FIRST_STRANGER + 2 * i + 1))
+                .toArray();
+
+        router.announceRoute(1, createPath(path));
+        federation.advanceTime(3_000);
+        federation.provers.get(WEST).behavior = Behavior.ANSWERS;
+        federation.advanceTime(3_000);
+
+        assertThat(countSubjectsWithoutToken(WEST)).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void burstOfForgedRoutesSpendsOnlyItsClientsShare(boolean hasForgedTokens) {
+        VerifierClient client = verifier.createClient("forger");
+        Router[] partitions = {new Router(client, 0), new Router(client, 1)};
+        for (int i = 0; i < STRANGER_COUNT; i++) {
+            Update update = createPath(EAST, WEST, FIRST_STRANGER + i);
+            attachForgedTokens(update, hasForgedTokens ? 1 : 0);
+            partitions[i % 2].session.announce(i, update);
+        }
+        federation.advanceTime(10_000);
+
+        assertThat(countSubjectsWithoutToken(WEST)).isBetween(1L, (long) MAX_SUBJECT_COUNT);
+        assertThat(partitions[0].verifyUpdate(createTaggedPath(PEERING_PATH)).verdict).isEqualTo(Verdict.VALID);
+        // The provider answers of LEAKER corroborate the questions that prove its leak.
+        assertThat(partitions[0].verifyUpdate(createPath(LEAKED_PATH)).verdict).isEqualTo(Verdict.INVALID);
+        assertThat(router.verifyUpdate(createPath(EAST, NON_MEMBER, WEST)).leakProven).isTrue();
+    }
+
+    @Test
+    void unconfirmedPeeringsLeaveAReserveForTheLeakOfANonMember() {
+        for (int i = 0; i < STRANGER_COUNT; i++) {
+            router.announceRoute(i, createPath(WEST, FIRST_STRANGER + i));
+        }
+        assertThat(router.results.get(STRANGER_COUNT - 1L).reason).isEqualTo(Reason.BUDGET_EXCEEDED);
+
+        assertThat(router.verifyUpdate(createPath(EAST, NON_MEMBER, WEST)).leakProven).isTrue();
+    }
+
+    @Test
+    void burstOfHonestRoutesWithoutTokensIsNotLimited() {
+        for (int i = 0; i < STRANGER_COUNT; i++) {
+            federation.commitPolicy(new Policy(FIRST_STRANGER + i, listAsns(WEST), NONE, NONE));
+        }
+        // The first guess, that the sender is the customer, is wrong.
+        for (int i = 0; i < STRANGER_COUNT; i++) {
+            router.session.announce(i, createPath(FIRST_STRANGER + i, WEST));
+        }
+        federation.advanceTime(20);
+
+        assertThat(router.results.values()).hasSize(STRANGER_COUNT).allMatch(result -> result.verdict == Verdict.VALID);
+    }
+
+    private void exhaustBudgets() {
+        federation.provers.values().forEach(prover -> prover.behavior = Behavior.EXHAUSTED);
+    }
+
+    private long countSubjectsWithoutToken(int prover) {
+        return federation.questions.stream()
+                .filter(question -> question.prover == prover && !question.requiresToken)
+                .map(question -> question.subject)
+                .distinct()
+                .count();
+    }
+
+    private static void attachForgedTokens(Update update, int countPerEnd) {
+        for (int i = 0; i < countPerEnd * update.pathLength; i++) {
+            int network = update.path[i % update.pathLength];
+            LinkTokens.attachToken(update, network, LinkTokens.IMPORT_MARKER, 1 + update.communityCount);
+            LinkTokens.attachToken(update, network, LinkTokens.EXPORT_MARKER, 1 + update.communityCount);
+        }
+    }
+}
