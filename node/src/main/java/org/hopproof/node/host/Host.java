@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.hopproof.core.policy.AspaRecords;
 import org.hopproof.log.client.LogClient;
 import org.hopproof.log.client.LogMirror;
 import org.hopproof.log.directory.HostRecord;
@@ -72,7 +73,7 @@ public final class Host implements Closeable {
         hostTransport.getEndpoint().setHandler(provers);
         hostTransport.whenReplaced().thenRun(provers::markReplaced);
         verifiers = new VerifierGroup(
-                transport.getEventLoops(), hostTransport.getEndpoint(), mirror::getView, clock, settings.verifier());
+                transport.getEventLoops(), hostTransport.getEndpoint(), mirror::getView, clock);
         nodes = provers.getProvers().stream()
                 .map(prover -> new Node(prover, verifiers.createVerifier(prover.getAsn(), prover::findCommitted)))
                 .toList();
@@ -165,6 +166,11 @@ public final class Host implements Closeable {
     /** Returns the number of hosts, this one included, whose last question or probe was answered. */
     public int getConnectedHostCount() {
         return hostTransport.countReachableHosts();
+    }
+
+    /** Replaces the public ASPA records that stand in for non-members, and evaluates the affected routes again. */
+    public void setAspaRecords(AspaRecords records) {
+        verifiers.setAspaRecords(records);
     }
 
     public HostStatistics getStatistics() {

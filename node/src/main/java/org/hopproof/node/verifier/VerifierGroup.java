@@ -72,7 +72,7 @@ public final class VerifierGroup {
         aspaRecords = records;
     }
 
-    public VerifierStatistics getStatistics() {
+    public VerifierStatistics getStatistics(int connectedHostCount) {
         List<Verdict> verdicts = List.of(Verdict.values());
         List<Reason> reasons = List.of(Reason.values()).subList(Reason.NONE.ordinal() + 1, Reason.values().length);
         return new VerifierStatistics(
@@ -85,7 +85,7 @@ public final class VerifierGroup {
                 sumCounter(loop -> loop.counters.pushedChangeCount),
                 answerMemory.getUsedBytes(),
                 routeMemory.getUsedBytes(),
-                0,
+                connectedHostCount,
                 sumByLabel(verdicts, loop -> loop.counters.lookupCounts),
                 sumCounter(loop -> loop.counters.provenLeakCount),
                 sumCounter(loop -> loop.counters.leakingRouteCount));

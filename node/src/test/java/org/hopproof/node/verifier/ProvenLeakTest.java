@@ -164,7 +164,7 @@ class ProvenLeakTest extends SimulationTestBase {
 
         assertThat(counts).isCompletedWithValue(List.of(new WatchedTable.NeighborCount(STUB, Role.OBSERVER, 3)));
         assertThat(events).containsExactly("router +1", "router +2", "router +3", "-1", "-2", "-3");
-        assertThat(federation.group.getStatistics().provenLeaks()).isEqualTo(3);
-        assertThat(federation.group.getStatistics().leakingRoutes()).isZero();
+        assertThat(federation.group.getStatistics(0).provenLeaks()).isEqualTo(3);
+        assertThat(federation.group.getStatistics(0).leakingRoutes()).isZero();
     }
 }
