@@ -31,7 +31,7 @@ enum PlantedFault {
             "pendingRequest = change.request();",
             "if (change.request() != null) change.request().result().complete(change.row().epoch());"),
     SKIPPED_USABILITY_CHECK("log", "log/client/LogView", "getAgeMillis(clock) < USABLE_MILLIS", "isSynced()"),
-    MIXED_EPOCHS("node", "node/verifier/LinkCache", "answer != 0 && isCurrent(entry, end, directory)", "answer != 0"),
+    MIXED_EPOCHS("node", "node/verifier/cache/LinkEnd", "directory.getEpoch(index) ^ getEpoch(word)", "0"),
     BUDGET_RESET_ON_RESTART(
             "node",
             "node/budget/BudgetGroup",

@@ -72,8 +72,7 @@ public final class Host implements Closeable {
                         .map(signer -> new HostTransport.Signer(signer.asn(), signer.keys())));
         hostTransport.getEndpoint().setHandler(provers);
         hostTransport.whenReplaced().thenRun(provers::markReplaced);
-        verifiers = new VerifierGroup(
-                transport.getEventLoops(), hostTransport.getEndpoint(), mirror::getView, clock);
+        verifiers = new VerifierGroup(transport.getEventLoops(), hostTransport.getEndpoint(), mirror::getView, clock);
         nodes = provers.getProvers().stream()
                 .map(prover -> new Node(prover, verifiers.createVerifier(prover.getAsn(), prover::findCommitted)))
                 .toList();

@@ -3,8 +3,8 @@ package org.hopproof.node.host;
 import org.hopproof.node.budget.Budget;
 import org.hopproof.node.prover.Prover;
 import org.hopproof.node.store.Access;
-import org.hopproof.node.verifier.Verifier;
 import org.hopproof.node.verifier.NetworkVerifier;
+import org.hopproof.node.verifier.Verifier;
 import org.hopproof.node.verifier.WatchedTable;
 import org.jspecify.annotations.Nullable;
 

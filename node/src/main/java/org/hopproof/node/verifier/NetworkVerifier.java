@@ -112,15 +112,17 @@ public final class NetworkVerifier implements Verifier, WatchedTable {
         };
         return visitTables((table, watcher) -> new PolicyPreview(table, watcher, proposed, listener).start())
                 .thenApply(routeCounts -> new Preview(
-                        routeCounts.stream().mapToLong(Long::longValue).sum(), changeCount.get(), List.copyOf(changes)));
+                        routeCounts.stream().mapToLong(Long::longValue).sum(),
+                        changeCount.get(),
+                        List.copyOf(changes)));
     }
 
     @Override
     public CompletableFuture<List<NeighborCount>> countRoutesByNeighbor() {
         return visitTables((table, watcher) -> {
                     Map<NeighborRole, Long> counts = new HashMap<>();
-                    table.visitNeighbors(
-                            (neighbor, role, count) -> counts.merge(new NeighborRole(neighbor, role), count, Long::sum));
+                    table.visitNeighbors((neighbor, role, count) ->
+                            counts.merge(new NeighborRole(neighbor, role), count, Long::sum));
                     return CompletableFuture.completedFuture(counts);
                 })
                 .thenApply(tableCounts -> {
@@ -149,6 +151,7 @@ public final class NetworkVerifier implements Verifier, WatchedTable {
 
     private static <T> CompletableFuture<List<T>> joinAll(List<CompletableFuture<T>> futures) {
         return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
-                .thenApply(unused -> futures.stream().map(CompletableFuture::join).toList());
+                .thenApply(
+                        unused -> futures.stream().map(CompletableFuture::join).toList());
     }
 }

@@ -44,7 +44,10 @@ public final class VerifierGroup {
     private volatile AspaRecords aspaRecords = AspaRecords.EMPTY;
 
     public VerifierGroup(
-            List<EventLoop> eventLoops, QuestionSender.Factory senderFactory, Supplier<LogView> viewSupplier, Clock clock) {
+            List<EventLoop> eventLoops,
+            QuestionSender.Factory senderFactory,
+            Supplier<LogView> viewSupplier,
+            Clock clock) {
         this.eventLoops = List.copyOf(eventLoops);
         if (eventLoops.size() > RequestScheduler.MAX_LOOP_COUNT) {
             throw new IllegalArgumentException(
@@ -116,7 +119,8 @@ public final class VerifierGroup {
 
     private Map<String, Long> sumByLabel(List<? extends Enum<?>> labels, Function<VerifierLoop, long[]> counts) {
         Map<String, Long> sums = new LinkedHashMap<>();
-        labels.forEach(label -> sums.put(Labels.format(label), sumCounter(loop -> counts.apply(loop)[label.ordinal()])));
+        labels.forEach(
+                label -> sums.put(Labels.format(label), sumCounter(loop -> counts.apply(loop)[label.ordinal()])));
         return sums;
     }
 }

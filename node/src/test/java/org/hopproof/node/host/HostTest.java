@@ -113,7 +113,8 @@ class HostTest {
         assertThat(result.reason).isEqualTo(Reason.NEIGHBOR_UNLISTED);
         assertThat(result.leakProven).isFalse();
         assertThat(result.asns).endsWith(VERIFIER);
-        assertThat(router.verifyPath(Role.CUSTOMER, LEAKER, WEST, ORIGIN).verdict).isEqualTo(Verdict.INVALID);
+        assertThat(router.verifyPath(Role.CUSTOMER, LEAKER, WEST, ORIGIN).verdict)
+                .isEqualTo(Verdict.INVALID);
     }
 
     @Test

@@ -33,8 +33,7 @@ class RandomPoliciesTest {
     private record Route(Role role, int[] path) {}
 
     @Test
-    void watchedRoutesConvergeThroughChurnAndPolicyChanges(@TempDir Path directory)
-            throws Exception {
+    void watchedRoutesConvergeThroughChurnAndPolicyChanges(@TempDir Path directory) throws Exception {
         List<Policy> initial = IntStream.rangeClosed(1, NETWORK_COUNT)
                 .mapToObj(this::drawPolicy)
                 .toList();

@@ -103,6 +103,7 @@ class AdmissionTest {
             decidedCount += isInTime && result.verdict == Verdict.VALID ? 1 : 0;
         };
         return verifier.getEventLoops().stream()
-.map(eventLoop -> client.openSession(eventLoop, listener)).toList();
+                .map(eventLoop -> client.openSession(eventLoop, listener))
+                .toList();
     }
 }

@@ -27,7 +27,8 @@ class LinkTokenTest extends SimulationTestBase {
         federation.advanceTime(10_000);
         assertThat(federation.questions).hasSize(questionCount);
 
-        assertThat(router.announceRoute(2, createTaggedPath(PEERING_PATH)).verdict).isEqualTo(Verdict.VALID);
+        assertThat(router.announceRoute(2, createTaggedPath(PEERING_PATH)).verdict)
+                .isEqualTo(Verdict.VALID);
 
         federation.advanceTime(5_000);
         assertThat(router.results.get(1L).verdict).isEqualTo(Verdict.VALID);
@@ -116,10 +117,12 @@ class LinkTokenTest extends SimulationTestBase {
         federation.advanceTime(10_000);
 
         assertThat(countSubjectsWithoutToken(WEST)).isBetween(1L, (long) MAX_SUBJECT_COUNT);
-        assertThat(partitions[0].verifyUpdate(createTaggedPath(PEERING_PATH)).verdict).isEqualTo(Verdict.VALID);
+        assertThat(partitions[0].verifyUpdate(createTaggedPath(PEERING_PATH)).verdict)
+                .isEqualTo(Verdict.VALID);
         // The provider answers of LEAKER corroborate the questions that prove its leak.
         assertThat(partitions[0].verifyUpdate(createPath(LEAKED_PATH)).verdict).isEqualTo(Verdict.INVALID);
-        assertThat(router.verifyUpdate(createPath(EAST, NON_MEMBER, WEST)).leakProven).isTrue();
+        assertThat(router.verifyUpdate(createPath(EAST, NON_MEMBER, WEST)).leakProven)
+                .isTrue();
     }
 
     @Test
@@ -129,7 +132,8 @@ class LinkTokenTest extends SimulationTestBase {
         }
         assertThat(router.results.get(STRANGER_COUNT - 1L).reason).isEqualTo(Reason.BUDGET_EXCEEDED);
 
-        assertThat(router.verifyUpdate(createPath(EAST, NON_MEMBER, WEST)).leakProven).isTrue();
+        assertThat(router.verifyUpdate(createPath(EAST, NON_MEMBER, WEST)).leakProven)
+                .isTrue();
     }
 
     @Test

@@ -115,7 +115,8 @@ class ProvenLeakTest extends SimulationTestBase {
     @Test
     void publicRecordStandsInOnlyWhileItsNetworkIsNoMember() {
         // NON_MEMBER sends to LEAKER, which is not its provider, and LEAKER passes the route up.
-        assertThat(router.announceRoute(1, createPath(EAST, LEAKER, NON_MEMBER)).leakProven).isFalse();
+        assertThat(router.announceRoute(1, createPath(EAST, LEAKER, NON_MEMBER)).leakProven)
+                .isFalse();
 
         federation.group.setAspaRecords(AspaRecords.of(Map.of(NON_MEMBER, listAsns(WEST, EAST))));
         federation.advanceTime(500);

@@ -34,7 +34,8 @@ class SchedulingTest extends SimulationTestBase {
     void decisionTakesTheRoundsThatFitTheDeadline(int roundTripMillis, int maxRoundCount) {
         federation.provers.values().forEach(prover -> prover.roundTripMillis = roundTripMillis);
         for (int[] path : List.of(PEERING_PATH, LEAKED_PATH, listAsns(ORIGIN, WEST, EAST, LEAKER, WEST))) {
-            assertThat(router.verifyUpdate(createTaggedPath(path)).verdict.isDecided()).isTrue();
+            assertThat(router.verifyUpdate(createTaggedPath(path)).verdict.isDecided())
+                    .isTrue();
             assertThat(router.latencyMillis).isLessThanOrEqualTo((long) maxRoundCount * roundTripMillis);
         }
     }

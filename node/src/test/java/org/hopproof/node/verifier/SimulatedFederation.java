@@ -47,7 +47,8 @@ final class SimulatedFederation implements Clock {
     long serviceMicros;
 
     long nowMillis = 1_000;
-    private final List<EmbeddedChannel> channels = Stream.generate(EmbeddedChannel::new).limit(2).toList();
+    private final List<EmbeddedChannel> channels =
+            Stream.generate(EmbeddedChannel::new).limit(2).toList();
     private final PriorityQueue<Reply> replies =
             new PriorityQueue<>(Comparator.comparingLong(Reply::dueMillis).thenComparingLong(Reply::sequence));
     private long sequence;

@@ -47,7 +47,10 @@ final class SimulatedProver {
 
     /** Builds the next tree and returns its root. */
     byte[] buildTree(Policy policy, int epoch, Directory directory) {
-        byte[] seed = ByteBuffer.allocate(Leaves.SEED_LENGTH).putInt(policy.asn()).putInt(epoch).array();
+        byte[] seed = ByteBuffer.allocate(Leaves.SEED_LENGTH)
+                .putInt(policy.asn())
+                .putInt(epoch)
+                .array();
         tree = CommitmentTree.build(
                 new Leaves(
                         policy.asn(),
@@ -67,7 +70,9 @@ final class SimulatedProver {
         byte[] opening = openings.computeIfAbsent(index, unused -> tree.createOpening(index, directory::getAsn));
         byte[] peerKey = tree.findPeerKey(index);
         byte[] claim = Arrays.copyOf(
-                Sha256.hash(ByteBuffer.allocate(Long.BYTES).putLong((long) question.prover * question.subject).array()),
+                Sha256.hash(ByteBuffer.allocate(Long.BYTES)
+                        .putLong((long) question.prover * question.subject)
+                        .array()),
                 PeerClaims.CLAIM_LENGTH);
         if (peerKey != null) {
             System.arraycopy(peerKey, 0, claim, PeerClaims.SECRET_LENGTH, PeerClaims.KEY_LENGTH);
@@ -88,6 +93,10 @@ final class SimulatedProver {
     }
 
     private static int[] findIndices(int[] asns, Directory directory) {
-        return IntStream.of(asns).map(directory::findIndex).filter(index -> index >= 0).sorted().toArray();
+        return IntStream.of(asns)
+                .map(directory::findIndex)
+                .filter(index -> index >= 0)
+                .sorted()
+                .toArray();
     }
 }

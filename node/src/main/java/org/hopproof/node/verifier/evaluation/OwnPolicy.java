@@ -55,7 +55,11 @@ public final class OwnPolicy {
         Evidence createProof(int neighbor, Directory directory) {
             int index = directory.findIndex(neighbor);
             return new Evidence(
-                    getPolicy().asn(), getEpoch(), neighbor, committed.createOpening(index), committed.findPeerKey(index));
+                    getPolicy().asn(),
+                    getEpoch(),
+                    neighbor,
+                    committed.createOpening(index),
+                    committed.findPeerKey(index));
         }
 
         private int getLeafCode(int neighbor, Directory directory) {

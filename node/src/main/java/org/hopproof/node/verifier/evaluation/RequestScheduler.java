@@ -205,7 +205,8 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
                         ? isRefused(request.arrivalMillis)
                         : admission.isRefused(request.arrivalMillis, getDeadlineMillis(request), nowMillis));
         request.mayWait = !isRefused && nowMillis < getDeadlineMillis(request);
-        request.maySend = request.isAdmitted || request.source.waitingCount < GUARANTEED_REQUEST_COUNT || !isWindowFull();
+        request.maySend =
+                request.isAdmitted || request.source.waitingCount < GUARANTEED_REQUEST_COUNT || !isWindowFull();
         long sentCount = counters.sentQuestionCount;
         Reason missingCause;
         for (boolean needsRead = !wasRead; ; needsRead = true) {

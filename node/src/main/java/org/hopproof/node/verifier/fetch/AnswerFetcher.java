@@ -376,7 +376,8 @@ public final class AnswerFetcher implements AnswerListener {
         question.answerToken = link.getAnswerToken(end);
         question.requiresToken = tokenCount > 0;
         for (int index = 0; index < Question.LINK_TOKEN_COUNT; index++) {
-            question.linkTokens[index] = index < tokenCount ? asked.linkTokens.getLong(asked.sentTokenCount + index) : 0;
+            question.linkTokens[index] =
+                    index < tokenCount ? asked.linkTokens.getLong(asked.sentTokenCount + index) : 0;
         }
         // A subject that the prover has answered before is free.
         if (tokenCount == 0 && question.answerToken == 0 && asked.reservation == null && !isCorroborated(query)) {
@@ -406,7 +407,9 @@ public final class AnswerFetcher implements AnswerListener {
     private boolean isCorroborated(LinkQuery query) {
         for (int end = 0; end < 2; end++) {
             Answer answer = LinkEnd.getCurrentAnswer(query.link.getWord(end), log.getDirectory());
-            if (answer == Answer.PROVIDER || answer == Answer.PEER || query.getEnd(end).isReleased()) {
+            if (answer == Answer.PROVIDER
+                    || answer == Answer.PEER
+                    || query.getEnd(end).isReleased()) {
                 return true;
             }
         }
@@ -488,7 +491,10 @@ public final class AnswerFetcher implements AnswerListener {
         if (limit != null) {
             asked.reservation = null;
             limit.settleSubject(
-                    query.link.getAsn(end), query.link.getAsn(1 - end), isCorroborated(query), asked.wasSentWithoutToken);
+                    query.link.getAsn(end),
+                    query.link.getAsn(1 - end),
+                    isCorroborated(query),
+                    asked.wasSentWithoutToken);
         }
     }
 }

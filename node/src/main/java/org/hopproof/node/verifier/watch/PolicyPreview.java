@@ -63,7 +63,8 @@ public final class PolicyPreview extends RequestSource {
             cursor = paths.getNextId(pathId);
             int neighbor = paths.getNeighbor(pathId);
             if (!paths.hasFlag(pathId, WatchedPaths.FREE)
-                    && (current == null || current.getPolicy().getRelation(neighbor) != proposed.getRelation(neighbor))) {
+                    && (current == null
+                            || current.getPolicy().getRelation(neighbor) != proposed.getRelation(neighbor))) {
                 PathRequest request = watcher.scheduler.createRequest(this);
                 paths.loadPath(pathId, request.path);
                 request.requestId = pathId;

@@ -106,7 +106,8 @@ final class RouteRefresher {
     /** The next path of the running scan, or 0. */
     private int cursor;
 
-    RouteRefresher(WatchedPaths paths, OwnPolicy ownPolicy, AnswerCache cache, LogReader log, IntConsumer pathRefresher) {
+    RouteRefresher(
+            WatchedPaths paths, OwnPolicy ownPolicy, AnswerCache cache, LogReader log, IntConsumer pathRefresher) {
         this.paths = paths;
         this.ownPolicy = ownPolicy;
         this.cache = cache;
@@ -256,8 +257,7 @@ final class RouteRefresher {
     }
 
     private int getDelayMillis(int questionCount, int maxWindowMillis) {
-        long windowMillis =
-                1_000L * questionCount * log.getDirectory().getMemberCount() / TARGET_QUESTIONS_PER_SECOND;
+        long windowMillis = 1_000L * questionCount * log.getDirectory().getMemberCount() / TARGET_QUESTIONS_PER_SECOND;
         return ThreadLocalRandom.current().nextInt(1 + (int) Math.min(windowMillis, maxWindowMillis));
     }
 

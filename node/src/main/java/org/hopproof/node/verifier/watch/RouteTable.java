@@ -83,7 +83,8 @@ public final class RouteTable extends RequestSource {
         if (error != null || !hasCapacity(routeId, request.path)) {
             watcher.scheduler.releaseRequest(request);
             withdrawRoute(routeId);
-            listener.onRouteResult(routeId, error != null ? Result.refuse(Reason.MALFORMED_PATH, error) : TABLE_FULL, true);
+            listener.onRouteResult(
+                    routeId, error != null ? Result.refuse(Reason.MALFORMED_PATH, error) : TABLE_FULL, true);
             return;
         }
         int pathId = paths.internPath(request.path);

@@ -65,7 +65,9 @@ public final class WatchScheduler {
     /** Returns the tables of the network with {@code ownPolicy}. */
     @SuppressWarnings("ReferenceEquality")
     public List<RouteTable> findTables(OwnPolicy ownPolicy) {
-        return tables.stream().filter(table -> table.getOwnPolicy() == ownPolicy).toList();
+        return tables.stream()
+                .filter(table -> table.getOwnPolicy() == ownPolicy)
+                .toList();
     }
 
     void addTable(RouteTable table) {

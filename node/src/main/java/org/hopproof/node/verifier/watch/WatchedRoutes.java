@@ -55,7 +55,10 @@ final class WatchedRoutes {
         write(
                 route,
                 STATE,
-                (long) pathId << 32 | (update.ipVersion & 0xFF) << 16 | (update.prefixLength & 0xFF) << 8 | ResultCodes.AWAITING);
+                (long) pathId << 32
+                        | (update.ipVersion & 0xFF) << 16
+                        | (update.prefixLength & 0xFF) << 8
+                        | ResultCodes.AWAITING);
         setLinks(route, next, NO_ROUTE);
         if (next != NO_ROUTE) {
             setLinks(next, getNext(next), route);
