@@ -53,7 +53,7 @@ public final class AnswerCache {
                 words[2 * hop] = 0;
                 words[2 * hop + 1] = 0;
             } else {
-                int senderEnd = (int) ((long) asns[hop + 1] - asns[hop] >>> 63);
+                int senderEnd = (int) (((long) asns[hop + 1] - asns[hop]) >>> 63);
                 words[2 * hop] = (long) CacheSegment.WORDS.getOpaque(entries, entry + CacheSegment.ENDS + senderEnd);
                 words[2 * hop + 1] =
                         (long) CacheSegment.WORDS.getOpaque(entries, entry + CacheSegment.ENDS + 1 - senderEnd);
@@ -100,10 +100,10 @@ public final class AnswerCache {
 
     static int hashKey(long key) {
         long mixed = key * HASH_MULTIPLIER;
-        return (int) ((mixed ^ mixed >>> 32) * HASH_MULTIPLIER >>> 32);
+        return (int) (((mixed ^ mixed >>> 32) * HASH_MULTIPLIER) >>> 32);
     }
 
     private CacheSegment getSegment(int hash) {
-        return segments[hash >>> Integer.SIZE - SEGMENT_BITS];
+        return segments[hash >>> (Integer.SIZE - SEGMENT_BITS)];
     }
 }

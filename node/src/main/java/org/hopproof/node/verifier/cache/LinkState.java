@@ -105,11 +105,11 @@ public final class LinkState {
 
     /** Returns the hash of the link tokens in the last question that {@code end} answered or refused, or 0. */
     public int getTokenHash(int end) {
-        return (int) (tokenHashes >>> 32 * end);
+        return (int) (tokenHashes >>> (32 * end));
     }
 
     public void setTokenHash(int end, int hash) {
-        tokenHashes = (tokenHashes & 0xFFFF_FFFFL << 32 * (1 - end)) | Integer.toUnsignedLong(hash) << 32 * end;
+        tokenHashes = (tokenHashes & 0xFFFF_FFFFL << (32 * (1 - end))) | Integer.toUnsignedLong(hash) << (32 * end);
     }
 
     private long getToken(int end) {
