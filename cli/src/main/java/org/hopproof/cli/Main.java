@@ -48,7 +48,13 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
-        System.exit(createCommandLine().execute(arguments));
+        CommandLine commandLine = createCommandLine();
+        try {
+            NativeLibraryDirectory.checkUsable();
+        } catch (IOException e) {
+            System.exit(reportFailure(e, commandLine));
+        }
+        System.exit(commandLine.execute(arguments));
     }
 
     static CommandLine createCommandLine() {

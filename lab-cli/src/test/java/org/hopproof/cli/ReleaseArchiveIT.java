@@ -1,5 +1,6 @@
 package org.hopproof.cli;
 
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -81,5 +82,13 @@ class ReleaseArchiveIT {
         assertThat(runProgram(0, launcher, "--help")).contains("  node ").doesNotContain("  demo ");
         assertThat(runProgram(2, launcher, "verify", "--lab", "lab", "--as", "1", "2"))
                 .contains("not installed");
+    }
+
+    @Test
+    void aTemporaryDirectoryMountedNoexecIsNamed() throws Exception {
+        assumeTrue(new ProcessBuilder("unshare", "--mount", "true").start().waitFor() == 0, "needs a mount namespace");
+        String script = "mkdir scratch && mount -t tmpfs -o noexec tmpfs scratch"
+                + " && HOPPROOF_JAVA_OPTIONS=-Djava.io.tmpdir=scratch exec bin/hopproof node --config node.toml";
+        assertThat(runProgram(1, "unshare", "--mount", "sh", "-c", script)).contains("scratch is mounted noexec");
     }
 }

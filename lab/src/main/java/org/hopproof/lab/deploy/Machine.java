@@ -1,5 +1,8 @@
 package org.hopproof.lab.deploy;
 
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -21,6 +24,9 @@ import org.hopproof.net.Address;
  * @param site a host uses the relays of its own site
  */
 public record Machine(String id, Address firstAddress, List<ProcessKind> kinds, String site) {
+    private static final Logger LOG = LoggerFactory.getLogger(Machine.class);
+    private static final Pattern COLUMN_TITLES = Pattern.compile("(?i)\"?(?:(?:host|machine|server|node|ip|dns)[ _-]?)?"
+            + "(?:host|machine|server|node|ip|name|address|list|fqdn)(?:e?s)?:?(?:[\\s,;\"].*)?");
     private static final String SITE_PREFIX = "site=";
     private static final int DEFAULT_FIRST_PORT = 8471;
     private static final int PORT_COUNT = 5;
@@ -30,6 +36,10 @@ public record Machine(String id, Address firstAddress, List<ProcessKind> kinds, 
         List<Machine> machines = new ArrayList<>();
         Set<Address> usedAddresses = new HashSet<>();
         TextLines.parseFile(file, line -> {
+            if (machines.isEmpty() && COLUMN_TITLES.matcher(line).matches()) {
+                LOG.warn("{}: skipping the title '{}'; add a port if it is a machine", file, line);
+                return;
+            }
             Machine machine = parseLine(line);
             for (int offset = 0; offset < PORT_COUNT; offset++) {
                 if (!usedAddresses.add(machine.getAddress(offset))) {
@@ -49,12 +59,12 @@ public record Machine(String id, Address firstAddress, List<ProcessKind> kinds, 
     }
 
     private static Machine parseLine(String line) {
-        String[] fields = line.replaceFirst("\\s*#.*", "").split("[\\h,]+", 0);
+        String[] fields = TextLines.removeComment(line).replace("\"", "").split("[\\h,;]+", 0);
         if (fields.length == 0) {
             throw new BadInputException("'" + line + "' has no address");
         }
         String id = fields[0];
-        Address address = Address.parse(id.matches(".*:\\d+") ? id : id + ":" + DEFAULT_FIRST_PORT);
+        Address address = Address.parse(id.contains(":") && !id.endsWith("]") ? id : id + ":" + DEFAULT_FIRST_PORT);
         if (address.port() < 1 || address.port() + PORT_COUNT > 0x10000) {
             throw new BadInputException("'" + id + "' leaves no " + PORT_COUNT + " ports in the range 1 to 65535");
         }

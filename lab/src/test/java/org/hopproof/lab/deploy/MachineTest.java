@@ -1,5 +1,6 @@
 package org.hopproof.lab.deploy;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.hopproof.lab.cluster.ProcessKind.HOST;
@@ -62,5 +63,18 @@ class MachineTest {
 
     private List<Machine> readList(byte[] content) throws IOException {
         return Machine.readList(Files.write(directory.resolve("machines.txt"), content));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Hostname", "\"IP address\";\"Role\"", "Machines:", "host,roles"})
+    void skipsATitleRow(String title, @TempDir Path listDirectory) throws IOException {
+        Path file = Files.writeString(listDirectory.resolve("machines"), title + "\nhost1;log\n[2001:db8::1]\n");
+        assertThat(Machine.readList(file)).map(Machine::id).containsExactly("host1", "[2001:db8::1]");
+    }
+
+    @Test
+    void asksForBracketsAroundAnIpv6Address(@TempDir Path listDirectory) throws IOException {
+        Path file = Files.writeString(listDirectory.resolve("machines"), "2001:db8::a\n");
+        assertThatThrownBy(() -> Machine.readList(file)).hasMessageContainingAll("'2001:db8::a'", "in brackets");
     }
 }
