@@ -21,7 +21,10 @@ final class NativeLibraryDirectory {
                 throw new IOException("the temporary directory " + directory + " is missing or read-only" + REMEDY);
             }
             Path probe = Files.createTempFile(
-                    directory, "hopproof", null, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+                    directory,
+                    "hopproof",
+                    null,
+                    PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
             boolean isExecutable = Files.isExecutable(probe);
             Files.delete(probe);
             if (!isExecutable) {

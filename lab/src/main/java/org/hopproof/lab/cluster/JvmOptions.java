@@ -53,7 +53,8 @@ public final class JvmOptions {
         command.addAll(List.of(
                 "-Xmx" + heapBytes / MIB + "m",
                 "-XX:ActiveProcessorCount=" + coreCount,
-                "-Djava.io.tmpdir=" + Path.of(System.getProperty("java.io.tmpdir")).toAbsolutePath(),
+                "-Djava.io.tmpdir="
+                        + Path.of(System.getProperty("java.io.tmpdir")).toAbsolutePath(),
                 "--enable-native-access=ALL-UNNAMED"));
         if (kind == ProcessKind.HOST
                 && listedAsnCount >= MIN_PRETOUCH_ASN_COUNT

@@ -1,14 +1,12 @@
 package org.hopproof.lab.deploy;
 
-import java.util.regex.Pattern;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.Labels;
@@ -16,6 +14,8 @@ import org.hopproof.gateway.input.TextLines;
 import org.hopproof.lab.cluster.ProcessKind;
 import org.hopproof.lab.cluster.Provisioner.HostAddresses;
 import org.hopproof.net.Address;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One line of a machine list: {@code ADDRESS[:PORT] [host] [log] [relay] [site=NAME]}. The machine uses five consecutive ports.
