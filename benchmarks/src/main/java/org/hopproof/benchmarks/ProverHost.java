@@ -12,11 +12,10 @@ import org.hopproof.lab.topology.Topology;
 import org.hopproof.lab.topology.TopologyGenerator;
 import org.hopproof.log.client.InMemoryLog;
 import org.hopproof.log.client.LogMirror;
-import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.directory.NetworkKeys;
-import org.hopproof.net.Address;
 import org.hopproof.net.Clock;
 import org.hopproof.net.FileTrees;
+import org.hopproof.net.Fingerprint;
 import org.hopproof.net.Identity;
 import org.hopproof.node.budget.BudgetSettings;
 import org.hopproof.node.budget.BudgetState;
@@ -32,8 +31,7 @@ final class ProverHost implements AutoCloseable {
     private final Topology topology;
     private final Map<Integer, NetworkKeys> keysByAsn = new HashMap<>();
     private final Path dataDirectory = Files.createTempDirectory("hopproof-benchmark");
-    private final HostRecord record =
-            new HostRecord(new Address("127.0.0.1", 1), Identity.generate().getFingerprint());
+    private final Fingerprint fingerprint = Identity.generate().getFingerprint();
     private final LogMirror mirror;
 
     ProverHost(int networkCount) throws IOException {
@@ -59,7 +57,7 @@ final class ProverHost implements AutoCloseable {
 
     /** Returns when every network is committed. */
     ProverGroup startProvers() throws IOException {
-        ProverGroup group = ProverGroup.start(dataDirectory, record, BudgetSettings.DEFAULT, mirror, Clock.SYSTEM);
+        ProverGroup group = ProverGroup.start(dataDirectory, fingerprint, BudgetSettings.DEFAULT, mirror, Clock.SYSTEM);
         group.whenReady().join();
         if (!group.countByState().equals(Map.of(ProverStatus.State.READY, topology.getMemberCount()))) {
             throw new IllegalStateException("not all provers are ready: " + group.countByState());

@@ -28,7 +28,6 @@ import org.hopproof.log.directory.HostRecord;
 import org.hopproof.net.Address;
 import org.hopproof.net.Clock;
 import org.hopproof.net.Fingerprint;
-import org.hopproof.net.Identity;
 import org.hopproof.node.budget.BudgetReport;
 import org.hopproof.node.budget.BudgetSettings;
 import org.hopproof.node.prover.Prover;
@@ -119,11 +118,9 @@ class MemberCommandsTest {
 
     private Prover startNode(Path directory) throws IOException {
         NodeFiles files = NodeFiles.load(getConfig(directory));
-        HostRecord host = new HostRecord(
-                files.config().peerListen, Identity.load(files.getHostKeyFile()).getFingerprint());
         LogMirror mirror = LogMirror.start(log, FAST_CLOCK);
-        ProverGroup group =
-                ProverGroup.start(files.getDataDirectory(), host, BudgetSettings.DEFAULT, mirror, FAST_CLOCK);
+        ProverGroup group = ProverGroup.start(
+                files.getDataDirectory(), files.loadFingerprint(), BudgetSettings.DEFAULT, mirror, FAST_CLOCK);
         running.add(group);
         running.add(mirror::close);
         group.whenReady().orTimeout(60, TimeUnit.SECONDS).join();

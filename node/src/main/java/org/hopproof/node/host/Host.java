@@ -6,14 +6,11 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.hopproof.core.policy.AspaRecords;
 import org.hopproof.log.client.LogClient;
 import org.hopproof.log.client.LogMirror;
-import org.hopproof.log.directory.HostRecord;
-import org.hopproof.net.Address;
 import org.hopproof.net.Clock;
 import org.hopproof.net.Environment;
 import org.hopproof.net.Identity;
@@ -55,14 +52,8 @@ public final class Host implements Closeable {
         cleanUps.push(transport::close);
         mirror = LogMirror.start(logClient, clock);
         cleanUps.push(mirror::close);
-        Address address = Objects.requireNonNullElse(
-                settings.relays().ownAddress(), settings.relays().ownListen());
         provers = ProverGroup.start(
-                settings.dataDirectory(),
-                new HostRecord(address, identity.getFingerprint()),
-                settings.budget(),
-                mirror,
-                clock);
+                settings.dataDirectory(), identity.getFingerprint(), settings.budget(), mirror, clock);
         hostTransport = new HostTransport(
                 transport,
                 identity,

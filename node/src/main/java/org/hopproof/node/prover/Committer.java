@@ -19,7 +19,6 @@ import org.hopproof.log.client.LogMirror;
 import org.hopproof.log.client.LogView;
 import org.hopproof.log.directory.Command;
 import org.hopproof.log.directory.Directory;
-import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.directory.Outcome;
 import org.hopproof.net.Clock;
 import org.hopproof.net.Fingerprint;
@@ -54,16 +53,15 @@ final class Committer {
 
     private final NodeStore store;
     private final LogMirror mirror;
-    private final HostRecord host;
+    private final Fingerprint host;
     private final Clock clock;
     private Directory directory;
     private KeyDirectory keyDirectory;
     private long dataVersion = -1;
     private long nextScanNanos;
-    private boolean isAddressConfirmed;
     private volatile boolean isReplaced;
 
-    Committer(List<Prover> provers, NodeStore store, LogMirror mirror, HostRecord host, Clock clock) {
+    Committer(List<Prover> provers, NodeStore store, LogMirror mirror, Fingerprint host, Clock clock) {
         this.store = store;
         this.mirror = mirror;
         this.host = host;
@@ -162,7 +160,7 @@ final class Committer {
             List<NetworkState> changed = saveChanges(tasks, round);
             commands.addAll(signCommands(
                     changed.stream()
-                            .map(network -> new Task(network, network.reconcile(round, isAddressConfirmed)))
+                            .map(network -> new Task(network, network.reconcile(round)))
                             .toList(),
                     round));
             finishMoves(tasks);
@@ -186,13 +184,6 @@ final class Committer {
             active.addAll(networks.values());
         }
         directory = newest;
-        // The address is announced once per start, so another one after that is of a copy with this host's key.
-        int hostIndex = directory.findHostIndex(host.fingerprint());
-        boolean isOwnAddress = hostIndex >= 0 && Objects.equals(directory.findHostAddress(hostIndex), host.address());
-        if (isAddressConfirmed && !isOwnAddress) {
-            isReplaced = true;
-        }
-        isAddressConfirmed |= isOwnAddress;
         return new Round(directory, keyDirectory, host, view.syncSendMonotonicNanos(), nowNanos, clock.getWallMillis());
     }
 
@@ -213,7 +204,7 @@ final class Committer {
     private List<Task> reconcileNetworks(Round round) {
         List<Task> tasks = new ArrayList<>();
         active.removeIf(network -> {
-            Step step = network.reconcile(round, isAddressConfirmed);
+            Step step = network.reconcile(round);
             if (step != Step.NONE && step != Step.WAIT) {
                 tasks.add(new Task(network, step));
             }

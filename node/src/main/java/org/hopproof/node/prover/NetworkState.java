@@ -42,7 +42,6 @@ final class NetworkState {
         WAIT,
         /** Replaces all hosts with this one. */
         MOVE_NETWORK,
-        /** Binds this host, or announces its address. */
         ADD_HOST,
         REMOVE_STANDBY,
         TAKE_OVER,
@@ -139,11 +138,11 @@ final class NetworkState {
     }
 
     private static boolean isCommitter(LoggedNetwork logged, Round round) {
-        return round.getFingerprint().equals(logged.findCommitter());
+        return round.host().equals(logged.findCommitter());
     }
 
     /** Publishes what the prover may answer under the round's directory, and returns the next step. */
-    Step reconcile(Round round, boolean isAddressConfirmed) {
+    Step reconcile(Round round) {
         LoggedNetwork logged = LoggedNetwork.find(round.directory(), prover.getAsn());
         if (logged == null) {
             return stopAnswering(State.NOT_ADMITTED);
@@ -152,7 +151,7 @@ final class NetworkState {
         StoredNetwork network = prover.getNetwork();
         NetworkKeys keys = logged.findKeys(network);
         boolean isOutdated = logged.isOutdated(network);
-        boolean isHosted = logged.isHostedBy(round.getFingerprint());
+        boolean isHosted = logged.isHostedBy(round.host());
         prover.applyLog(logged.findCommitter(), isOutdated);
         if (isOutdated && (keys == null || findQueuedRequest(true) == null)) {
             return stopAnswering(describeOutdated(keys != null, isHosted || isMoveRequested));
@@ -168,9 +167,6 @@ final class NetworkState {
         } else {
             trees.publish(logged, round, keys);
         }
-        if (!isAddressConfirmed) {
-            return Step.ADD_HOST;
-        }
         return selectStep(logged, round, keys);
     }
 
@@ -185,7 +181,7 @@ final class NetworkState {
     }
 
     private Step selectBinding(LoggedNetwork logged, Round round) {
-        int position = prover.getNetwork().secrets().findHostPosition(round.getFingerprint());
+        int position = prover.getNetwork().secrets().findHostPosition(round.host());
         boolean hasCommitter = logged.findCommitter() != null;
         if (hasCommitter && position < 0 && !isMoveRequested) {
             return stopAnswering(State.MOVED);
@@ -242,7 +238,7 @@ final class NetworkState {
     /** Returns the committer's next step that no operator waits for. */
     private Step selectMaintenance(LoggedNetwork logged, Round round, NetworkKeys keys) {
         NetworkSecrets secrets = prover.getNetwork().secrets();
-        if (!secrets.hosts().isEmpty() && secrets.findHostPosition(round.getFingerprint()) < 0) {
+        if (!secrets.hosts().isEmpty() && secrets.findHostPosition(round.host()) < 0) {
             return Step.DROP_HOSTS;
         }
         if (logged.findRemovedStandby(secrets) != null) {
@@ -385,18 +381,12 @@ final class NetworkState {
         NetworkKeys keys = Objects.requireNonNull(logged.findKeys(network));
         int asn = network.asn();
         return switch (step) {
-            case MOVE_NETWORK -> Commands.bindHost(directory, asn, keys, round.host());
-            case ADD_HOST ->
-                Commands.addHost(
-                        directory,
-                        asn,
-                        keys,
-                        round.getFingerprint(),
-                        round.host().address());
+            case MOVE_NETWORK -> Commands.bindHost(directory, asn, keys, round.host(), null);
+            case ADD_HOST -> Commands.addHost(directory, asn, keys, round.host(), null);
             case REMOVE_STANDBY ->
                 Commands.removeStandby(
                         directory, asn, keys, Objects.requireNonNull(logged.findRemovedStandby(network.secrets())));
-            case TAKE_OVER -> Commands.takeOver(directory, asn, keys, round.getFingerprint());
+            case TAKE_OVER -> Commands.takeOver(directory, asn, keys, round.host());
             case ROTATE_KEYS ->
                 Commands.rotateKeys(
                         directory,

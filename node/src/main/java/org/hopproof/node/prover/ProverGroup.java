@@ -23,7 +23,6 @@ import org.hopproof.core.path.Asn;
 import org.hopproof.log.client.LogMirror;
 import org.hopproof.log.client.LogView;
 import org.hopproof.log.directory.Directory;
-import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.net.Clock;
 import org.hopproof.net.Fingerprint;
@@ -58,7 +57,7 @@ public final class ProverGroup implements QuestionHandler, Closeable {
     private record Delivery(Fingerprint sender, List<StoredNetwork> copies, CompletableFuture<Void> result) {}
 
     private final Path dataDirectory;
-    private final HostRecord host;
+    private final Fingerprint host;
     private final BudgetSettings budgetSettings;
     private final LogMirror mirror;
     private final Clock clock;
@@ -85,7 +84,7 @@ public final class ProverGroup implements QuestionHandler, Closeable {
     private ProverGroup(
             Path dataDirectory,
             NodeStore store,
-            HostRecord host,
+            Fingerprint host,
             BudgetSettings budgetSettings,
             LogMirror mirror,
             Clock clock)
@@ -96,7 +95,7 @@ public final class ProverGroup implements QuestionHandler, Closeable {
         this.budgetSettings = budgetSettings;
         this.mirror = mirror;
         this.clock = clock;
-        partnerTable = new PartnerTable(host.fingerprint());
+        partnerTable = new PartnerTable(host);
         provers = store.loadNetworks().stream()
                 .map(network -> new Prover(network, this::submitRequest, partnerTable, credentialVersion))
                 .toList();
@@ -110,7 +109,7 @@ public final class ProverGroup implements QuestionHandler, Closeable {
      * group rebuilds its trees, binds each unbound network to {@code host}, and commits the initial policies.
      */
     public static ProverGroup start(
-            Path dataDirectory, HostRecord host, BudgetSettings budgetSettings, LogMirror mirror, Clock clock)
+            Path dataDirectory, Fingerprint host, BudgetSettings budgetSettings, LogMirror mirror, Clock clock)
             throws IOException {
         NodeStore store = NodeStore.open(dataDirectory);
         try {
@@ -251,14 +250,14 @@ public final class ProverGroup implements QuestionHandler, Closeable {
                             index >= 0 && directory.getEpoch(index) > 0);
                 })
                 .toList();
-        int hostIndex = directory.findHostIndex(host.fingerprint());
+        int hostIndex = directory.findHostIndex(host);
         long loggedCheckpoint = hostIndex < 0 ? findMovedCheckpoint(directory) : directory.getLedgerSequence(hostIndex);
         hasLoggedLedger = loggedCheckpoint > 0;
         BudgetGroup group = BudgetGroup.open(
                 dataDirectory.resolve(LEDGER_DIRECTORY), clock, specs, loggedCheckpoint, this::updateBudgetState);
         budgets = group;
         provers.forEach(prover -> prover.setBudget(group.getBudget(prover.getAsn())));
-        group.startCheckpoints(mirror, host.fingerprint(), this::findSigner);
+        group.startCheckpoints(mirror, host, this::findSigner);
     }
 
     /** A host with a new key continues the ledger of the host that it replaces, so an old copy of that must not pass. */
@@ -280,7 +279,7 @@ public final class ProverGroup implements QuestionHandler, Closeable {
 
     /** Returns a network that {@code directory} binds to this host, whose keys may sign for the host. */
     public Optional<BudgetGroup.Signer> findSigner(Directory directory) {
-        int hostIndex = directory.findHostIndex(host.fingerprint());
+        int hostIndex = directory.findHostIndex(host);
         for (Prover prover : provers) {
             int index = directory.findIndex(prover.getAsn());
             if (index >= 0 && directory.isHostedBy(index, hostIndex)) {

@@ -68,7 +68,7 @@ final class RequestQueue {
             isInEffect = (active.tree() != null && active.tree().hasRoot(logged.getRoot()))
                     || (active.secrets() != null && logged.isLogged(active.secrets()));
             if (!isInEffect) {
-                if (!logged.hasPendingChange(network) || !round.getFingerprint().equals(logged.findCommitter())) {
+                if (!logged.hasPendingChange(network) || !round.host().equals(logged.findCommitter())) {
                     failActive("another host of the network took over during the change");
                 }
                 return false;

@@ -1,7 +1,6 @@
 package org.hopproof.node.prover;
 
 import org.hopproof.log.directory.Directory;
-import org.hopproof.log.directory.HostRecord;
 import org.hopproof.net.Fingerprint;
 
 /**
@@ -12,11 +11,7 @@ import org.hopproof.net.Fingerprint;
 record Round(
         Directory directory,
         KeyDirectory keyDirectory,
-        HostRecord host,
+        Fingerprint host,
         long syncNanos,
         long nowNanos,
-        long wallMillis) {
-    Fingerprint getFingerprint() {
-        return host.fingerprint();
-    }
-}
+        long wallMillis) {}

@@ -1,9 +1,11 @@
 package org.hopproof.node.replication;
 
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.hopproof.log.directory.Binary;
 import org.hopproof.log.wire.Method;
 import org.hopproof.log.wire.RpcClient;
@@ -12,6 +14,7 @@ import org.hopproof.node.budget.BudgetGroup;
 import org.hopproof.node.replication.Messages.Request;
 import org.hopproof.node.replication.Messages.Response;
 import org.hopproof.node.replication.Partner.Health;
+import org.hopproof.node.store.StoredNetwork;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,7 +58,7 @@ final class PartnerLink implements AutoCloseable {
     }
 
     /** Calls the partner if it lacks something or a heartbeat is due. Until a call succeeds, only heartbeats are sent. */
-    void callIfDue(long processId, long height, BudgetGroup budgets) {
+    void callIfDue(long processId, LongSupplier height, BudgetGroup budgets) {
         if (isCalling) {
             return;
         }
@@ -66,12 +69,16 @@ final class PartnerLink implements AutoCloseable {
         if (changes.isEmpty() && !sendsLedger && System.nanoTime() - nextHeartbeatNanos < 0) {
             return;
         }
+        List<StoredNetwork> networks =
+                changes.keySet().stream().map(local::getNetwork).toList();
+        // Read after the networks, so that it is at least the height at which they were made.
+        long currentHeight = height.getAsLong();
         Request request = new Request(
                 processId,
-                height,
+                currentHeight,
                 needsLedgers,
                 sendsLedger ? budgets.exportLedger(partner.sharedAsns::contains) : null,
-                changes.keySet().stream().map(local::getNetwork).toList());
+                networks);
         isCalling = true;
         client.call(Method.REPLICATE, Binary.encode(request::writeTo), Response::readFrom)
                 .thenComposeAsync(

@@ -136,8 +136,7 @@ public final class Replicator implements AutoCloseable {
                 }
                 return isRemoved;
             });
-            long height = mirror.getView().directory().getHeight();
-            partners.forEach(partner -> getLink(partner).callIfDue(processId, height, budgets));
+            partners.forEach(partner -> getLink(partner).callIfDue(processId, this::getHeight, budgets));
             updateRejoinFile(partners);
             updateListener();
             lastFailure = "";
@@ -147,6 +146,10 @@ public final class Replicator implements AutoCloseable {
                 LOGGER.warn("replication failed: {}; retrying", e.getMessage());
             }
         }
+    }
+
+    private long getHeight() {
+        return mirror.getView().directory().getHeight();
     }
 
     private PartnerLink getLink(Partner partner) {
@@ -254,7 +257,7 @@ public final class Replicator implements AutoCloseable {
     private CompletableFuture<byte[]> mergeRequest(Fingerprint client, Request request) {
         CompletableFuture<?> merged = CompletableFuture.completedFuture(null);
         if (!request.networks().isEmpty()) {
-            merged = mirror.getView().directory().getHeight() < request.height() ? mirror.syncNow() : merged;
+            merged = getHeight() < request.height() ? mirror.syncNow() : merged;
             merged = merged.thenCompose(unused -> local.mergeCopies(client, request.networks()));
         }
         return merged.thenComposeAsync(unused -> exchangeLedgers(client, request), thread)

@@ -14,7 +14,6 @@ import org.hopproof.core.path.Update;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.log.client.InMemoryLog;
 import org.hopproof.log.client.LogMirror;
-import org.hopproof.log.directory.HostRecord;
 import org.hopproof.net.Clock;
 import org.hopproof.net.Environment;
 import org.hopproof.net.Identity;
@@ -143,11 +142,7 @@ final class TestFederation implements AutoCloseable {
         LogMirror mirror = LogMirror.start(log, Clock.SYSTEM);
 
         ProverGroup provers = ProverGroup.start(
-                host.dataDirectory(),
-                new HostRecord(host.relays().ownListen(), host.identity().getFingerprint()),
-                host.budget(),
-                mirror,
-                Clock.SYSTEM);
+                host.dataDirectory(), host.identity().getFingerprint(), host.budget(), mirror, Clock.SYSTEM);
         HostTransport server = new HostTransport(
                 transport,
                 host.identity(),

@@ -28,9 +28,7 @@ import org.hopproof.log.client.LogMirror;
 import org.hopproof.log.directory.Command;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.Federation;
-import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.directory.Outcome;
-import org.hopproof.net.Address;
 import org.hopproof.net.Clock;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.node.budget.BudgetSettings;
@@ -154,7 +152,7 @@ final class ProverFixture implements AutoCloseable {
     /** One prover group with its own connection to the log. */
     final class TestHost implements LogClient {
         final Path dataDirectory;
-        HostRecord record;
+        Fingerprint fingerprint;
         volatile Function<List<Command>, CompletableFuture<List<Outcome>>> appender = log::append;
         volatile IOException syncFailure;
         Replicator.Settings replication;
@@ -163,13 +161,12 @@ final class ProverFixture implements AutoCloseable {
 
         TestHost(int number) {
             dataDirectory = rootDirectory.resolve("host" + number);
-            record =
-                    new HostRecord(new Address("127.0.0.1", 1000 + number), new Fingerprint("%064x".formatted(number)));
+            fingerprint = new Fingerprint("%064x".formatted(number));
         }
 
         void start() throws IOException {
             mirror = LogMirror.start(this, clock);
-            group = ProverGroup.start(dataDirectory, record, BudgetSettings.DEFAULT, mirror, clock);
+            group = ProverGroup.start(dataDirectory, fingerprint, BudgetSettings.DEFAULT, mirror, clock);
             if (replication != null) {
                 group.startReplication(replication);
             }

@@ -26,10 +26,8 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.log.directory.Commands;
-import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.log.wire.RpcException;
-import org.hopproof.net.Address;
 import org.hopproof.node.budget.Budget;
 import org.hopproof.node.budget.BudgetSettings;
 import org.hopproof.node.prover.ProverFixture.TestHost;
@@ -317,20 +315,6 @@ class RecoveryTest extends ProverTestBase {
     }
 
     @Test
-    void saysMovedOnceACopyWithItsKeyHasStartedAtAnotherAddress() throws IOException {
-        TestHost original = fixture.startHost(OLD_POLICY);
-        TestHost copy = fixture.createHost();
-        copy.record = new HostRecord(copy.record.address(), original.record.fingerprint());
-        copy.restartFrom(original.readStoreFile());
-        original.waitForState(1, State.MOVED);
-        assertThat(original.ask(1, 2).refusal()).isEqualTo(Refusal.UNAVAILABLE);
-
-        copy.stop();
-        original.restartFrom(original.readStoreFile());
-        assertProves(original, 1, OLD_POLICY);
-    }
-
-    @Test
     void answersWithoutATokenAfterReadmissionOnANewNode() throws IOException {
         fixture.startHost(OLD_POLICY).stop();
         fixture.log
@@ -403,14 +387,6 @@ class RecoveryTest extends ProverTestBase {
         host.syncFailure = null;
         host.waitForState(1, State.READY);
         assertProves(host, 1, OLD_POLICY);
-    }
-
-    @Test
-    void publishesItsNewAddressAfterARestart() throws IOException {
-        TestHost host = fixture.startHost(OLD_POLICY);
-        host.record = new HostRecord(new Address("127.0.0.1", 2000), host.record.fingerprint());
-        host.restartFrom(host.readStoreFile());
-        waitUntil(() -> fixture.log.getDirectory().getHost(0).equals(host.record));
     }
 
     @Test

@@ -65,7 +65,7 @@ class StandbyTest extends ProverTestBase {
 
     private void configureReplication(TestHost host) throws IOException {
         Identity identity = Identity.generate();
-        host.record = new HostRecord(host.record.address(), identity.getFingerprint());
+        host.fingerprint = identity.getFingerprint();
         try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             hostList.add(new HostRecord(new Address("127.0.0.1", socket.getLocalPort()), identity.getFingerprint()));
         }
@@ -275,11 +275,11 @@ class StandbyTest extends ProverTestBase {
 
     @Test
     void removedHostLeavesTheDirectoryAndStopsAnswering() throws IOException {
-        submitRequest(second, SecretsRequest.removeHost(first.record.fingerprint()));
+        submitRequest(second, SecretsRequest.removeHost(first.fingerprint));
         first.waitForState(1, State.MOVED);
         assertThat(first.ask(1, 2).refusal()).isEqualTo(Refusal.UNAVAILABLE);
         Directory directory = fixture.log.getDirectory();
-        assertThat(directory.getHostedCount(directory.findHostIndex(first.record.fingerprint())))
+        assertThat(directory.getHostedCount(directory.findHostIndex(first.fingerprint)))
                 .isZero();
         assertThat(second.getProver(1).getHosts()).isEmpty();
         waitUntilProves(second, withProviders(1, 2));
