@@ -8,7 +8,7 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>hopproof-http</artifactId>
-  <description>The HTTP API, its client and the page</description>
+  <description>The HTTP API, its client and the page, with the leak tracker and the ASPA source that they report on</description>
 
   <dependencies>
     <dependency>
@@ -45,12 +45,6 @@
     <dependency>
       <groupId>com.fasterxml.jackson.dataformat</groupId>
       <artifactId>jackson-dataformat-yaml</artifactId>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>org.seleniumhq.selenium</groupId>
-      <artifactId>selenium-chrome-driver</artifactId>
-      <version>4.53.0</version>
       <scope>test</scope>
     </dependency>
   </dependencies>

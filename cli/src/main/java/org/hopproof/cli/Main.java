@@ -8,7 +8,9 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import org.hopproof.cli.operator.BudgetCommand;
 import org.hopproof.cli.operator.EventsCommand;
+import org.hopproof.cli.operator.IncidentsCommand;
 import org.hopproof.cli.operator.PolicyCommand;
+import org.hopproof.cli.operator.RoutesCommand;
 import org.hopproof.cli.operator.StatusCommand;
 import org.hopproof.cli.operator.TokensCommand;
 import org.hopproof.core.BadInputException;
@@ -29,6 +31,8 @@ import picocli.CommandLine.ScopeType;
             BudgetCommand.class,
             TokensCommand.class,
             StatusCommand.class,
+            RoutesCommand.class,
+            IncidentsCommand.class,
             EventsCommand.class,
             org.hopproof.cli.member.InitCommand.class,
             org.hopproof.cli.member.BackupCommand.class,

@@ -22,7 +22,8 @@ final class ChangeOptions {
 
     @Option(
             names = "--dry-run",
-            description = "Shows the difference and the watched routes whose verdict would change.")
+            description = "Shows the difference, the watched routes whose verdict would change, and this network's"
+                    + " routes that others would see as leaks.")
     private boolean isDryRun;
 
     @Option(names = "--json", description = "Prints JSON.")
@@ -46,8 +47,12 @@ final class ChangeOptions {
         for (PolicyList list : PolicyList.values()) {
             output.println(formatList(report, list.getFieldName()));
         }
+        if (!report.path("replicated").asBoolean(true)) {
+            output.println("warning: a standby has not confirmed the change; it gets it when it is reachable again");
+        }
         if (isDryRun) {
             printRoutes(report, output);
+            printExposures(report, output);
         }
     }
 
@@ -75,6 +80,31 @@ final class ChangeOptions {
         }
         if (changedCount > routes.size()) {
             output.println("  and " + (changedCount - routes.size()) + " more");
+        }
+    }
+
+    private static void printExposures(JsonNode report, PrintWriter output) {
+        JsonNode groups = report.path("exposed_route_groups");
+        output.println(
+                groups.isEmpty()
+                        ? "no route that this network announces would be seen as a leak"
+                        : "other members would see these routes as leaks, while the omitted providers still carry them:");
+        for (JsonNode group : groups) {
+            String provider = "AS" + group.path("provider");
+            String routes = switch (group.path("kind").asText()) {
+                case "originated" ->
+                    "all that this network originates, when " + provider + " passes them to a peer or provider";
+                case "from_customer" ->
+                    group.path("route_count") + " of the customer AS"
+                            + group.path("as_path").path(2) + ", likewise";
+                default ->
+                    "up to " + group.path("route_count") + " that it passes from " + provider + " to its customers";
+            };
+            output.println(" " + joinValues(group.path("as_path"), " ") + ": " + routes);
+        }
+        long omittedCount = report.path("exposed_route_group_count").asLong() - groups.size();
+        if (omittedCount > 0) {
+            output.println("  and " + omittedCount + " more groups");
         }
     }
 

@@ -5,7 +5,6 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
 import org.hopproof.cli.TargetOptions;
 import org.hopproof.net.Json;
 import picocli.CommandLine.Command;
@@ -16,7 +15,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** The {@code events} command. */
-@Command(name = "events", description = "Prints the latest leaks that a node has found, and with --follow new ones.")
+@Command(name = "events", description = "Prints when watched routes began and ceased to leak.")
 public final class EventsCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec;
@@ -27,12 +26,12 @@ public final class EventsCommand implements Callable<Integer> {
     @Option(
             names = {"-n", "--recent"},
             paramLabel = "COUNT",
-            description = "The number of earlier leaks to print (default: ${DEFAULT-VALUE}).")
+            description = "The number of earlier events to print (default: ${DEFAULT-VALUE}).")
     private int recentCount = 100;
 
     @Option(
             names = {"-f", "--follow"},
-            description = "Keeps printing leaks until interrupted.")
+            description = "Keeps printing events until interrupted.")
     private boolean isFollowing;
 
     @Option(names = "--json", description = "Prints JSON Lines.")
@@ -55,16 +54,9 @@ public final class EventsCommand implements Callable<Integer> {
 
     private static String formatEvent(JsonNode event) {
         if (event.has("missed_count")) {
-            return event.path("missed_count") + " leaks were missed because this client read too slowly";
+            return event.path("missed_count") + " events were missed because this client read too slowly";
         }
-        return "%s  %s  %s  %s"
-                .formatted(
-                        event.path("time").asText(),
-                        event.path("prefix").asText("-"),
-                        event.path("as_path")
-                                .valueStream()
-                                .map(JsonNode::toString)
-                                .collect(Collectors.joining(" ")),
-                        event.path("explanation").asText());
+        return "%s  %-8s  %s"
+                .formatted(event.path("time").asText(), event.path("type").asText(), RoutesCommand.formatRoute(event));
     }
 }

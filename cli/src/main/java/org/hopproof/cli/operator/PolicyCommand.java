@@ -42,6 +42,22 @@ public final class PolicyCommand {
     }
 
     @Command(
+            name = "suggest",
+            description =
+                    "Prints the policy that the routers' routes and stated roles imply, as a file for 'policy set'.")
+    void suggestPolicy(
+            @Mixin TargetOptions target, @Option(names = "--json", description = "Prints JSON.") boolean isJson)
+            throws IOException {
+        JsonNode suggestion = target.createClient().get("policy/suggestion", JsonNode.class);
+        spec.commandLine()
+                .getOut()
+                .println(
+                        isJson
+                                ? suggestion.toString()
+                                : SuggestionText.format(suggestion).strip());
+    }
+
+    @Command(
             name = "set",
             description = "Replaces the lists that a file or the options give. An omitted list stays as it is.")
     void setPolicy(@Mixin ChangeOptions options, @Mixin ListOptions lists, @Mixin FileArgument argument)

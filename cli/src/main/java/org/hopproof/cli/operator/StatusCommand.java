@@ -1,5 +1,7 @@
 package org.hopproof.cli.operator;
 
+import org.hopproof.node.transport.TransportStatus;
+import org.hopproof.node.prover.NetworkHost;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -59,7 +61,7 @@ public final class StatusCommand implements Callable<Integer> {
                 output.println("credential: " + profile.credential());
             }
         }
-        return host.ready() ? ExitCode.OK : ExitCode.SOFTWARE;
+        return host.ready() && network.operatorAction() == null ? ExitCode.OK : ExitCode.SOFTWARE;
     }
 
     private HostStatus waitUntilReady(ApiClient client) throws IOException, InterruptedException {
@@ -86,17 +88,35 @@ public final class StatusCommand implements Callable<Integer> {
         output.println(
                 "AS" + network.asn() + ": " + (host.ready() ? "ready" : "not ready") + ", epoch " + network.epoch());
         host.problems().forEach(problem -> output.println("problem:    " + problem));
+        if (host.ready() && network.operatorAction() != null) {
+            output.println("problem:    " + network.operatorAction());
+        }
+        host.warnings().forEach(warning -> output.println("warning:    " + warning));
         output.println("log:        height %d, %d members, %d listed ASNs, %s"
                 .formatted(
                         log.height(),
                         log.memberCount(),
                         log.listedAsnCount(),
                         log.syncAgeMs() == null ? "never synced" : "synced " + log.syncAgeMs() + " ms ago"));
-        output.println("network:    " + network.receivedQuestions() + " questions received, " + network.leakCount()
-                + " leaks found");
+        output.println("network:    " + network.receivedQuestions() + " questions received");
+        output.println(
+                "leaks:      " + network.leakCount() + " routes in " + network.openIncidentCount() + " incidents");
+        output.println("ASPA:       " + host.aspa().state().getLabel() + ", "
+                + host.aspa().recordCount() + " records in use");
         output.println("host:       %d networks, %d of %d hosts connected, %d watched routes"
                 .formatted(host.networkCount(), verifier.connectedHosts(), log.hostCount(), verifier.watchedRoutes()));
+        for (NetworkHost replica : network.hosts()) {
+            output.println("%-12s%s%s, %s".formatted(
+                    replica.isCommitter() ? "committer:" : "standby:",
+                    replica.address(),
+                    replica.isLocal() ? " (this host)" : "",
+                    !replica.isReachable() ? "unreachable" : replica.isCurrent() ? "current" : "behind"));
+        }
+        for (TransportStatus.RelayStatus relay : host.transport().relays()) {
+            output.println("relay:      " + relay.address() + ", " + (relay.isConnected() ? relay.roundTripMillis() + " ms" : "down"));
+        }
         output.println("verdicts:   " + formatCounts(verifier.verdicts()));
+        output.println("lookups:    " + formatCounts(verifier.lookups()));
         output.println("reasons:    " + formatCounts(verifier.reasons()));
         output.println("budgets:    " + formatCounts(host.budgetStates()));
     }

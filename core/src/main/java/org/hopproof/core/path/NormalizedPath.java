@@ -85,7 +85,7 @@ public final class NormalizedPath {
         for (int i = update.pathLength - 1; i >= 0; i--) {
             int asn = update.path[i];
             if (asn == 0) {
-                return "as_path holds AS0 at index " + i;
+                return "the AS path holds AS0, which is reserved, at position " + (i + 1);
             }
             if (asn != previous) {
                 if (count == MAX_LENGTH) {

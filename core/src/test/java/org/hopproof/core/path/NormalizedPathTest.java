@@ -28,7 +28,7 @@ class NormalizedPathTest {
 
         assertThat(path.loadUpdate(withSet)).contains("AS_SET");
         assertThat(path.loadUpdate(Update.of(Role.PEER))).contains("empty");
-        assertThat(path.loadUpdate(Update.of(Role.PEER, 2, 0, 1))).contains("AS0 at index 1");
+        assertThat(path.loadUpdate(Update.of(Role.PEER, 2, 0, 1))).contains("AS0, which is reserved, at position 2");
         assertThat(path.loadUpdate(
                         Update.of(Role.PEER, IntStream.rangeClosed(1, 256).toArray())))
                 .contains("255");

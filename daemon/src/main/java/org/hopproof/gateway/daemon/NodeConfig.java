@@ -7,10 +7,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.hopproof.core.BadInputException;
+import org.hopproof.gateway.aspa.AspaSettings;
 import org.hopproof.gateway.bgp.BgpSettings;
 import org.hopproof.gateway.bmp.BmpSettings;
 import org.hopproof.gateway.http.HttpSettings;
 import org.hopproof.log.directory.HostRoute;
+import org.hopproof.gateway.leak.LeakSettings;
 import org.hopproof.net.Address;
 import org.hopproof.net.DurableFiles;
 import org.hopproof.net.Json;
@@ -63,6 +65,10 @@ public final class NodeConfig {
     public BudgetSettings budget = BudgetSettings.DEFAULT;
     public VerifierSettings verifier = VerifierSettings.DEFAULT;
     public HttpSettings http = HttpSettings.of(new Address("127.0.0.1", HttpSettings.DEFAULT_PORT));
+    public LeakSettings leaks = LeakSettings.DEFAULT;
+
+    /** The source of public ASPA records for non-members; null for none. */
+    public @Nullable AspaSettings aspa;
 
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     public List<BgpSettings> bgp = List.of();

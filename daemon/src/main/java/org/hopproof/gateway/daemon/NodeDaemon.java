@@ -9,8 +9,11 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.hopproof.core.BadInputException;
+import org.hopproof.gateway.aspa.AspaSource;
+import org.hopproof.gateway.aspa.AspaStatus;
 import org.hopproof.gateway.bgp.BgpSettings;
 import org.hopproof.gateway.bmp.BmpSettings;
 import org.hopproof.gateway.client.ClientProfile;
@@ -18,6 +21,8 @@ import org.hopproof.gateway.http.HttpServer;
 import org.hopproof.gateway.http.HttpSettings;
 import org.hopproof.gateway.router.RouterListener;
 import org.hopproof.gateway.router.RouterStatus;
+import org.hopproof.gateway.http.NodeServices;
+import org.hopproof.gateway.leak.LeakTracker;
 import org.hopproof.gateway.stream.StreamServer;
 import org.hopproof.log.client.LogClient;
 import org.hopproof.log.client.RemoteLogClient;
@@ -82,6 +87,9 @@ public final class NodeDaemon implements Closeable {
                         config.resolvePath(RejoinFile.FILE_NAME)));
         routerServer = new RouterServer(host, LoggerFactory.getLogger(RouterListener.class));
         resources.push(routerServer);
+        LeakTracker leaks = LeakTracker.start(config.leaks, host, settings.dataDirectory());
+        resources.push(leaks);
+        NodeServices services = new NodeServices(leaks, startAspaSource(config), routerServer::getStatuses);
         // A small host saves two thread hand-offs for each update by reading the streams on its verifiers' loops.
         Transport streamTransport = host.getTransport();
         if (threadCount >= VERIFIER_LOOPS_PER_STREAM_LOOP) {
@@ -91,7 +99,7 @@ public final class NodeDaemon implements Closeable {
         }
         streamServer = StreamServer.start(streamTransport, config.streamListen, identity, new HostAuthenticator(host));
         resources.push(streamServer);
-        httpServer = HttpServer.start(resolveHttpSettings(config), host);
+        httpServer = HttpServer.start(resolveHttpSettings(config), host, services);
         resources.push(httpServer);
         httpServer.monitorTransport(streamTransport);
         for (BgpSettings bgp : config.bgp) {
@@ -136,6 +144,15 @@ public final class NodeDaemon implements Closeable {
             closeResources(resources);
             throw e;
         }
+    }
+
+    private Supplier<AspaStatus> startAspaSource(NodeConfig config) {
+        if (config.aspa == null) {
+            return () -> AspaStatus.OFF;
+        }
+        AspaSource source = new AspaSource(config.aspa, config::resolvePath, host.getClock(), host::setAspaRecords);
+        resources.push(source);
+        return source::getStatus;
     }
 
     private static HttpSettings resolveHttpSettings(NodeConfig config) {

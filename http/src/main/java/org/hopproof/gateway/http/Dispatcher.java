@@ -112,11 +112,13 @@ final class Dispatcher {
     }
 
     private Node findOwner(String credential) throws ApiException {
-        return host.getNodes().stream()
-                .filter(node -> node.authenticate(credential) != null)
-                .findFirst()
-                .orElseThrow(() -> new ApiException(
-                        HttpResponseStatus.UNAUTHORIZED, "the credential is not valid for any network of this host"));
+        for (Node node : host.getNodes()) {
+            if (node.authenticate(credential) != null) {
+                return node;
+            }
+        }
+        host.getNodes().forEach(node -> node.getProver().checkCredentialsCurrent());
+        throw new ApiException(HttpResponseStatus.UNAUTHORIZED, "the credential is not valid for any network of this host");
     }
 
     private Exchange openOperation(
@@ -124,6 +126,7 @@ final class Dispatcher {
             throws ApiException {
         Access access = node.authenticate(credential);
         if (access == null) {
+            node.getProver().checkCredentialsCurrent();
             throw new ApiException(
                     HttpResponseStatus.UNAUTHORIZED, "the credential is not valid for " + Asn.format(node.getAsn()));
         }

@@ -6,88 +6,67 @@ import io.netty.buffer.ByteBufOutputStream;
 import io.netty.channel.Channel;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.hopproof.gateway.format.JsonLines;
+import org.hopproof.gateway.leak.LeakEventLog;
 
-/**
- * Streams a network's leaks as JSON Lines. A slow client never delays the verifier: it reads from the history, and is
- * sent a {@code gap} event for what has been overwritten there.
- */
+/** Streams a network's leak events as JSON Lines. It holds one chunk at a time, however slowly the client reads. */
 final class EventExchange implements Exchange {
-    private static final int MAX_CHUNK_EVENT_COUNT = 256;
+    private static final int TARGET_CHUNK_LENGTH = 32 << 10;
 
     private final HttpConnection connection;
     private final Channel channel;
-    private final LeakHistory history;
+    private final LeakEventLog events;
+    private final LeakEventLog.Reader reader;
     private final Runnable releasePermit;
     private final AtomicBoolean isSendScheduled = new AtomicBoolean();
     private final Runnable subscriber = this::scheduleSend;
-    private final long endSequence;
-    private long nextSequence;
+    private boolean isChunkUnsent;
     private boolean isFinished;
 
-    /** Starts with the last {@code recentCount} leaks, and without {@code isFollowing} ends after them. */
-    EventExchange(
-            HttpConnection connection,
-            LeakHistory history,
-            int recentCount,
-            boolean isFollowing,
-            Runnable releasePermit) {
+    EventExchange(HttpConnection connection, LeakEventLog events, LeakEventLog.Reader reader, Runnable releasePermit) {
         this.connection = connection;
-        this.history = history;
+        this.events = events;
+        this.reader = reader;
         this.releasePermit = releasePermit;
         channel = connection.getChannel();
-        nextSequence = history.findRecentStart(recentCount);
-        endSequence = isFollowing ? Long.MAX_VALUE : history.findRecentStart(0);
-        history.addSubscriber(subscriber);
+        events.addSubscriber(subscriber);
         connection.startStream();
         scheduleSend();
     }
 
     private void scheduleSend() {
         if (!isSendScheduled.getAndSet(true)) {
-            channel.eventLoop().execute(this::sendEvents);
+            channel.eventLoop().execute(this::sendChunk);
         }
     }
 
-    @Override
-    public void onWritable() {
-        scheduleSend();
-    }
-
-    private void sendEvents() {
+    private void sendChunk() {
         isSendScheduled.set(false);
-        if (isFinished || !channel.isWritable()) {
+        if (isFinished || isChunkUnsent) {
             return;
         }
-        if (nextSequence >= endSequence) {
+        if (reader.isFinished()) {
             onAbort();
             connection.endStream();
             return;
         }
-        List<LeakEvent> events =
-                history.getEvents(nextSequence, (int) Math.min(MAX_CHUNK_EVENT_COUNT, endSequence - nextSequence));
-        if (!events.isEmpty()) {
-            connection.sendLines(formatEvents(events));
-            nextSequence = events.get(events.size() - 1).sequence() + 1;
-            scheduleSend();
+        ByteBuf lines = formatChunk();
+        if (!lines.isReadable()) {
+            lines.release();
+            return;
         }
+        isChunkUnsent = true;
+        connection.sendLines(lines).addListener(write -> {
+            isChunkUnsent = !write.isSuccess();
+            scheduleSend();
+        });
     }
 
-    private ByteBuf formatEvents(List<LeakEvent> events) {
+    private ByteBuf formatChunk() {
         ByteBuf lines = channel.alloc().buffer();
         try (JsonGenerator generator = JsonLines.createGenerator(new ByteBufOutputStream(lines))) {
-            long missedCount = events.get(0).sequence() - nextSequence;
-            if (missedCount > 0) {
-                generator.writeStartObject();
-                generator.writeStringField("type", "gap");
-                generator.writeNumberField("missed_count", missedCount);
-                generator.writeEndObject();
-                JsonLines.endLine(generator);
-            }
-            for (LeakEvent event : events) {
-                event.write(generator);
+            while (lines.readableBytes() < TARGET_CHUNK_LENGTH && reader.writeNext(generator)) {
                 JsonLines.endLine(generator);
             }
         } catch (IOException e) {
@@ -100,7 +79,7 @@ final class EventExchange implements Exchange {
     @Override
     public void onAbort() {
         isFinished = true;
-        history.removeSubscriber(subscriber);
+        events.removeSubscriber(subscriber);
         releasePermit.run();
         connection.releaseQuota();
     }

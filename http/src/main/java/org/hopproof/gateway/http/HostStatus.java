@@ -1,5 +1,8 @@
 package org.hopproof.gateway.http;
 
+import org.hopproof.node.transport.TransportStatus;
+import java.util.TreeMap;
+import org.hopproof.node.prover.ProverGroup;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -8,6 +11,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.hopproof.core.Labels;
 import org.hopproof.core.path.Asn;
+import org.hopproof.gateway.aspa.AspaStatus;
+import org.hopproof.gateway.leak.LeakStatus;
 import org.hopproof.log.client.LogView;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.net.Fingerprint;
@@ -23,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * The body of {@code GET /status}. Every network of the host may read it, so it holds only totals and what the log publishes.
  *
  * @param problems why the host is not ready
+ * @param warnings what needs attention although the host may be ready
  * @param tlsOnly whether the HTTP listener refuses plain HTTP
  * @param networkStates the number of networks in each prover state
  * @param budgetStates the number of networks in each budget state
@@ -30,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 public record HostStatus(
         boolean ready,
         List<String> problems,
+        List<String> warnings,
         Fingerprint hostFingerprint,
         boolean tlsOnly,
         int networkCount,
@@ -37,6 +44,10 @@ public record HostStatus(
         Log log,
         Map<String, Integer> networkStates,
         Map<String, Integer> budgetStates,
+        TransportStatus transport,
+        Replication replication,
+        AspaStatus aspa,
+        LeakStatus leaks,
         HostStatistics statistics) {
     private static final int MAX_PROBLEM_COUNT = 10;
 
@@ -49,7 +60,19 @@ public record HostStatus(
             int memberCount,
             int hostCount) {}
 
-    static HostStatus read(Host host, int stalledLoopCount, boolean tlsOnly) {
+    /**
+     * @param partners whether each other host of this host's networks is up, by address
+     * @param unreplicatedNetworkCount the networks with a change that another of their hosts has not confirmed
+     */
+    public record Replication(Map<String, Boolean> partners, int unreplicatedNetworkCount) {
+        static Replication read(ProverGroup provers) {
+            Map<String, Boolean> partners = new TreeMap<>();
+            provers.getPartners().forEach(partner -> partners.put(partner.getHost().address().toString(), partner.isUp()));
+            return new Replication(partners, provers.countUnreplicated());
+        }
+    }
+
+    static HostStatus read(Host host, NodeServices services, int stalledLoopCount, boolean tlsOnly) {
         LogView view = host.getMirror().getView();
         Directory directory = view.directory();
         Log log = new Log(
@@ -61,9 +84,14 @@ public record HostStatus(
                 directory.getHostCount());
         List<String> problems = findProblems(host, stalledLoopCount);
         BudgetGroup budgets = host.findBudgets();
+        AspaStatus aspa = services.aspa().get();
+        LeakStatus leaks = services.leaks().getStatus();
+        Replication replication = Replication.read(host.getProvers());
+        TransportStatus transport = host.getTransportStatus();
         return new HostStatus(
                 problems.isEmpty(),
                 problems,
+                new HostWarnings().addTransport(transport).addReplication(replication).addAspa(aspa).addLeaks(leaks).toList(),
                 host.getIdentity().getFingerprint(),
                 tlsOnly,
                 host.getNodes().size(),
@@ -71,6 +99,9 @@ public record HostStatus(
                 log,
                 labelCounts(ProverStatus.State.values(), host.getProvers().countByState()),
                 labelCounts(BudgetReport.Status.values(), budgets == null ? Map.of() : budgets.countByStatus()),
+transport, replication,
+                aspa,
+                leaks,
                 host.getStatistics());
     }
 

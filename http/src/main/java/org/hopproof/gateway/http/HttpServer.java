@@ -33,22 +33,22 @@ public final class HttpServer implements AutoCloseable {
     private final ExecutorService handlerWorkers = createWorkers("http-handler", 4);
     private final ExecutorService batchWorkers =
             createWorkers("http-batch", Math.min(4, Runtime.getRuntime().availableProcessors()));
-    private final VerdictEndpoints verdicts;
     private final Dispatcher dispatcher;
     private final Address address;
 
-    private HttpServer(HttpSettings settings, Host host) throws IOException {
+    private HttpServer(HttpSettings settings, Host host, NodeServices services) throws IOException {
         security = new ListenerSecurity(settings, host.getIdentity());
-        verdicts = new VerdictEndpoints(host, batchWorkers);
         dispatcher = new Dispatcher(host, new OriginGuard(settings), handlerWorkers);
-        verdicts.addTo(dispatcher);
-        new StatusEndpoints(host, verdicts, eventLoops, security.isTlsOnly()).addTo(dispatcher);
+        new VerdictEndpoints(host, batchWorkers).addTo(dispatcher);
+        new LeakEndpoints(services.leaks()).addTo(dispatcher);
+        new StatusEndpoints(host, services, eventLoops, security.isTlsOnly()).addTo(dispatcher);
         BudgetEndpoints.createEndpoints().forEach(dispatcher::addEndpoint);
         new PolicyEndpoints(host.getProvers()).createEndpoints().forEach(dispatcher::addEndpoint);
         addResource("/", "index.html", "text/html");
         addResource("/page.css", "page.css", "text/css");
-        addResource("/page.js", "page.js", "text/javascript");
-        addResource("/ramps.js", "ramps.js", "text/javascript");
+        for (String script : List.of("api", "budget", "dom", "health", "leaks", "page", "ramps", "session", "verify")) {
+            addResource("/" + script + ".js", script + ".js", "text/javascript");
+        }
         addResource("/icon.svg", "icon.svg", "image/svg+xml");
         addResource("/openapi.yaml", "openapi.yaml", "application/yaml");
         transport = new Transport("http", 2, Transport.Interceptor.NONE);
@@ -64,8 +64,8 @@ public final class HttpServer implements AutoCloseable {
     }
 
     /** Listens on {@code settings.listen()}. The host need not be ready; {@code /health} says when it is. */
-    public static HttpServer start(HttpSettings settings, Host host) throws IOException {
-        return new HttpServer(settings, host);
+    public static HttpServer start(HttpSettings settings, Host host, NodeServices services) throws IOException {
+        return new HttpServer(settings, host, services);
     }
 
     private static ExecutorService createWorkers(String name, int threadCount) {
@@ -112,7 +112,6 @@ public final class HttpServer implements AutoCloseable {
     public void close() {
         eventLoops.close();
         transport.close();
-        verdicts.close();
         handlerWorkers.shutdown();
         batchWorkers.shutdown();
     }

@@ -1,17 +1,17 @@
 package org.hopproof.gateway.http;
 
+import org.hopproof.node.transport.TransportStatus;
+import java.util.TreeMap;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
-import io.prometheus.metrics.model.snapshots.CounterSnapshot;
-import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
-import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
-import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
-import io.prometheus.metrics.model.snapshots.Labels;
-import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.hopproof.gateway.aspa.AspaStatus;
+import org.hopproof.gateway.leak.LeakStatus;
+import org.hopproof.net.MetricSet;
 import org.hopproof.node.verifier.VerifierStatistics;
 
 /**
@@ -19,7 +19,7 @@ import org.hopproof.node.verifier.VerifierStatistics;
  * a guess would tell a customer from any other network.
  */
 final class Metrics {
-    private final MetricSnapshots.Builder snapshots = MetricSnapshots.builder();
+    private final MetricSet series = new MetricSet();
 
     private Metrics() {}
 
@@ -27,8 +27,12 @@ final class Metrics {
         Metrics metrics = new Metrics();
         metrics.addHostMetrics(status);
         metrics.addVerifierMetrics(status.statistics().verifier());
+        metrics.addTransportMetrics(status.transport());
+        metrics.addReplicationMetrics(status.replication());
+        metrics.addLeakMetrics(status.leaks());
+        metrics.addAspaMetrics(status.aspa());
         ByteArrayOutputStream body = new ByteArrayOutputStream();
-        PrometheusTextFormatWriter.create().write(body, metrics.snapshots.build());
+        PrometheusTextFormatWriter.create().write(body, metrics.series.buildSnapshots());
         return new ApiResponse(HttpResponseStatus.OK, PrometheusTextFormatWriter.CONTENT_TYPE, body.toByteArray());
     }
 
@@ -36,59 +40,71 @@ final class Metrics {
         HostStatus.Log log = status.log();
         double syncAgeSeconds = log.syncAgeMs() == null ? Double.POSITIVE_INFINITY : log.syncAgeMs() / 1000.0;
         Runtime runtime = Runtime.getRuntime();
-        addGauge("ready", "1 if /health reports ready.", omitLabel(status.ready() ? 1 : 0));
-        addGauge("stalled_event_loops", "Event loops that run no task.", omitLabel(status.stalledEventLoopCount()));
-        addGauge("log_sync_age_seconds", "Time since the last log sync was sent.", omitLabel(syncAgeSeconds));
-        addGauge("log_height", "Height of the mirrored log.", omitLabel(log.height()));
-        addGauge("log_members", "Member networks in the directory.", omitLabel(log.memberCount()));
-        addGauge("log_hosts", "Hosts in the directory.", omitLabel(log.hostCount()));
-        addGauge("networks", "Networks of this host, by prover state.", applyLabel("state", status.networkStates()));
-        addGauge("budgets", "Networks of this host, by budget state.", applyLabel("state", status.budgetStates()));
-        addGauge("heap_used_bytes", "JVM heap in use.", omitLabel(runtime.totalMemory() - runtime.freeMemory()));
-        addGauge("heap_max_bytes", "JVM heap limit.", omitLabel(runtime.maxMemory()));
-        addCounter(
+        series.addGauge("ready", "1 if /health reports ready.", status.ready() ? 1 : 0);
+        series.addGauge("stalled_event_loops", "Event loops that run no task.", status.stalledEventLoopCount());
+        series.addGauge("log_sync_age_seconds", "Time since the last log sync was sent.", syncAgeSeconds);
+        series.addGauge("log_height", "Height of the mirrored log.", log.height());
+        series.addGauge("log_members", "Member networks in the directory.", log.memberCount());
+        series.addGauge("log_hosts", "Hosts in the directory.", log.hostCount());
+        series.addGauge("networks", "Networks of this host, by prover state.", "state", status.networkStates());
+        series.addGauge("budgets", "Networks of this host, by budget state.", "state", status.budgetStates());
+        series.addGauge("heap_used_bytes", "JVM heap in use.", runtime.totalMemory() - runtime.freeMemory());
+        series.addGauge("heap_max_bytes", "JVM heap limit.", runtime.maxMemory());
+        series.addCounter(
                 "received_questions",
                 "Hop questions received.",
-                omitLabel(status.statistics().receivedQuestions()));
+                status.statistics().receivedQuestions());
     }
 
     private void addVerifierMetrics(VerifierStatistics verifier) {
-        addCounter("verdicts", "First results, by verdict.", applyLabel("verdict", verifier.verdicts()));
-        addCounter("verdict_reasons", "First results that are not valid.", applyLabel("reason", verifier.reasons()));
-        addCounter("sent_questions", "Hop questions sent.", omitLabel(verifier.sentQuestions()));
-        addCounter("verified_answers", "Answers whose proof was accepted.", omitLabel(verifier.verifiedAnswers()));
-        addCounter("failed_questions", "Questions with no answer.", applyLabel("reason", verifier.failedQuestions()));
-        addCounter("pushed_changes", "Verdict changes sent for watched routes.", omitLabel(verifier.pushedChanges()));
-        addGauge("watched_routes", "Routes held for routers.", omitLabel(verifier.watchedRoutes()));
-        addGauge("watched_route_bytes", "Memory of the watched routes.", omitLabel(verifier.watchedRouteBytes()));
-        addGauge("answer_cache_bytes", "Memory of the answer caches.", omitLabel(verifier.answerCacheBytes()));
-        addGauge("connected_hosts", "Hosts with open connections.", omitLabel(verifier.connectedHosts()));
+        series.addCounter("verdicts", "Results of watched routes, by verdict.", "verdict", verifier.verdicts());
+        series.addCounter("verdict_reasons", "Those that are not valid.", "reason", verifier.reasons());
+        series.addCounter("lookups", "Results of paths that are not watched.", "verdict", verifier.lookups());
+        series.addCounter("proven_leaks", "Watched routes that began to leak.", verifier.provenLeaks());
+        series.addCounter("sent_questions", "Hop questions sent.", verifier.sentQuestions());
+        series.addCounter("verified_answers", "Answers whose proof was accepted.", verifier.verifiedAnswers());
+        series.addCounter("failed_questions", "Questions with no answer.", "reason", verifier.failedQuestions());
+        series.addCounter("pushed_changes", "Verdict changes sent for watched routes.", verifier.pushedChanges());
+        series.addGauge("watched_routes", "Routes held for routers.", verifier.watchedRoutes());
+        series.addGauge("watched_route_bytes", "Memory of the watched routes.", verifier.watchedRouteBytes());
+        series.addGauge("answer_cache_bytes", "Memory of the answer caches.", verifier.answerCacheBytes());
+        series.addGauge("connected_hosts", "Hosts with open connections.", verifier.connectedHosts());
     }
 
-    private static Map<Labels, Double> omitLabel(Number value) {
-        return Map.of(Labels.EMPTY, value.doubleValue());
+    private void addTransportMetrics(TransportStatus transport) {
+        long connectedCount = transport.relays().stream().filter(TransportStatus.RelayStatus::isConnected).count();
+        series.addGauge("configured_relays", "Relays of this host.", transport.relays().size());
+        series.addGauge("connected_relays", "Those that respond.", connectedCount);
+        series.addGauge("unreachable_members", "Members with no reachable host.", transport.unreachableNetworkCount());
+        series.addCounter("rejected_messages", "Forged or repeated messages.", transport.rejectedMessageCount());
     }
 
-    private static Map<Labels, Double> applyLabel(String labelName, Map<String, ? extends Number> values) {
-        return values.entrySet().stream()
-                .collect(Collectors.toMap(
-                        entry -> Labels.of(labelName, entry.getKey()),
-                        entry -> entry.getValue().doubleValue()));
+    private void addReplicationMetrics(HostStatus.Replication replication) {
+        Map<String, Integer> partners = new TreeMap<>();
+        replication.partners().forEach((address, isUp) -> partners.put(address, isUp ? 1 : 0));
+        series.addGauge("partner_up", "1 if another host of this host's networks is connected.", "partner", partners);
+        series.addGauge("unreplicated_networks", "Networks with a change that a standby lacks.", replication.unreplicatedNetworkCount());
     }
 
-    private void addGauge(String name, String help, Map<Labels, Double> samples) {
-        GaugeSnapshot.Builder gauge =
-                GaugeSnapshot.builder().name("hopproof_" + name).help(help);
-        samples.forEach((labels, value) -> gauge.dataPoint(
-                GaugeDataPointSnapshot.builder().labels(labels).value(value).build()));
-        snapshots.metricSnapshot(gauge.build());
+    private void addLeakMetrics(LeakStatus leaks) {
+        series.addGauge(
+                "leaked_routes",
+                "Watched routes with a proven leak.",
+                leaks.current().routeCount());
+        series.addGauge(
+                "leak_incidents",
+                "Incidents with a leaking route.",
+                leaks.current().openIncidentCount());
+        series.addCounter("leak_incidents_started", "New incidents.", leaks.startedIncidentCount());
+        series.addCounter("webhook_failures", "Notifications that were given up.", leaks.failedNotificationCount());
     }
 
-    private void addCounter(String name, String help, Map<Labels, Double> samples) {
-        CounterSnapshot.Builder counter =
-                CounterSnapshot.builder().name("hopproof_" + name).help(help);
-        samples.forEach((labels, value) -> counter.dataPoint(
-                CounterDataPointSnapshot.builder().labels(labels).value(value).build()));
-        snapshots.metricSnapshot(counter.build());
+    private void addAspaMetrics(AspaStatus aspa) {
+        Map<String, Integer> states = Arrays.stream(AspaStatus.State.values())
+                .collect(Collectors.toMap(AspaStatus.State::getLabel, state -> state == aspa.state() ? 1 : 0));
+        double ageSeconds = aspa.ageSeconds() == null ? Double.NaN : aspa.ageSeconds();
+        series.addGauge("aspa_source", "1 for the state of the ASPA source.", "state", states);
+        series.addGauge("aspa_records", "Public ASPA records in use.", aspa.recordCount());
+        series.addGauge("aspa_age_seconds", "Age of the last ASPA document.", ageSeconds);
     }
 }

@@ -9,6 +9,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import org.hopproof.core.BadInputException;
@@ -37,6 +38,7 @@ record PolicyEndpoints(ProverGroup provers) {
     List<Endpoint> createEndpoints() {
         return List.of(
                 new Endpoint(HttpMethod.GET, "policy", Access.OPERATOR, PolicyEndpoints::getPolicy),
+                new Endpoint(HttpMethod.GET, "policy/suggestion", Access.OPERATOR, this::suggestPolicy),
                 new Endpoint(HttpMethod.PUT, "policy", Access.OPERATOR, request -> changePolicy(request, true)),
                 new Endpoint(HttpMethod.PATCH, "policy", Access.OPERATOR, request -> changePolicy(request, false)));
     }
@@ -44,6 +46,30 @@ record PolicyEndpoints(ProverGroup provers) {
     private static JsonNode getPolicy(ApiRequest request) {
         CommittedPolicy committed = request.getNode().getProver().getCurrent();
         return PolicyJson.toJson(committed.policy()).put("epoch", committed.getEpoch());
+    }
+
+    private CompletableFuture<ObjectNode> suggestPolicy(ApiRequest request) {
+        request.getQuery().checkNames();
+        Prover prover = request.getNode().getProver();
+        Policy current = prover.getStatus().epoch() == 0 ? createEmptyPolicy(prover) : prover.getPolicy();
+        return createAdvisor(request.getNode(), current).thenApply(advisor -> {
+            Policy suggested = advisor.suggestPolicy();
+            ObjectNode suggestion = Json.MAPPER.createObjectNode();
+            suggestion.set("policy", PolicyJson.toJson(suggested));
+            suggestion.set("changes", PolicyChange.compare(current, suggested).toJson());
+            suggestion.set("absent_neighbors", JsonValues.toSortedArray(advisor.findAbsentNeighbors()));
+            return suggestion.putPOJO("neighbors", advisor.listNeighbors());
+        });
+    }
+
+    private CompletableFuture<PolicyAdvisor> createAdvisor(Node node, Policy current) {
+        return node.getWatchedTable()
+                .countRoutesByNeighbor()
+                .thenApplyAsync(counts -> new PolicyAdvisor(current, counts, Set.of()));
+    }
+
+    private static Policy createEmptyPolicy(Prover prover) {
+        return new Policy(prover.getAsn(), new int[0], new int[0], new int[0]);
     }
 
     private CompletableFuture<ObjectNode> changePolicy(ApiRequest request, boolean isReplacement) throws IOException {
@@ -67,7 +93,7 @@ record PolicyEndpoints(ProverGroup provers) {
                     return change.apply(current);
                 });
         return epoch.thenApplyAsync(
-                acknowledged -> createReport(requireNonNull(base.get()), change, acknowledged, false));
+                acknowledged -> createReport(requireNonNull(base.get()), change, acknowledged, false).put("replicated", prover.isReplicated()));
     }
 
     private static boolean isComplete(PolicyChange change) {
@@ -81,7 +107,7 @@ record PolicyEndpoints(ProverGroup provers) {
     private static Policy findBasePolicy(Prover prover, ProverStatus status, PolicyChange change) {
         boolean isFirstPolicy = status.state() == ProverStatus.State.NO_POLICY;
         if (status.epoch() == 0 && (isFirstPolicy ? change.isReplaced(PolicyList.PROVIDERS) : isComplete(change))) {
-            return new Policy(prover.getAsn(), new int[0], new int[0], new int[0]);
+            return createEmptyPolicy(prover);
         }
         if (isFirstPolicy) {
             throw new BadInputException(Asn.format(prover.getAsn())
@@ -100,7 +126,14 @@ record PolicyEndpoints(ProverGroup provers) {
         Policy proposed = change.apply(base);
         return node.getVerifier()
                 .previewPolicy(proposed, maxRouteCount)
-                .thenApplyAsync(preview -> addPreview(createReport(base, change, status.epoch(), true), preview));
+                .thenCombineAsync(createAdvisor(node, base), (preview, advisor) -> {
+                    List<PolicyAdvisor.Exposure> exposures = advisor.findExposures(proposed);
+                    return addPreview(createReport(base, change, status.epoch(), true), preview)
+                            .put("exposed_route_group_count", exposures.size())
+                            .putPOJO(
+                                    "exposed_route_groups",
+                                    exposures.subList(0, Math.min(maxRouteCount, exposures.size())));
+                });
     }
 
     private static ObjectNode createReport(Policy base, PolicyChange change, int epoch, boolean isDryRun) {

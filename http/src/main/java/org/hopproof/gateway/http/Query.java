@@ -4,6 +4,7 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.List;
 import java.util.Map;
 import org.hopproof.core.BadInputException;
+import org.hopproof.core.path.Asn;
 import org.jspecify.annotations.Nullable;
 
 /** The decoded path and parameters of a request target. Immutable. */
@@ -53,6 +54,16 @@ public final class Query {
             return true;
         }
         throw new BadInputException("query parameter " + name + ": '" + text + "' is not true or false");
+    }
+
+    /** Returns 0 for an absent parameter. */
+    int getAsn(String name) {
+        String text = findText(name);
+        int asn = text == null ? 0 : Asn.parse(text);
+        if (text != null && asn == 0) {
+            throw new BadInputException("query parameter " + name + ": AS0 is reserved and names no network");
+        }
+        return asn;
     }
 
     /** Returns an integer from 0 to {@code maxValue}. */

@@ -6,13 +6,15 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import org.hopproof.core.Labels;
 import org.hopproof.core.path.Asn;
+import org.hopproof.gateway.leak.LeakCounts;
 import org.hopproof.node.host.Host;
 import org.hopproof.node.host.Node;
 import org.hopproof.node.prover.ProverStatus;
 import org.hopproof.node.store.Access;
+import org.jspecify.annotations.Nullable;
 
 /** Health, status and metrics. Thread-safe. */
-record StatusEndpoints(Host host, VerdictEndpoints verdicts, EventLoopMonitor eventLoops, boolean isTlsOnly) {
+record StatusEndpoints(Host host, NodeServices services, EventLoopMonitor eventLoops, boolean isTlsOnly) {
     private record Health(boolean ready) {}
 
     void addTo(Dispatcher dispatcher) {
@@ -31,7 +33,7 @@ record StatusEndpoints(Host host, VerdictEndpoints verdicts, EventLoopMonitor ev
     }
 
     private HostStatus getHostStatus() {
-        return HostStatus.read(host, eventLoops.countStalledLoops(), isTlsOnly);
+        return HostStatus.read(host, services, eventLoops.countStalledLoops(), isTlsOnly);
     }
 
     /** The count of a network does not depend on its answers or on what its budget charged. */
@@ -41,16 +43,34 @@ record StatusEndpoints(Host host, VerdictEndpoints verdicts, EventLoopMonitor ev
         return counts;
     }
 
+    private @Nullable String findBudgetAction(Node node) {
+        if (host.findBudgets() == null) {
+            return null;
+        }
+        return switch (node.getBudget().createReport().parseStatus()) {
+            case LEDGER_LOST ->
+                "the ledger of the privacy budget was lost or rolled back, so questions without a link token are"
+                        + " refused; run 'hopproof budget reset'";
+            case LEDGER_FAILED ->
+                "the ledger of the privacy budget cannot be written, so questions without a link token are refused;"
+                        + " check the disk of the data directory";
+            default -> null;
+        };
+    }
+
     private NetworkStatus getNetworkStatus(ApiRequest request) {
         Node node = request.getNode();
         ProverStatus status = node.getProver().getStatus();
+        LeakCounts leaks = services.leaks().getCounts(node.getAsn());
         return new NetworkStatus(
                 Asn.toLong(node.getAsn()),
                 Labels.format(request.getAccess()),
                 Labels.format(status.state()),
                 status.epoch(),
-                status.operatorAction(),
+                status.operatorAction() != null ? status.operatorAction() : findBudgetAction(node),
                 node.getReceivedQuestionCount(),
-                verdicts.getLeakCount(node));
+                leaks.routeCount(),
+                leaks.unindexedRouteCount(),
+                leaks.openIncidentCount(), node.getProver().getHosts(), node.getProver().isReplicated());
     }
 }

@@ -70,9 +70,13 @@ paths:
     post:
       operationId: verifyUpdate
       summary: Verifies one update
+      parameters:
+        - {name: text, in: query, description: The body is a route as a router prints it, schema: {type: boolean, default: false}}
       requestBody:
         required: true
-        content: {application/json: {schema: {$ref: "#/components/schemas/Update"}}}
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/Update"}}
+          text/plain: {schema: {type: string}}
       responses:
         "200": {$ref: "#/components/responses/Result"}
         default: {$ref: "#/components/responses/Error"}
@@ -95,14 +99,63 @@ paths:
           description: One result a line
           content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/Result"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/networks/{asn}/leaks:
+    parameters: [$ref: "#/components/parameters/Asn"]
+    get:
+      operationId: listLeaks
+      summary: The watched routes that have a proven leak now, by incident (newest first) and prefix
+      parameters:
+        - $ref: "#/components/parameters/Incident"
+        - $ref: "#/components/parameters/Leaker"
+        - $ref: "#/components/parameters/Neighbor"
+        - $ref: "#/components/parameters/Prefix"
+        - $ref: "#/components/parameters/Cursor"
+        - {name: limit, in: query, description: A page of long paths ends earlier, schema: {type: integer, minimum: 1, maximum: 5000, default: 100}}
+      responses:
+        "200":
+          description: One page
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [routes, next_cursor]
+                properties:
+                  routes: {type: array, items: {$ref: "#/components/schemas/LeakedRoute"}}
+                  next_cursor: {type: string, nullable: true}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/networks/{asn}/incidents:
+    parameters: [$ref: "#/components/parameters/Asn"]
+    get:
+      operationId: listIncidents
+      summary: Present and past leaks, grouped by leaker and link, newest first
+      parameters:
+        - {name: state, in: query, schema: {type: string, enum: [open, ended]}}
+        - $ref: "#/components/parameters/Incident"
+        - $ref: "#/components/parameters/Leaker"
+        - $ref: "#/components/parameters/Neighbor"
+        - $ref: "#/components/parameters/Prefix"
+        - $ref: "#/components/parameters/Cursor"
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+      responses:
+        "200":
+          description: One page
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [incidents, next_cursor]
+                properties:
+                  incidents: {type: array, items: {$ref: "#/components/schemas/Incident"}}
+                  next_cursor: {type: string, nullable: true}
+        default: {$ref: "#/components/responses/Error"}
   /v1/networks/{asn}/events:
     parameters: [$ref: "#/components/parameters/Asn"]
     get:
       operationId: getEvents
-      summary: Streams the leaks that any session of the network finds
+      summary: Streams when a watched route begins and ceases to leak
       parameters:
-        - {name: recent, in: query, description: Earlier leaks to send first, schema: {type: integer, minimum: 0, maximum: 65536, default: 0}}
-        - {name: follow, in: query, description: Whether to go on with new leaks, schema: {type: boolean, default: true}}
+        - {name: recent, in: query, description: Earlier events to send first, schema: {type: integer, minimum: 0, maximum: 131072, default: 0}}
+        - {name: follow, in: query, description: Whether to go on with new events, schema: {type: boolean, default: true}}
       responses:
         "200":
           description: One event a line
@@ -137,6 +190,16 @@ paths:
         content: {application/json: {schema: {$ref: "#/components/schemas/PolicyChange"}}}
       responses:
         "200": {$ref: "#/components/responses/PolicyReport"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/networks/{asn}/policy/suggestion:
+    parameters: [$ref: "#/components/parameters/Asn"]
+    get:
+      operationId: suggestPolicy
+      summary: The policy that the watched routes and their stated roles imply (operator)
+      responses:
+        "200":
+          description: The suggestion; nothing is committed
+          content: {application/json: {schema: {$ref: "#/components/schemas/PolicySuggestion"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/networks/{asn}/budget:
     parameters: [$ref: "#/components/parameters/Asn"]
@@ -222,6 +285,11 @@ components:
     Asn: {name: asn, in: path, required: true, schema: {$ref: "#/components/schemas/Asn"}}
     Role: {name: role, in: query, description: The role for updates that state none, schema: {$ref: "#/components/schemas/Role"}}
     Evidence: {name: evidence, in: query, description: Asks again and returns the proofs, schema: {type: boolean, default: false}}
+    Incident: {name: incident, in: query, description: The id of one incident, schema: {type: integer}}
+    Leaker: {name: leaker, in: query, schema: {$ref: "#/components/schemas/Asn"}}
+    Neighbor: {name: neighbor, in: query, description: The first AS of the path, schema: {$ref: "#/components/schemas/Asn"}}
+    Prefix: {name: prefix, in: query, description: Matches present routes of this prefix and of more specific ones, schema: {type: string}}
+    Cursor: {name: cursor, in: query, description: The next_cursor of the page before, schema: {type: string}}
     DryRun: {name: dry_run, in: query, description: Evaluates the change and commits nothing, schema: {type: boolean, default: false}}
     Limit: {name: limit, in: query, description: The most routes that a dry run lists, schema: {type: integer, minimum: 0, maximum: 10000, default: 100}}
   responses:
@@ -276,21 +344,29 @@ components:
         large_communities: {type: array, items: {type: string, example: "64500:1:2"}}
     Result:
       type: object
-      required: [verdict, reason, ramp_check, hops]
+      required: [verdict, reason, ramp_check, leak_proven, hops]
       properties:
         verdict: {$ref: "#/components/schemas/Verdict"}
         reason:
           type: string
           nullable: true
-          enum: [null, route_leak, peering_unconfirmed, role_conflict, no_commitment, unreachable, timeout, bad_proof,
-                 budget_exceeded, stale_log, overloaded, malformed_path]
+          enum: [null, route_leak, peering_unconfirmed, role_conflict, neighbor_unlisted, no_commitment, unreachable,
+                 timeout, bad_proof, budget_exceeded, stale_log, overloaded, malformed_path]
         ramp_check: {$ref: "#/components/schemas/Verdict"}
+        leak_proven: {type: boolean, description: "The answers prove a leak, whatever the missing ones would say"}
+        lacks_link_token: {type: boolean, description: Present if a link token could decide the route}
+        role: {$ref: "#/components/schemas/Role"}
         hops: {type: array, description: From the origin to the verifier, items: {$ref: "#/components/schemas/Hop"}}
         detail: {type: string, description: The cause of a refusal}
         evidence: {type: array, items: {$ref: "#/components/schemas/Evidence"}}
         explanation: {type: string, description: Absent in a batch}
-        leak_hop: {type: integer, description: The index in hops of the leak; absent in a batch}
+        leak_hop: {type: integer, description: The index in hops of the first leak; absent in a batch}
+        leak_hops: {type: array, description: The indexes of all leaks, items: {type: integer}}
         leaker: {$ref: "#/components/schemas/Asn"}
+        time: {type: string, format: date-time, description: "This and the next three fields: only from verify"}
+        unanswered: {$ref: "#/components/schemas/Asns"}
+        non_members: {$ref: "#/components/schemas/Asns"}
+        advice: {type: string, nullable: true, description: What to do about an unknown verdict}
     Hop:
       type: object
       required: [from, to, type, citations]
@@ -308,6 +384,14 @@ components:
               asn: {$ref: "#/components/schemas/Asn"}
               epoch: {type: integer}
               answer: {type: string, enum: [provider, not_provider, peer]}
+        aspa_citations:
+          type: array
+          description: What the public ASPA record of an end that is no member says about the other
+          items:
+            type: object
+            properties:
+              asn: {$ref: "#/components/schemas/Asn"}
+              answer: {type: string, enum: [provider, not_provider]}
     Evidence:
       type: object
       required: [asn, epoch, subject, opening]
@@ -317,15 +401,45 @@ components:
         subject: {$ref: "#/components/schemas/Asn"}
         opening: {type: string, format: byte}
         peer_key: {type: string, format: byte}
+    LeakedRoute:
+      allOf:
+        - $ref: "#/components/schemas/Update"
+        - $ref: "#/components/schemas/Result"
+        - type: object
+          required: [incident, since, session, neighbor]
+          properties:
+            incident: {type: integer, format: int64}
+            since: {type: string, format: date-time}
+            session: {type: string, description: The router session or stream client that announced the route}
+            neighbor: {$ref: "#/components/schemas/Asn"}
+    Incident:
+      type: object
+      properties:
+        id: {type: integer, format: int64}
+        verifier: {$ref: "#/components/schemas/Asn"}
+        leaker: {$ref: "#/components/schemas/Asn"}
+        receiver: {$ref: "#/components/schemas/Asn"}
+        start: {type: string, format: date-time}
+        end: {type: string, format: date-time, nullable: true}
+        prefix_count: {type: integer, description: The distinct prefixes that leak now}
+        peak_prefix_count: {type: integer}
+        route_count: {type: integer}
+        neighbors: {$ref: "#/components/schemas/Asns"}
+        example:
+          type: object
+          properties:
+            route: {$ref: "#/components/schemas/Update"}
+            explanation: {type: string}
+            is_leaker_certain: {type: boolean, description: False if an earlier network of the path may be the leaker}
+            evidence: {type: array, description: The two hops that prove the leak, items: {$ref: "#/components/schemas/Hop"}}
     Event:
       oneOf:
         - allOf:
-            - $ref: "#/components/schemas/Update"
-            - $ref: "#/components/schemas/Result"
+            - $ref: "#/components/schemas/LeakedRoute"
             - type: object
               required: [type, sequence, time]
               properties:
-                type: {type: string, enum: [leak]}
+                type: {type: string, enum: [leak, leak_end]}
                 sequence: {type: integer, format: int64, description: Counts from 1 at each start of the host}
                 time: {type: string, format: date-time}
         - type: object
@@ -363,6 +477,7 @@ components:
         asn: {$ref: "#/components/schemas/Asn"}
         epoch: {type: integer, description: The new epoch; the current one for a dry run or if only customers change}
         dry_run: {type: boolean}
+        replicated: {type: boolean, description: False if a standby has not confirmed the change; absent in a dry run}
         changes: {$ref: "#/components/schemas/PolicyChange"}
         counts: {$ref: "#/components/schemas/Counts"}
         watched_route_count: {type: integer, format: int64}
@@ -377,6 +492,32 @@ components:
                 properties:
                   before: {$ref: "#/components/schemas/Verdict"}
                   after: {$ref: "#/components/schemas/Verdict"}
+        exposed_route_group_count: {type: integer}
+        exposed_route_groups:
+          type: array
+          description: In a dry run, the routes of this network that others would see as leaks, since the policy omits provider
+          items:
+            type: object
+            properties:
+              provider: {$ref: "#/components/schemas/Asn"}
+              kind: {type: string, enum: [originated, from_customer, to_customers]}
+              as_path: {$ref: "#/components/schemas/Asns"}
+              route_count: {type: integer, format: int64, nullable: true}
+    PolicySuggestion:
+      type: object
+      properties:
+        policy: {$ref: "#/components/schemas/Policy"}
+        changes: {$ref: "#/components/schemas/PolicyChange"}
+        absent_neighbors: {$ref: "#/components/schemas/Asns"}
+        neighbors:
+          type: array
+          items:
+            type: object
+            properties:
+              asn: {$ref: "#/components/schemas/Asn"}
+              roles: {type: array, items: {$ref: "#/components/schemas/Role"}}
+              route_count: {type: integer, format: int64}
+              relation: {type: string, enum: [none, provider, peer, customer], description: In the committed policy}
     Querier: {type: object, required: [querier], properties: {querier: {$ref: "#/components/schemas/Asn"}}}
     Rotation:
       type: object
@@ -433,12 +574,28 @@ components:
         epoch: {type: integer, description: 0 while the node has no commitment that it can open}
         operator_action: {type: string, nullable: true}
         received_questions: {type: integer, format: int64}
-        leak_count: {type: integer, format: int64}
+        leak_count: {type: integer, format: int64, description: The watched routes that have a proven leak now}
+        unindexed_leak_count: {type: integer, format: int64, description: Those of them that no listing shows}
+        open_incident_count: {type: integer}
+        replicated: {type: boolean, description: Whether every standby has confirmed the last change}
+        hosts:
+          type: array
+          description: Empty if the network has no standby
+          items:
+            type: object
+            properties:
+              address: {type: string}
+              fingerprint: {type: string}
+              is_local: {type: boolean}
+              is_committer: {type: boolean}
+              is_reachable: {type: boolean}
+              is_current: {type: boolean}
     HostStatus:
       type: object
       properties:
         ready: {type: boolean}
         problems: {type: array, items: {type: string}}
+        warnings: {type: array, items: {type: string}}
         host_fingerprint: {type: string}
         tls_only: {type: boolean}
         network_count: {type: integer}
@@ -454,4 +611,36 @@ components:
             host_count: {type: integer}
         network_states: {$ref: "#/components/schemas/Counts"}
         budget_states: {$ref: "#/components/schemas/Counts"}
+        transport:
+          type: object
+          properties:
+            relays:
+              type: array
+              items:
+                type: object
+                properties: {address: {type: string}, is_connected: {type: boolean}, round_trip_millis: {type: integer}}
+            reachable_host_count: {type: integer}
+            host_count: {type: integer}
+            unreachable_network_count: {type: integer}
+            rejected_message_count: {type: integer, format: int64}
+        replication:
+          type: object
+          properties:
+            partners: {type: object, description: Whether each other host of these networks is up, additionalProperties: {type: boolean}}
+            unreplicated_network_count: {type: integer}
+        aspa:
+          type: object
+          properties:
+            state: {type: string, enum: ["off", current, stale, missing]}
+            record_count: {type: integer}
+            age_seconds: {type: integer, format: int64, nullable: true}
+            error: {type: string, nullable: true}
+        leaks:
+          type: object
+          properties:
+            current: {$ref: "#/components/schemas/Counts"}
+            started_incident_count: {type: integer, format: int64}
+            failed_notification_count: {type: integer, format: int64}
+            webhook_error: {type: string, nullable: true}
+            history_error: {type: string, nullable: true}
         statistics: {type: object, description: The counters that /metrics exports}

@@ -13,6 +13,7 @@ import java.net.SocketException;
 import java.util.List;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
+import org.hopproof.core.path.Role;
 import org.hopproof.gateway.client.ClientProfile;
 import org.hopproof.net.Address;
 import org.hopproof.net.Identity;
@@ -71,7 +72,7 @@ class HttpAccessTest extends HttpTestBase {
 
     @Test
     void aListenerOffLoopbackRefusesPlainHttp() throws Exception {
-        try (HttpServer server = HttpServer.start(HttpSettings.of(new Address("0.0.0.0", 0)), fixture.host)) {
+        try (HttpServer server = fixture.startServer(HttpSettings.of(new Address("0.0.0.0", 0)))) {
             String response;
             try {
                 response = exchangeText(fixture.connect(server), HEALTH_REQUEST);
@@ -97,8 +98,7 @@ class HttpAccessTest extends HttpTestBase {
         SSLContext browser = SSLContext.getInstance("TLS");
         browser.init(
                 null, new TrustManager[] {PinnedTls.createTrustManager(certificate.getFingerprint()::equals)}, null);
-        try (HttpServer server =
-                HttpServer.start(new HttpSettings(HttpFixture.FREE_PORT, file, file, List.of()), fixture.host)) {
+        try (HttpServer server = fixture.startServer(new HttpSettings(HttpFixture.FREE_PORT, file, file, List.of()))) {
             Socket socket = browser.getSocketFactory().createSocket(fixture.connect(server), "localhost", 0, true);
             assertThat(exchangeText(socket, HEALTH_REQUEST)).startsWith("HTTP/1.1 200");
             assertThat(fixture.createClient(
@@ -114,7 +114,7 @@ class HttpAccessTest extends HttpTestBase {
     @Test
     void refusesAHostNameThatIsNotConfigured() throws Exception {
         HttpSettings settings = new HttpSettings(HttpFixture.FREE_PORT, null, null, List.of("Node.example"));
-        try (HttpServer server = HttpServer.start(settings, fixture.host)) {
+        try (HttpServer server = fixture.startServer(settings)) {
             for (String host : List.of("node.example:8474", "localhost", "[::1]:80", "[::1]", "127.0.0.1:1")) {
                 assertThat(getHealth(server, "Host: " + host)).as(host).startsWith("HTTP/1.1 200");
             }
@@ -162,7 +162,9 @@ class HttpAccessTest extends HttpTestBase {
             assertThatThrownBy(routerEvents::readLine)
                     .isInstanceOf(IOException.class)
                     .hasMessageContaining("closed");
-            fixture.awaitVerdict(HttpFixture.LEAKED_PATH);
+            fixture.openRouterSession(VERIFIER)
+                    .accept(session -> session.announce(
+                            1, HttpFixture.createRoute("192.0.2.0/24", Role.PROVIDER, HttpFixture.LEAKED_PATH)));
             assertThat(operatorEvents.readLine()).contains("\"leaker\":" + LEAKER);
         }
     }

@@ -12,11 +12,20 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.hopproof.core.path.Role;
+import org.hopproof.core.path.Update;
 import org.hopproof.core.policy.Policy;
+import org.hopproof.gateway.aspa.AspaStatus;
 import org.hopproof.gateway.client.ClientProfile;
+import org.hopproof.gateway.format.PrefixText;
+import org.hopproof.gateway.leak.LeakSettings;
+import org.hopproof.gateway.leak.LeakTracker;
 import org.hopproof.log.client.InMemoryLog;
 import org.hopproof.net.Address;
 import org.hopproof.net.Clock;
@@ -30,6 +39,8 @@ import org.hopproof.node.host.HostSettings;
 import org.hopproof.node.store.Provisioning;
 import org.hopproof.node.store.Provisioning.ProvisionedNetwork;
 import org.hopproof.node.transport.RelaySettings;
+import org.hopproof.node.verifier.Verifier;
+import org.hopproof.node.verifier.VerifierSession;
 import org.hopproof.node.verifier.VerifierSettings;
 
 /**
@@ -44,6 +55,9 @@ final class HttpFixture implements AutoCloseable {
     static final int TIMEOUT_SECONDS = 60;
     static final Address FREE_PORT = new Address("127.0.0.1", 0);
 
+    /** Lets a path across the peering be decided without its link token. */
+    private static final BudgetSettings OPEN_PEERINGS = new BudgetSettings(32, 16, 1000, null, true);
+
     private static final int[] NONE = {};
     private static final HttpClient CLIENT =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
@@ -52,6 +66,7 @@ final class HttpFixture implements AutoCloseable {
     final AtomicLong wallOffsetMillis = new AtomicLong();
     Host host;
     HttpServer server;
+    private LeakTracker leaks;
     private final Identity identity = Identity.generate();
     private final Path directory;
     private final List<ProvisionedNetwork> networks;
@@ -89,12 +104,34 @@ final class HttpFixture implements AutoCloseable {
                         identity,
                         RelaySettings.LOOPBACK,
                         1,
-                        BudgetSettings.DEFAULT,
+                        OPEN_PEERINGS,
                         VerifierSettings.DEFAULT),
                 log,
                 new Environment(clock, Transport.Interceptor.NONE));
-        server = HttpServer.start(HttpSettings.of(FREE_PORT), host);
+        leaks = LeakTracker.start(LeakSettings.DEFAULT, host, directory);
+        server = startServer(HttpSettings.of(FREE_PORT));
         host.whenReady().get(TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    }
+
+    HttpServer startServer(HttpSettings settings) throws IOException {
+        return HttpServer.start(settings, host, new NodeServices(leaks, () -> AspaStatus.OFF));
+    }
+
+    /** Opens a router's session with the node of {@code asn}, and returns what runs calls on it and waits for them. */
+    Consumer<Consumer<VerifierSession>> openRouterSession(int asn) {
+        Verifier verifier = host.findNode(asn).getVerifier();
+        VerifierSession session = CompletableFuture.supplyAsync(
+                        () -> verifier.openSession((requestId, result) -> {}), verifier.getEventLoop())
+                .join();
+        return calls -> CompletableFuture.runAsync(() -> calls.accept(session), verifier.getEventLoop())
+                .join();
+    }
+
+    static Update createRoute(String prefix, Role role, String path) {
+        Update route = Update.of(
+                role, Arrays.stream(path.split(",")).mapToInt(Integer::parseInt).toArray());
+        PrefixText.parse(prefix, route);
+        return route;
     }
 
     ProvisionedNetwork getNetwork(int asn) {
@@ -169,6 +206,7 @@ final class HttpFixture implements AutoCloseable {
     @Override
     public void close() throws IOException {
         server.close();
+        leaks.close();
         host.close();
     }
 }

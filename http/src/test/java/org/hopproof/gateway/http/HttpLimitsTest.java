@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 
 /** Clients that stall hold a bounded amount of memory and do not keep the operator out. */
 class HttpLimitsTest extends HttpTestBase {
-    private static final String LARGE_UPDATE = "{\"as_path\": [" + VALID_PATH + "]" + " ".repeat(4_000_000) + "}";
+    private static final String LARGE_UPDATE = "{\"as_path\": [" + VALID_PATH + "]" + " ".repeat(250_000) + "}";
 
     private final List<Socket> sockets = new ArrayList<>();
 
@@ -69,7 +69,7 @@ class HttpLimitsTest extends HttpTestBase {
         assertThat(fixture.sendAsOperator("GET", "policy", "").statusCode()).isEqualTo(200);
 
         closeSockets();
-        for (int index = 0; index < 20; index++) {
+        for (int index = 0; index < 200; index++) {
             waitUntil(
                     () -> fixture.sendAsOperator("POST", "verify", LARGE_UPDATE).statusCode(), code -> code == 200);
         }

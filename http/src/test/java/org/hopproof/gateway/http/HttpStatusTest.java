@@ -77,7 +77,11 @@ class HttpStatusTest extends HttpTestBase {
         ApiClient client = fixture.createOperator(VERIFIER);
         waitUntil(() -> client.getHostStatus().statistics().verifier().lookups().get("invalid"), count -> count == 1);
         assertThat(fixture.getJson("/status/questions").path("64505").asLong()).isPositive();
-        assertThat(getText("/metrics")).contains("hopproof_verdicts_total{verdict=\"invalid\"} 1.0");
+        assertThat(getText("/metrics"))
+                .contains(
+                        "hopproof_lookups_total{verdict=\"invalid\"} 1.0",
+                        "hopproof_verdicts_total{verdict=\"invalid\"} 0.0",
+                        "hopproof_leaked_routes 0.0");
         assertThat(getText("/metrics") + getText("/status") + getText("/health"))
                 .doesNotContainPattern("\\b645\\d\\d\\b")
                 .doesNotContain("guess", client.getProfile().credential());

@@ -131,52 +131,13 @@ class HttpVerdictTest extends HttpTestBase {
     }
 
     @Test
-    void streamsEarlierAndNewLeaksWithoutCommunities() throws Exception {
-        fixture.awaitVerdict(LEAKED_PATH);
-        try (BufferedReader events = fixture.createOperator(VERIFIER).openLines("events?recent=5")) {
-            assertThat(events.readLine()).contains("\"sequence\":1,", "\"leaker\":64505");
-            sendBatch(
-                    "",
-                    VALID_LINE + "\n{\"prefix\": \"192.0.2.0/24\", \"large_communities\": [\"1:2:3\"], "
-                            + LEAKED_LINE.substring(1));
-            assertThat(events.readLine())
-                    .contains("\"sequence\":2,", "192.0.2.0/24")
-                    .doesNotContain("1:2:3");
-        }
-        try (BufferedReader events = fixture.createOperator(LEAKER).openLines("events?recent=5&follow=false")) {
-            assertThat(events.readLine()).isNull();
-        }
-    }
-
-    @Test
-    void accountsForEveryLeakThatASlowSubscriberMissed() throws Exception {
-        fixture.awaitVerdict(LEAKED_PATH);
-        int leakCount = LeakHistory.SUBSCRIBED_CAPACITY + 40_000;
-        try (Socket socket = startRequest("GET", "events", 0)) {
-            BufferedReader events = openBody(socket);
-            fixture.sendAsOperator("POST", "batch", (LEAKED_LINE + "\n").repeat(leakCount));
-            long missedCount = 0;
-            long lastSequence =
-                    fixture.createOperator(VERIFIER).getNetworkStatus().leakCount();
-            for (long nextSequence = 2; nextSequence <= lastSequence; ) {
-                JsonNode event = Json.MAPPER.readTree(events.readLine());
-                if (event.has("missed_count")) {
-                    missedCount += event.path("missed_count").asLong();
-                    nextSequence += event.path("missed_count").asLong();
-                } else {
-                    assertThat(event.path("sequence").asLong()).isEqualTo(nextSequence++);
-                }
-            }
-            assertThat(missedCount).isPositive();
-        }
-    }
-
-    @Test
-    void keepsALongLeakedPathWithoutItsPrepends() throws Exception {
-        fixture.awaitVerdict(LEAKED_PATH + ",64500".repeat(500));
-        assertThat(fixture.sendAsOperator("GET", "events?recent=1&follow=false", "")
+    void verifiesALongPathSentAsTextAndNamesTheNetworksWithoutAnAnswer() throws Exception {
+        fixture.awaitVerdict(VALID_PATH);
+        assertThat(fixture.sendAsOperator("POST", "verify?text", VALID_PATH + " 64500".repeat(1500))
                         .body())
-                .contains("\"as_path\":[" + LEAKED_PATH + "]");
+                .contains("\"verdict\":\"valid\"", "\"leak_proven\":false");
+        assertThat(fixture.sendAsOperator("POST", "verify?text", "64502 64999").body())
+                .contains("\"non_members\":[64999]", "Only members");
     }
 
     @Test

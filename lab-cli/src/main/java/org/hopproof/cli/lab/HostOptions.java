@@ -2,15 +2,25 @@ package org.hopproof.cli.lab;
 
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.hopproof.cli.operator.BudgetLimitOptions;
 import org.hopproof.core.BadInputException;
+import org.hopproof.gateway.aspa.AspaSettings;
 import org.hopproof.gateway.daemon.NodeConfig;
+import org.hopproof.gateway.format.AspaJson;
+import org.hopproof.gateway.input.TextLines;
 import org.hopproof.lab.cluster.HostSpec;
+import org.hopproof.net.HttpUrls;
 import org.hopproof.net.Json;
 import org.hopproof.node.budget.BudgetSettings;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -25,14 +35,39 @@ final class HostOptions {
             description = "A line of the node configuration, such as warm_up_seconds=0. May be repeated.")
     private List<String> settings = new ArrayList<>();
 
+    @Option(
+            names = "--aspa",
+            paramLabel = "FILE",
+            description = "An RPKI validator's JSON, by file or URL. Every node follows its ASPA records.")
+    private @Nullable String aspaSource;
+
     /** Checks the options, before anything is written, and returns the edit that applies them. */
     BiConsumer<HostSpec, NodeConfig> createConfigurer() {
         BudgetSettings budget = budgetLimits.applyTo(BudgetSettings.DEFAULT);
-        applySettings(new NodeConfig());
+        AspaSettings aspa = aspaSource == null ? null : resolveAspaSource(aspaSource);
+        NodeConfig sample = new NodeConfig();
+        sample.aspa = aspa;
+        applySettings(sample);
         return (host, config) -> {
             config.budget = budget;
+            config.aspa = aspa;
             applySettings(config);
         };
+    }
+
+    private static AspaSettings resolveAspaSource(String source) {
+        if (HttpUrls.hasHttpScheme(source)) {
+            return AspaSettings.of(source);
+        }
+        Path file = Path.of(source).toAbsolutePath();
+        try (InputStream input = Files.newInputStream(file)) {
+            AspaJson.readDocument(TextLines.createReader(input));
+        } catch (NoSuchFileException e) {
+            throw new BadInputException("--aspa: no such file: " + source, e);
+        } catch (IOException | BadInputException e) {
+            throw new BadInputException("--aspa " + source + ": " + e.getMessage(), e);
+        }
+        return AspaSettings.of(file.toString());
     }
 
     private void applySettings(NodeConfig config) {

@@ -17,16 +17,16 @@ import org.sqlite.SQLiteConfig;
 import org.sqlite.SQLiteOpenMode;
 
 /** One SQLite connection whose transactions are durable on return. Thread-safe; calls are serialized. */
-final class Database implements Closeable {
+public final class Database implements Closeable {
     private static final int BUSY_TIMEOUT_MILLIS = 30_000;
 
     @FunctionalInterface
-    interface RowReader<T> {
+    public interface RowReader<T> {
         T readRow(ResultSet row) throws SQLException;
     }
 
     @FunctionalInterface
-    interface Transaction {
+    public interface Transaction {
         void run() throws IOException;
     }
 
@@ -34,7 +34,7 @@ final class Database implements Closeable {
     private final Connection connection;
 
     /** Opens {@code file}, which must exist. SQLite gives the rollback journal the mode of the file. */
-    Database(Path file) throws IOException {
+    public Database(Path file) throws IOException {
         this.file = file;
         SqliteLibrary.load();
         SQLiteConfig config = new SQLiteConfig();
@@ -51,7 +51,7 @@ final class Database implements Closeable {
         }
     }
 
-    synchronized <T> List<T> queryRows(String sql, RowReader<T> reader) throws IOException {
+    public synchronized <T> List<T> queryRows(String sql, RowReader<T> reader) throws IOException {
         try (Statement statement = connection.createStatement();
                 ResultSet rows = statement.executeQuery(sql)) {
             List<T> values = new ArrayList<>();
@@ -64,11 +64,11 @@ final class Database implements Closeable {
         }
     }
 
-    long readPragma(String name) throws IOException {
+    public long readPragma(String name) throws IOException {
         return queryRows("PRAGMA " + name, row -> row.getLong(1)).get(0);
     }
 
-    synchronized void executeStatement(String sql) throws IOException {
+    public synchronized void executeStatement(String sql) throws IOException {
         try (Statement statement = connection.createStatement()) {
             statement.execute(sql);
         } catch (SQLException e) {
@@ -82,7 +82,7 @@ final class Database implements Closeable {
     }
 
     /** Executes {@code sql} once for each parameter array, and returns the number of changed rows. */
-    synchronized int updateRows(String sql, List<@Nullable Object[]> parameterArrays) throws IOException {
+    public synchronized int updateRows(String sql, List<@Nullable Object[]> parameterArrays) throws IOException {
         try (PreparedStatement statement = connection.prepareStatement(sql)) {
             int rowCount = 0;
             for (@Nullable Object[] parameters : parameterArrays) {
@@ -97,7 +97,7 @@ final class Database implements Closeable {
         }
     }
 
-    synchronized void runTransaction(Transaction transaction) throws IOException {
+    public synchronized void runTransaction(Transaction transaction) throws IOException {
         executeStatement("BEGIN IMMEDIATE");
         try {
             transaction.run();

@@ -1,0 +1,48 @@
+package org.hopproof.cli.operator;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The {@code incidents} command. */
+@Command(name = "incidents", description = "Lists present and past leaks, grouped by leaker and link, newest first.")
+public final class IncidentsCommand implements Callable<Integer> {
+    @Mixin
+    private LeakFilterOptions filter;
+
+    @Option(names = "--state", paramLabel = "STATE", description = "open or ended (default: both).")
+    private @Nullable String state;
+
+    @Override
+    public Integer call() throws IOException {
+        filter.printEntries(
+                "incidents?limit=1000" + LeakFilterOptions.formatParameter("state", state),
+                "incidents",
+                IncidentsCommand::formatIncident);
+        return ExitCode.OK;
+    }
+
+    private static String formatIncident(JsonNode incident) {
+        JsonNode example = incident.path("example");
+        String link = incident.path("leaker").asLong() == 0
+                ? "further links"
+                : "AS" + incident.path("leaker") + " to AS" + incident.path("receiver");
+        return "incident %s: %s, %s to %s, %s prefixes (at most %s), received from %s%n  %s  %s  %s"
+                .formatted(
+                        incident.path("id"),
+                        link,
+                        incident.path("start").asText(),
+                        incident.hasNonNull("end") ? incident.path("end").asText() : "now",
+                        incident.path("prefix_count"),
+                        incident.path("peak_prefix_count"),
+                        RoutesCommand.joinAsns(incident.path("neighbors"), "AS"),
+                        example.path("route").path("prefix").asText("-"),
+                        RoutesCommand.joinAsns(example.path("route").path("as_path"), ""),
+                        example.path("explanation").asText());
+    }
+}

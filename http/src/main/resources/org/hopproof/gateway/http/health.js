@@ -1,0 +1,97 @@
+// @ts-check
+
+import { appendElement, formatAmount, formatCount, formatLabel, formatSentence, getElement, renderList, renderRows } from "./dom.js";
+
+/** @param {Alert[]} alerts */
+export function renderAlerts(alerts) {
+  const list = getElement("alerts");
+  renderList(list, alerts, (alert) => alert.text, (alert) => appendElement(list, "li", formatSentence(alert.text), alert.level));
+}
+
+/** @param {HostStatus} host @param {NetworkStatus} network @returns {Alert[]} */
+export function findHealthAlerts(host, network) {
+  const action = network.operator_action;
+  const isActionListed = action === null || host.problems.some((problem) => problem.includes(action));
+  const problems = isActionListed ? host.problems : [...host.problems, action];
+  return [
+    ...problems.map((text) => /** @type {Alert} */ ({ level: "invalid", text })),
+    ...[...host.warnings, ...(network.warnings ?? [])].map((text) => /** @type {Alert} */ ({ level: "unknown", text })),
+  ];
+}
+
+/** @param {number} seconds */
+function formatAge(seconds) {
+  return seconds < 120 ? `${seconds} s` : seconds < 7200 ? `${Math.floor(seconds / 60)} min` : `${Math.floor(seconds / 3600)} h`;
+}
+
+/** @param {NetworkStatus} network @returns {Row[]} */
+function createNetworkRows({ state, epoch, received_questions, hosts }) {
+  /** @type {Row[]} */
+  const hostRows = hosts.map((host) => {
+    const name = host.is_local ? "This host" : host.address;
+    const condition = !host.is_reachable ? "unreachable" : host.is_current ? "current" : "behind";
+    return [name, `${host.is_committer ? "committer" : "standby"}, ${condition}`, condition === "current" ? "valid" : "invalid"];
+  });
+  return [
+    ["State", formatLabel(state), state === "ready" ? "valid" : "invalid"],
+    ["Epoch", formatCount(epoch)],
+    ["Questions received", formatCount(received_questions)],
+    ...(hostRows.length > 0 ? hostRows : [/** @type {Row} */ (["Standbys", "none"])]),
+  ];
+}
+
+/** @param {HostStatus} host @returns {Row[]} */
+function createLogRows({ log }) {
+  return [
+    ["State", log.usable ? "in sync" : "no sync: verdicts are unknown", log.usable ? "valid" : "invalid"],
+    ["Last sync", log.sync_age_ms === null ? "never" : `${(log.sync_age_ms / 1000).toFixed(1)} s ago`],
+    ["Height", formatCount(log.height)],
+    ["Members", formatCount(log.member_count)],
+  ];
+}
+
+/** @param {HostStatus} host @returns {Row[]} */
+function createRelayRows({ transport }) {
+  /** @type {Row[]} */
+  const relayRows = transport.relays.map((relay) =>
+    relay.is_connected ? [relay.address, `connected, ${relay.round_trip_millis} ms`, "valid"] : [relay.address, "down", "invalid"],
+  );
+  const unreachableCount = transport.unreachable_network_count;
+  return [
+    ...(relayRows.length > 0 ? relayRows : [/** @type {Row} */ (["Relays", "none", "invalid"])]),
+    ["Hosts reachable", `${formatCount(transport.reachable_host_count)} of ${formatCount(transport.host_count)}`],
+    ["Members unreachable", formatCount(unreachableCount), unreachableCount > 0 ? "unknown" : "valid"],
+  ];
+}
+
+/** @param {NetworkStatus} network @returns {Row[]} */
+function createRouterRows({ routers = [] }) {
+  if (routers.length === 0) {
+    return [["BGP and BMP sessions", "none configured"]];
+  }
+  return routers.map((router) => {
+    const name = `${router.protocol.toUpperCase()} ${router.address}`;
+    return router.is_established ? [name, `up, ${formatAmount(router.route_count, "route")}`, "valid"] : [name, "down", "invalid"];
+  });
+}
+
+/** @param {HostStatus} host @returns {Row[]} */
+function createAspaRows({ aspa }) {
+  if (aspa.state === "off") {
+    return [["Source", "none configured"]];
+  }
+  return [
+    ["Source", aspa.state, aspa.state === "current" ? "valid" : "invalid"],
+    ["Records in use", formatCount(aspa.record_count)],
+    ["Age", aspa.age_seconds === null ? "no document" : formatAge(aspa.age_seconds)],
+  ];
+}
+
+/** @param {HostStatus} host @param {NetworkStatus} network */
+export function renderHealth(host, network) {
+  renderRows("network-status", createNetworkRows(network));
+  renderRows("log-status", createLogRows(host));
+  renderRows("relay-status", createRelayRows(host));
+  renderRows("router-status", createRouterRows(network));
+  renderRows("aspa-status", createAspaRows(host));
+}

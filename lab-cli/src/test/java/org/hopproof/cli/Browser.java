@@ -1,0 +1,98 @@
+package org.hopproof.cli;
+
+import static org.hopproof.gateway.Polling.waitUntil;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import org.openqa.selenium.By;
+import org.openqa.selenium.OutputType;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+
+/** Headless Chromium. Without it on the PATH the test is skipped. */
+final class Browser implements AutoCloseable {
+    final ChromeDriver driver;
+
+    Browser() {
+        Optional<File> chromium = findProgram("chromium");
+        Optional<File> driverProgram = findProgram("chromedriver");
+        assumeTrue(chromium.isPresent() && driverProgram.isPresent(), "chromium and chromedriver are not on PATH");
+        ChromeOptions options = new ChromeOptions()
+                .setBinary(chromium.get())
+                .addArguments("--headless", "--disable-gpu", "--disable-quic", "--disable-dev-shm-usage")
+                .addArguments("--disable-background-networking", "--disable-component-update", "--disable-sync")
+                .addArguments("--no-first-run", "--hide-scrollbars");
+        // A lab's HTTPS listener presents its self-signed host key.
+        options.setAcceptInsecureCerts(true);
+        if (System.getProperty("user.name").equals("root")) {
+            options.addArguments("--no-sandbox");
+        }
+        driver = new ChromeDriver(
+                new ChromeDriverService.Builder()
+                        .usingDriverExecutable(driverProgram.get())
+                        .build(),
+                options);
+    }
+
+    private static Optional<File> findProgram(String name) {
+        return Pattern.compile(File.pathSeparator)
+                .splitAsStream(System.getenv("PATH"))
+                .map(directory -> new File(directory, name))
+                .filter(File::canExecute)
+                .findFirst();
+    }
+
+    void setViewport(int width, int height) {
+        driver.executeCdpCommand(
+                "Emulation.setDeviceMetricsOverride",
+                Map.of("width", width, "height", height, "deviceScaleFactor", 1, "mobile", false));
+    }
+
+    /** Returns the text of each visible match. It reads in one script call, because the page refreshes itself. */
+    List<String> readTexts(String selector) {
+        String script =
+                "return [...document.querySelectorAll(arguments[0])].filter(e => e.checkVisibility()).map(e => e.textContent)";
+        return ((List<?>) driver.executeScript(script, selector))
+                .stream().map(String::valueOf).toList();
+    }
+
+    String awaitText(String selector, String expected) throws Exception {
+        return waitUntil(() -> String.join(" ", readTexts(selector)), text -> text.contains(expected));
+    }
+
+    void awaitCount(String selector, int expectedCount) throws Exception {
+        waitUntil(() -> readTexts(selector), texts -> texts.size() == expectedCount);
+    }
+
+    /** Sets the value of an input at once, as pasting does. */
+    void pasteText(String selector, String text) {
+        driver.executeScript("document.querySelector(arguments[0]).value = arguments[1]", selector, text);
+    }
+
+    void clickElement(String selector) {
+        driver.findElement(By.cssSelector(selector)).click();
+    }
+
+    boolean isInViewport(String selector) {
+        String script = "const box = document.querySelector(arguments[0]).getBoundingClientRect();"
+                + "return box.width > 0 && box.top >= 0 && box.left >= 0 && box.bottom <= innerHeight && box.right <= innerWidth";
+        return (Boolean) driver.executeScript(script, selector);
+    }
+
+    void saveScreenshot(String fileName) throws IOException {
+        Files.write(Path.of("target", fileName), driver.getScreenshotAs(OutputType.BYTES));
+    }
+
+    @Override
+    public void close() {
+        driver.quit();
+    }
+}
