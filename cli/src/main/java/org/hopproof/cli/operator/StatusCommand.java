@@ -1,7 +1,5 @@
 package org.hopproof.cli.operator;
 
-import org.hopproof.node.transport.TransportStatus;
-import org.hopproof.node.prover.NetworkHost;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -14,6 +12,8 @@ import org.hopproof.gateway.http.ApiClient;
 import org.hopproof.gateway.http.HostStatus;
 import org.hopproof.gateway.http.NetworkStatus;
 import org.hopproof.net.Json;
+import org.hopproof.node.prover.NetworkHost;
+import org.hopproof.node.transport.TransportStatus;
 import org.hopproof.node.verifier.VerifierStatistics;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -92,6 +92,7 @@ public final class StatusCommand implements Callable<Integer> {
             output.println("problem:    " + network.operatorAction());
         }
         host.warnings().forEach(warning -> output.println("warning:    " + warning));
+        network.warnings().forEach(warning -> output.println("warning:    " + warning));
         output.println("log:        height %d, %d members, %d listed ASNs, %s"
                 .formatted(
                         log.height(),
@@ -106,14 +107,25 @@ public final class StatusCommand implements Callable<Integer> {
         output.println("host:       %d networks, %d of %d hosts connected, %d watched routes"
                 .formatted(host.networkCount(), verifier.connectedHosts(), log.hostCount(), verifier.watchedRoutes()));
         for (NetworkHost replica : network.hosts()) {
-            output.println("%-12s%s%s, %s".formatted(
-                    replica.isCommitter() ? "committer:" : "standby:",
-                    replica.address(),
-                    replica.isLocal() ? " (this host)" : "",
-                    !replica.isReachable() ? "unreachable" : replica.isCurrent() ? "current" : "behind"));
+            output.println("%-12s%s%s, %s"
+                    .formatted(
+                            replica.isCommitter() ? "committer:" : "standby:",
+                            replica.address(),
+                            replica.isLocal() ? " (this host)" : "",
+                            !replica.isReachable() ? "unreachable" : replica.isCurrent() ? "current" : "behind"));
         }
         for (TransportStatus.RelayStatus relay : host.transport().relays()) {
-            output.println("relay:      " + relay.address() + ", " + (relay.isConnected() ? relay.roundTripMillis() + " ms" : "down"));
+            output.println("relay:      " + relay.address() + ", "
+                    + (relay.isConnected() ? relay.roundTripMillis() + " ms" : "down"));
+        }
+        for (NetworkStatus.Router router : network.routers()) {
+            output.println("router:     %s %s, %s since %s, %d routes"
+                    .formatted(
+                            router.protocol(),
+                            router.address(),
+                            router.isEstablished() ? "up" : "down",
+                            router.since(),
+                            router.routeCount()));
         }
         output.println("verdicts:   " + formatCounts(verifier.verdicts()));
         output.println("lookups:    " + formatCounts(verifier.lookups()));

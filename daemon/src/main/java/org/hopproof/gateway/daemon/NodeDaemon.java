@@ -6,7 +6,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -19,10 +18,9 @@ import org.hopproof.gateway.bmp.BmpSettings;
 import org.hopproof.gateway.client.ClientProfile;
 import org.hopproof.gateway.http.HttpServer;
 import org.hopproof.gateway.http.HttpSettings;
-import org.hopproof.gateway.router.RouterListener;
-import org.hopproof.gateway.router.RouterStatus;
 import org.hopproof.gateway.http.NodeServices;
 import org.hopproof.gateway.leak.LeakTracker;
+import org.hopproof.gateway.router.RouterListener;
 import org.hopproof.gateway.stream.StreamServer;
 import org.hopproof.log.client.LogClient;
 import org.hopproof.log.client.RemoteLogClient;
@@ -102,6 +100,9 @@ public final class NodeDaemon implements Closeable {
         httpServer = HttpServer.start(resolveHttpSettings(config), host, services);
         resources.push(httpServer);
         httpServer.monitorTransport(streamTransport);
+        if (!config.bgp.isEmpty() || !config.bmp.isEmpty()) {
+            httpServer.monitorTransport(routerServer.getTransport());
+        }
         for (BgpSettings bgp : config.bgp) {
             routerServer.listen(bgp);
         }
@@ -185,11 +186,6 @@ public final class NodeDaemon implements Closeable {
         public long getCredentialVersion() {
             return host.getProvers().getCredentialVersion();
         }
-    }
-
-    /** Returns a snapshot of each router of each BGP and BMP listener, connected or not. */
-    public List<RouterStatus> getRouterStatuses() {
-        return routerServer.getStatuses();
     }
 
     /** Completes when the host is ready and the warm-up has ended. Requests are served before that, more slowly. */

@@ -55,6 +55,10 @@ final class RouterServer implements AutoCloseable {
         return new RouterContext(node.getVerifier(), transport.getNextEventLoop(), memory, log);
     }
 
+    Transport getTransport() {
+        return transport;
+    }
+
     List<RouterStatus> getStatuses() {
         return listeners.stream()
                 .flatMap(listener -> listener.getStatuses().stream())

@@ -118,7 +118,8 @@ final class Dispatcher {
             }
         }
         host.getNodes().forEach(node -> node.getProver().checkCredentialsCurrent());
-        throw new ApiException(HttpResponseStatus.UNAUTHORIZED, "the credential is not valid for any network of this host");
+        throw new ApiException(
+                HttpResponseStatus.UNAUTHORIZED, "the credential is not valid for any network of this host");
     }
 
     private Exchange openOperation(

@@ -24,8 +24,8 @@ final class EventLoopMonitor implements AutoCloseable {
     void addTransport(Transport transport) {
         for (EventLoop eventLoop : transport.getEventLoops()) {
             if (heartbeats.stream().anyMatch(heartbeat -> heartbeat.eventLoop().equals(eventLoop))) {
- continue;
- }
+                continue;
+            }
             AtomicLong lastNanos = new AtomicLong(System.nanoTime());
             Future<?> task =
                     eventLoop.scheduleWithFixedDelay(() -> lastNanos.set(System.nanoTime()), 1, 1, TimeUnit.SECONDS);

@@ -1,13 +1,11 @@
 package org.hopproof.gateway.http;
 
-import org.hopproof.node.transport.TransportStatus;
-import java.util.TreeMap;
-import org.hopproof.node.prover.ProverGroup;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.hopproof.core.Labels;
 import org.hopproof.core.path.Asn;
@@ -21,7 +19,9 @@ import org.hopproof.node.budget.BudgetReport;
 import org.hopproof.node.host.Host;
 import org.hopproof.node.host.HostStatistics;
 import org.hopproof.node.host.Node;
+import org.hopproof.node.prover.ProverGroup;
 import org.hopproof.node.prover.ProverStatus;
+import org.hopproof.node.transport.TransportStatus;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +46,7 @@ public record HostStatus(
         Map<String, Integer> budgetStates,
         TransportStatus transport,
         Replication replication,
+        RouterSummary routers,
         AspaStatus aspa,
         LeakStatus leaks,
         HostStatistics statistics) {
@@ -67,7 +68,8 @@ public record HostStatus(
     public record Replication(Map<String, Boolean> partners, int unreplicatedNetworkCount) {
         static Replication read(ProverGroup provers) {
             Map<String, Boolean> partners = new TreeMap<>();
-            provers.getPartners().forEach(partner -> partners.put(partner.getHost().address().toString(), partner.isUp()));
+            provers.getPartners()
+                    .forEach(partner -> partners.put(partner.getHost().address().toString(), partner.isUp()));
             return new Replication(partners, provers.countUnreplicated());
         }
     }
@@ -91,7 +93,12 @@ public record HostStatus(
         return new HostStatus(
                 problems.isEmpty(),
                 problems,
-                new HostWarnings().addTransport(transport).addReplication(replication).addAspa(aspa).addLeaks(leaks).toList(),
+                new HostWarnings()
+                        .addTransport(transport)
+                        .addReplication(replication)
+                        .addAspa(aspa)
+                        .addLeaks(leaks)
+                        .toList(),
                 host.getIdentity().getFingerprint(),
                 tlsOnly,
                 host.getNodes().size(),
@@ -99,7 +106,9 @@ public record HostStatus(
                 log,
                 labelCounts(ProverStatus.State.values(), host.getProvers().countByState()),
                 labelCounts(BudgetReport.Status.values(), budgets == null ? Map.of() : budgets.countByStatus()),
-transport, replication,
+                transport,
+                replication,
+                RouterSummary.read(host, services.routers().get()),
                 aspa,
                 leaks,
                 host.getStatistics());

@@ -1,10 +1,10 @@
 package org.hopproof.gateway.http;
 
-import org.hopproof.node.transport.TransportStatus;
 import java.util.ArrayList;
 import java.util.List;
 import org.hopproof.gateway.aspa.AspaStatus;
 import org.hopproof.gateway.leak.LeakStatus;
+import org.hopproof.node.transport.TransportStatus;
 
 /** Collects what needs an operator's attention on a host that may still be ready. Not thread-safe. */
 final class HostWarnings {
@@ -15,7 +15,8 @@ final class HostWarnings {
                 .filter(relay -> !relay.isConnected())
                 .forEach(relay -> warnings.add("the relay at " + relay.address() + " is not connected"));
         if (transport.unreachableNetworkCount() > 0) {
-            warnings.add(transport.unreachableNetworkCount() + " members are unreachable, so paths through them are unknown");
+            warnings.add(transport.unreachableNetworkCount()
+                    + " members are unreachable, so paths through them are unknown");
         }
         return this;
     }
@@ -27,7 +28,8 @@ final class HostWarnings {
             }
         });
         if (replication.unreplicatedNetworkCount() > 0) {
-            warnings.add(replication.unreplicatedNetworkCount() + " networks have a change that a standby has not confirmed");
+            warnings.add(replication.unreplicatedNetworkCount()
+                    + " networks have a change that a standby has not confirmed");
         }
         return this;
     }

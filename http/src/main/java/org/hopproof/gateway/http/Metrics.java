@@ -1,17 +1,17 @@
 package org.hopproof.gateway.http;
 
-import org.hopproof.node.transport.TransportStatus;
-import java.util.TreeMap;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.hopproof.gateway.aspa.AspaStatus;
 import org.hopproof.gateway.leak.LeakStatus;
 import org.hopproof.net.MetricSet;
+import org.hopproof.node.transport.TransportStatus;
 import org.hopproof.node.verifier.VerifierStatistics;
 
 /**
@@ -29,6 +29,7 @@ final class Metrics {
         metrics.addVerifierMetrics(status.statistics().verifier());
         metrics.addTransportMetrics(status.transport());
         metrics.addReplicationMetrics(status.replication());
+        metrics.addRouterMetrics(status.routers());
         metrics.addLeakMetrics(status.leaks());
         metrics.addAspaMetrics(status.aspa());
         ByteArrayOutputStream body = new ByteArrayOutputStream();
@@ -72,8 +73,11 @@ final class Metrics {
     }
 
     private void addTransportMetrics(TransportStatus transport) {
-        long connectedCount = transport.relays().stream().filter(TransportStatus.RelayStatus::isConnected).count();
-        series.addGauge("configured_relays", "Relays of this host.", transport.relays().size());
+        long connectedCount = transport.relays().stream()
+                .filter(TransportStatus.RelayStatus::isConnected)
+                .count();
+        series.addGauge(
+                "configured_relays", "Relays of this host.", transport.relays().size());
         series.addGauge("connected_relays", "Those that respond.", connectedCount);
         series.addGauge("unreachable_members", "Members with no reachable host.", transport.unreachableNetworkCount());
         series.addCounter("rejected_messages", "Forged or repeated messages.", transport.rejectedMessageCount());
@@ -83,7 +87,18 @@ final class Metrics {
         Map<String, Integer> partners = new TreeMap<>();
         replication.partners().forEach((address, isUp) -> partners.put(address, isUp ? 1 : 0));
         series.addGauge("partner_up", "1 if another host of this host's networks is connected.", "partner", partners);
-        series.addGauge("unreplicated_networks", "Networks with a change that a standby lacks.", replication.unreplicatedNetworkCount());
+        series.addGauge(
+                "unreplicated_networks",
+                "Networks with a change that a standby lacks.",
+                replication.unreplicatedNetworkCount());
+    }
+
+    private void addRouterMetrics(RouterSummary routers) {
+        Map<String, Integer> states = Map.of("established", routers.establishedCount(), "down", routers.downCount());
+        series.addGauge("router_sessions", "Configured BGP and BMP routers, by state.", "state", states);
+        series.addCounter("router_sessions_lost", "Established sessions that ended.", routers.lostSessionCount());
+        series.addGauge(
+                "unlisted_neighbors", "Routers' neighbors that the policy lacks.", routers.unlistedNeighborCount());
     }
 
     private void addLeakMetrics(LeakStatus leaks) {

@@ -22,7 +22,14 @@ public record NetworkStatus(
         String state,
         int epoch,
         @Nullable String operatorAction,
+        List<String> warnings,
         long receivedQuestions,
         long leakCount,
         long unindexedLeakCount,
-        int openIncidentCount, List<NetworkHost> hosts, boolean replicated) {}
+        int openIncidentCount,
+        List<NetworkHost> hosts,
+        boolean replicated,
+        List<Router> routers) {
+    /** A configured BGP or BMP router. {@code since} is when {@code isEstablished} last changed. */
+    public record Router(String protocol, String address, boolean isEstablished, String since, long routeCount) {}
+}

@@ -12,9 +12,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.Labels;
 import org.hopproof.core.path.Asn;
+import org.hopproof.core.path.Role;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.gateway.format.JsonValues;
 import org.hopproof.gateway.format.PolicyChange;
@@ -25,13 +27,12 @@ import org.hopproof.net.Json;
 import org.hopproof.node.host.Node;
 import org.hopproof.node.prover.CommittedPolicy;
 import org.hopproof.node.prover.Prover;
-import org.hopproof.node.prover.ProverGroup;
 import org.hopproof.node.prover.ProverStatus;
 import org.hopproof.node.store.Access;
 import org.hopproof.node.verifier.Verifier;
 
 /** Reads and changes a network's policy. */
-record PolicyEndpoints(ProverGroup provers) {
+record PolicyEndpoints(NodeServices services) {
     private static final int DEFAULT_PREVIEW_COUNT = 100;
     private static final int MAX_PREVIEW_COUNT = 10_000;
 
@@ -63,9 +64,14 @@ record PolicyEndpoints(ProverGroup provers) {
     }
 
     private CompletableFuture<PolicyAdvisor> createAdvisor(Node node, Policy current) {
+        Set<Integer> routeServers = services.getRouters(node.getAsn()).stream()
+                .flatMap(router -> router.neighbors().stream())
+                .filter(neighbor -> neighbor.role() == Role.ROUTE_SERVER)
+                .map(neighbor -> Asn.fromLong(neighbor.asn()))
+                .collect(Collectors.toSet());
         return node.getWatchedTable()
                 .countRoutesByNeighbor()
-                .thenApplyAsync(counts -> new PolicyAdvisor(current, counts, Set.of()));
+                .thenApplyAsync(counts -> new PolicyAdvisor(current, counts, routeServers));
     }
 
     private static Policy createEmptyPolicy(Prover prover) {
@@ -93,7 +99,8 @@ record PolicyEndpoints(ProverGroup provers) {
                     return change.apply(current);
                 });
         return epoch.thenApplyAsync(
-                acknowledged -> createReport(requireNonNull(base.get()), change, acknowledged, false).put("replicated", prover.isReplicated()));
+                acknowledged -> createReport(requireNonNull(base.get()), change, acknowledged, false)
+                        .put("replicated", prover.isReplicated()));
     }
 
     private static boolean isComplete(PolicyChange change) {

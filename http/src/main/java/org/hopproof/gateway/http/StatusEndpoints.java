@@ -2,11 +2,16 @@ package org.hopproof.gateway.http;
 
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.hopproof.core.Labels;
 import org.hopproof.core.path.Asn;
 import org.hopproof.gateway.leak.LeakCounts;
+import org.hopproof.gateway.router.RouterStatus;
 import org.hopproof.node.host.Host;
 import org.hopproof.node.host.Node;
 import org.hopproof.node.prover.ProverStatus;
@@ -15,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Health, status and metrics. Thread-safe. */
 record StatusEndpoints(Host host, NodeServices services, EventLoopMonitor eventLoops, boolean isTlsOnly) {
+    private static final int MAX_NAMED_NEIGHBOR_COUNT = 10;
+
     private record Health(boolean ready) {}
 
     void addTo(Dispatcher dispatcher) {
@@ -58,19 +65,51 @@ record StatusEndpoints(Host host, NodeServices services, EventLoopMonitor eventL
         };
     }
 
+    /** Only the operator learns what the policy lacks. */
+    private static List<String> findRouterWarnings(ApiRequest request, List<RouterStatus> routers) {
+        List<String> warnings = new ArrayList<>();
+        routers.stream()
+                .filter(router -> !router.isEstablished())
+                .forEach(router -> warnings.add("the router at " + router.address() + " has no "
+                        + router.protocol().toUpperCase(Locale.ROOT) + " session"));
+        List<Long> unlisted =
+                RouterSummary.findUnlistedNeighbors(request.getNode().getProver(), routers);
+        if (!unlisted.isEmpty() && request.getAccess() == Access.OPERATOR) {
+            String names = unlisted.stream()
+                    .limit(MAX_NAMED_NEIGHBOR_COUNT)
+                    .map(asn -> "AS" + asn)
+                    .collect(Collectors.joining(", "));
+            warnings.add("the policy lacks " + unlisted.size() + " of the routers' neighbors (" + names
+                    + (unlisted.size() > MAX_NAMED_NEIGHBOR_COUNT ? ", ..." : "") + "); run 'hopproof policy suggest'");
+        }
+        return warnings;
+    }
+
     private NetworkStatus getNetworkStatus(ApiRequest request) {
         Node node = request.getNode();
         ProverStatus status = node.getProver().getStatus();
         LeakCounts leaks = services.leaks().getCounts(node.getAsn());
+        List<RouterStatus> routers = services.getRouters(node.getAsn());
         return new NetworkStatus(
                 Asn.toLong(node.getAsn()),
                 Labels.format(request.getAccess()),
                 Labels.format(status.state()),
                 status.epoch(),
                 status.operatorAction() != null ? status.operatorAction() : findBudgetAction(node),
+                findRouterWarnings(request, routers),
                 node.getReceivedQuestionCount(),
                 leaks.routeCount(),
                 leaks.unindexedRouteCount(),
-                leaks.openIncidentCount(), node.getProver().getHosts(), node.getProver().isReplicated());
+                leaks.openIncidentCount(),
+                node.getProver().getHosts(),
+                node.getProver().isReplicated(),
+                routers.stream()
+                        .map(router -> new NetworkStatus.Router(
+                                router.protocol(),
+                                router.address(),
+                                router.isEstablished(),
+                                router.since().toString(),
+                                router.routeCount()))
+                        .toList());
     }
 }

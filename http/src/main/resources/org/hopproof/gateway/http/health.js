@@ -15,7 +15,7 @@ export function findHealthAlerts(host, network) {
   const problems = isActionListed ? host.problems : [...host.problems, action];
   return [
     ...problems.map((text) => /** @type {Alert} */ ({ level: "invalid", text })),
-    ...[...host.warnings, ...(network.warnings ?? [])].map((text) => /** @type {Alert} */ ({ level: "unknown", text })),
+    ...[...host.warnings, ...network.warnings].map((text) => /** @type {Alert} */ ({ level: "unknown", text })),
   ];
 }
 
@@ -65,7 +65,7 @@ function createRelayRows({ transport }) {
 }
 
 /** @param {NetworkStatus} network @returns {Row[]} */
-function createRouterRows({ routers = [] }) {
+function createRouterRows({ routers }) {
   if (routers.length === 0) {
     return [["BGP and BMP sessions", "none configured"]];
   }

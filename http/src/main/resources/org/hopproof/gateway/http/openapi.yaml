@@ -578,6 +578,17 @@ components:
         unindexed_leak_count: {type: integer, format: int64, description: Those of them that no listing shows}
         open_incident_count: {type: integer}
         replicated: {type: boolean, description: Whether every standby has confirmed the last change}
+        warnings: {type: array, description: Routers that are down; for the operator also neighbors that the policy lacks, items: {type: string}}
+        routers:
+          type: array
+          items:
+            type: object
+            properties:
+              protocol: {type: string, enum: [bgp, bmp]}
+              address: {type: string}
+              is_established: {type: boolean}
+              since: {type: string, format: date-time}
+              route_count: {type: integer, format: int64}
         hosts:
           type: array
           description: Empty if the network has no standby
@@ -628,6 +639,7 @@ components:
           properties:
             partners: {type: object, description: Whether each other host of these networks is up, additionalProperties: {type: boolean}}
             unreplicated_network_count: {type: integer}
+        routers: {$ref: "#/components/schemas/Counts"}
         aspa:
           type: object
           properties:

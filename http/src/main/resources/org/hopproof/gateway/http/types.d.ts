@@ -59,11 +59,11 @@ interface NetworkStatus {
   state: string;
   epoch: number;
   operator_action: string | null;
-  warnings?: string[];
+  warnings: string[];
   received_questions: number;
   leak_count: number;
   open_incident_count: number;
-  routers?: { protocol: string; address: string; is_established: boolean; route_count: number }[];
+  routers: { protocol: string; address: string; is_established: boolean; route_count: number }[];
   hosts: { address: string; is_local: boolean; is_committer: boolean; is_reachable: boolean; is_current: boolean }[];
 }
 

@@ -100,12 +100,7 @@ final class HttpFixture implements AutoCloseable {
         };
         host = Host.start(
                 new HostSettings(
-                        directory,
-                        identity,
-                        RelaySettings.LOOPBACK,
-                        1,
-                        OPEN_PEERINGS,
-                        VerifierSettings.DEFAULT),
+                        directory, identity, RelaySettings.LOOPBACK, 1, OPEN_PEERINGS, VerifierSettings.DEFAULT),
                 log,
                 new Environment(clock, Transport.Interceptor.NONE));
         leaks = LeakTracker.start(LeakSettings.DEFAULT, host, directory);
@@ -114,7 +109,7 @@ final class HttpFixture implements AutoCloseable {
     }
 
     HttpServer startServer(HttpSettings settings) throws IOException {
-        return HttpServer.start(settings, host, new NodeServices(leaks, () -> AspaStatus.OFF));
+        return HttpServer.start(settings, host, new NodeServices(leaks, () -> AspaStatus.OFF, List::of));
     }
 
     /** Opens a router's session with the node of {@code asn}, and returns what runs calls on it and waits for them. */
