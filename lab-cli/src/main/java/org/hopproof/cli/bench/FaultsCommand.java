@@ -44,6 +44,9 @@ final class FaultsCommand implements Callable<Integer> {
     @Option(names = "--hosts", paramLabel = "H", description = "Host processes (default: 4).")
     private int hostCount = 4;
 
+    @Option(names = "--standbys", paramLabel = "S", description = "Further hosts of each network (default: 0).")
+    private int standbyCount;
+
     @Option(names = "--log-replicas", paramLabel = "R", description = "Log replicas: 3 or 5 (default: 3).")
     private int replicaCount = parameters.lab.replicaCount;
 
@@ -86,6 +89,7 @@ final class FaultsCommand implements Callable<Integer> {
         parameters.hasReplicaFaults = !skipsReplicaFaults;
         parameters.checksDeadlines = !check.skipsDeadlines;
         parameters.lab.hostCount = hostCount;
+        parameters.lab.standbyCount = standbyCount;
         parameters.lab.replicaCount = replicaCount;
         parameters.lab.hasWarmUp = !skipsWarmUp;
         parameters.lab.jvmOptions = jvmOptions == null ? List.of() : jvmOptions;

@@ -103,8 +103,12 @@ final class BudgetChecker {
         }
     }
 
-    private static LongStream streamAdmitted(Event.Questions batch) {
-        return LongStream.concat(LongStream.of(batch.answered()), LongStream.of(batch.failed()));
+    /** A querier's first refusal may be for the retransmission of the question that took its last charge. */
+    private LongStream streamAdmitted(Event.Questions batch) {
+        LongStream admitted = LongStream.concat(LongStream.of(batch.answered()), LongStream.of(batch.failed()));
+        return batch.sentMillis() <= firstRefusalMillis.getOrDefault(batch.querier(), Integer.MAX_VALUE)
+                ? LongStream.concat(admitted, LongStream.of(batch.refused()))
+                : admitted;
     }
 
     private void checkBatch(Event.Questions batch) {

@@ -41,6 +41,7 @@ public final class FaultBench implements FaultPlayer.HostActions {
     private final LogReaders readers;
     private final Operators operators;
     private final Coalition coalition;
+    private final RouterLoad load;
 
     private FaultBench(
             FaultParameters parameters,
@@ -49,7 +50,7 @@ public final class FaultBench implements FaultPlayer.HostActions {
             HistoryWriter history,
             LogReaders readers,
             Operators operators,
-            Coalition coalition) {
+            Coalition coalition, RouterLoad load) {
         this.parameters = parameters;
         this.population = population;
         this.lab = lab;
@@ -57,6 +58,7 @@ public final class FaultBench implements FaultPlayer.HostActions {
         this.readers = readers;
         this.operators = operators;
         this.coalition = coalition;
+        this.load = load;
     }
 
     /**
@@ -86,8 +88,8 @@ public final class FaultBench implements FaultPlayer.HostActions {
                         Coalition coalition = new Coalition(
                                 lab, readers::getDirectory, new SplittableRandom(parameters.seed + 1), history);
                         RouterLoad load = new RouterLoad(lab, updates, parameters.rate, history)) {
-                    new FaultBench(parameters, population, lab, history, readers, operators, coalition)
-                            .runClients(load);
+                    new FaultBench(parameters, population, lab, history, readers, operators, coalition, load)
+                            .runClients();
                     endMillis = history.getNowMillis();
                 }
             } catch (InterruptedException e) {
@@ -105,21 +107,22 @@ public final class FaultBench implements FaultPlayer.HostActions {
         }
     }
 
-    private void runClients(RouterLoad load) throws IOException, InterruptedException {
-        FaultPlayer player = new FaultPlayer(lab, parameters.lab.replicaCount, this, history, parameters.lab.progress);
+    private void runClients() throws IOException, InterruptedException {
+        FaultPlayer player = new FaultPlayer(lab, parameters, this, history);
         player.copyDisks();
+        recordStandbys();
         population.getTargets().forEach(target -> recordChargeableSubjects(target.asn()));
         load.startLoad();
         operators.startChanges(population.changing(), new SplittableRandom(parameters.seed + 2));
         coalition.startProbes(population.getTargets());
         try {
-            waitForRecovery(load);
+            waitForRecovery();
             for (FaultSchedule.Step step : FaultSchedule.createSteps(parameters)) {
                 for (Policy target : population.resetTargets()) {
                     operators.resetBudget(target.asn());
                 }
                 player.playStep(step);
-                waitForRecovery(load);
+                waitForRecovery();
             }
             operators.stopChanges();
             readers.waitForReads();
@@ -128,6 +131,16 @@ public final class FaultBench implements FaultPlayer.HostActions {
                     Promise.PROGRESS, history.getNowMillis(), "the run ended early: " + e.getMessage()));
         }
         load.stopLoad();
+    }
+
+    private void recordStandbys() {
+        for (HostSpec host : lab.getHosts()) {
+            long[] asns = population.topology().getMemberPolicies().stream()
+                    .filter(policy -> lab.getHostNames(policy.asn()).indexOf(host.name()) > 0)
+                    .mapToLong(policy -> Asn.toLong(policy.asn()))
+                    .toArray();
+            history.writeEvent(new Event.Standby(host.name(), asns));
+        }
     }
 
     private void recordChargeableSubjects(int asn) {
@@ -139,12 +152,17 @@ public final class FaultBench implements FaultPlayer.HostActions {
         history.writeEvent(new Event.ChargeableSubjects(Asn.toLong(asn), subjects));
     }
 
-    private void waitForRecovery(RouterLoad load) throws IOException, InterruptedException {
+    private void waitForRecovery() throws IOException, InterruptedException {
         int readyMillis = history.getNowMillis();
         if (parameters.checksDeadlines) {
             Thread.sleep(FaultTimeline.RECOVERY_MILLIS + OBSERVATION_MILLIS);
         }
         load.waitUntilSettled(readyMillis);
+    }
+
+    @Override
+    public void waitForSettledSecond() throws IOException {
+        load.waitUntilSettled(history.getNowMillis());
     }
 
     @Override

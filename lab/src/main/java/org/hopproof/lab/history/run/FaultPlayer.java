@@ -34,6 +34,9 @@ final class FaultPlayer {
 
     /** The faults that need the run's other clients. */
     interface HostActions {
+        /** Waits for a whole second in which every update is decided. */
+        void waitForSettledSecond() throws IOException;
+
         /** Starts a policy change on {@code host}, so that a commit is in progress during its fault. */
         void startChange(HostSpec host);
 
@@ -49,15 +52,15 @@ final class FaultPlayer {
     private final List<String> replicas;
     private final HostActions actions;
     private final HistoryWriter history;
-    private final Consumer<String> progress;
+    private final FaultParameters parameters;
     private final Set<String> failedReplicas = new HashSet<>();
 
-    FaultPlayer(Lab lab, int replicaCount, HostActions actions, HistoryWriter history, Consumer<String> progress) {
+    FaultPlayer(Lab lab, FaultParameters parameters, HostActions actions, HistoryWriter history) {
         this.lab = lab;
         this.actions = actions;
         this.history = history;
-        this.progress = progress;
-        replicas = IntStream.range(0, replicaCount)
+        this.parameters = parameters;
+        replicas = IntStream.range(0, parameters.lab.replicaCount)
                 .mapToObj(ProcessKind.LOG::formatName)
                 .toList();
     }
@@ -117,7 +120,7 @@ final class FaultPlayer {
 
     private void playFault(Fault fault, String process) throws IOException, InterruptedException {
         int startMillis = history.getNowMillis();
-        progress.accept("%5.1f s: %s of %s for %.1f s"
+        parameters.lab.progress.accept("%5.1f s: %s of %s for %.1f s"
                 .formatted(startMillis / 1e3, fault.kind(), process, fault.durationMillis() / 1e3));
         try {
             applyFault(fault, process, new SplittableRandom(fault.seed()));
@@ -131,15 +134,15 @@ final class FaultPlayer {
         int durationMillis = fault.durationMillis();
         switch (fault.kind()) {
             case KILL, OLD_DISK, EMPTY_DISK -> crashProcess(process, fault, random);
-            case PAUSE, LONG_PAUSE -> {
+            case PAUSE, LONG_PAUSE, RELAY_PAUSE -> {
                 lab.pause(process);
-                Thread.sleep(durationMillis);
+                holdFault(fault, process);
                 lab.resume(process);
             }
             case PARTITION, ONE_WAY_PARTITION, DELAY -> {
                 disturbNetwork(process, fault.kind(), random);
                 startChange(process);
-                Thread.sleep(durationMillis);
+                holdFault(fault, process);
                 lab.heal(process);
             }
             case LOG_PARTITION -> partitionFromLog(process, durationMillis);
@@ -173,7 +176,16 @@ final class FaultPlayer {
                 restartProcesses(killed);
             }
             case MAJORITY_RESTART -> restartMajority(durationMillis, random);
-            case RELAY_KILL, RELAY_PAUSE, RELAY_PARTITION -> throw new UnsupportedOperationException();
+            case RELAY_KILL -> {
+                lab.kill(process);
+                holdFault(fault, process);
+                restartProcesses(List.of(process));
+            }
+            case RELAY_PARTITION -> {
+                lab.isolate(process);
+                holdFault(fault, process);
+                lab.heal(process);
+            }
         }
     }
 
@@ -195,10 +207,20 @@ final class FaultPlayer {
                 FileTrees.copySecret(getCopyDirectory(process), dataDirectory);
             }
         }
-        Thread.sleep(fault.durationMillis());
+        holdFault(fault, process);
         restartProcesses(List.of(process));
-        if (fault.kind() != FaultKind.KILL && !replicas.contains(process)) {
+        if (fault.kind() != FaultKind.KILL && !replicas.contains(process) && parameters.lab.standbyCount == 0) {
             actions.restorePolicies(getHost(process));
+        }
+    }
+
+    /** Without deadlines, a fault that must cost no verdict lasts until the load has shown that it does not. */
+    private void holdFault(Fault fault, String process) throws IOException, InterruptedException {
+        Thread.sleep(fault.durationMillis());
+        boolean hasFailover = fault.kind().isRelayFault()
+                || (fault.kind().causesFailover() && parameters.lab.standbyCount > 0 && !replicas.contains(process));
+        if (hasFailover && !parameters.checksDeadlines) {
+            actions.waitForSettledSecond();
         }
     }
 

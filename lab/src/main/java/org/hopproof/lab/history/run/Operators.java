@@ -1,5 +1,6 @@
 package org.hopproof.lab.history.run;
 
+import org.hopproof.gateway.client.ClientProfile;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Duration;
@@ -25,7 +26,7 @@ import org.hopproof.lab.history.HistoryWriter;
 
 /**
  * The networks' operators. They change policies, set them again after a lost disk and reset budgets, and record each
- * attempt. A change is repeated until it is acknowledged, and a network has one change at a time. Thread-safe.
+ * attempt. A change is repeated on the network's hosts in turn until it is acknowledged, and a network has one change at a time. Thread-safe.
  */
 final class Operators implements AutoCloseable {
     /** Short, so that a fault leaves attempts with an unknown outcome. */
@@ -34,6 +35,11 @@ final class Operators implements AutoCloseable {
     private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(3);
     private static final int RETRY_DELAY_MILLIS = 250;
     private static final int RECOVERY_THREAD_COUNT = 8;
+
+    @FunctionalInterface
+    private interface Attempt {
+        void runOnHost(ClientProfile profile) throws IOException;
+    }
 
     private final Lab lab;
     private final HistoryWriter history;
@@ -103,8 +109,8 @@ final class Operators implements AutoCloseable {
         AtomicReference<Policy> intended = getIntended(asn);
         synchronized (intended) {
             Policy policy = Objects.requireNonNull(intended.get());
-            ApiClient client = new ApiClient(lab.getProfile(asn), ATTEMPT_TIMEOUT);
-            retryAttempt("a change of " + Asn.format(asn), () -> {
+            retryAttempt("a change", asn, profile -> {
+                ApiClient client = new ApiClient(profile, ATTEMPT_TIMEOUT);
                 int sentMillis = history.getNowMillis();
                 int epoch = 0;
                 try {
@@ -122,16 +128,17 @@ final class Operators implements AutoCloseable {
         }
     }
 
-    private static void retryAttempt(String subject, Tasks.Task attempt) throws IOException, InterruptedException {
+    private void retryAttempt(String subject, int asn, Attempt attempt) throws IOException, InterruptedException {
+        List<ClientProfile> profiles = lab.getHost(asn).createOperatorProfiles(asn);
         long startNanos = System.nanoTime();
-        while (true) {
+        for (int attemptCount = 0; ; attemptCount++) {
             try {
-                attempt.run();
+                attempt.runOnHost(profiles.get(attemptCount % profiles.size()));
                 return;
             } catch (IOException e) {
                 if (System.nanoTime() - startNanos > RETRY_TIMEOUT.toNanos()) {
                     throw new IOException(
-                            subject + " was not acknowledged in " + RETRY_TIMEOUT.toSeconds() + " s: " + e.getMessage(),
+                            subject + " of " + Asn.format(asn) + " was not acknowledged in " + RETRY_TIMEOUT.toSeconds() + " s: " + e.getMessage(),
                             e);
                 }
                 Thread.sleep(RETRY_DELAY_MILLIS);
@@ -162,8 +169,8 @@ final class Operators implements AutoCloseable {
     void resetBudget(int asn) throws IOException, InterruptedException {
         int sentMillis = history.getNowMillis();
         retryAttempt(
-                "a budget reset of " + Asn.format(asn),
-                () -> new ApiClient(lab.getProfile(asn)).post("budget/reset", null, JsonNode.class));
+                "a budget reset", asn,
+                profile -> new ApiClient(profile).post("budget/reset", null, JsonNode.class));
         history.writeEvent(new Event.BudgetReset(Asn.toLong(asn), sentMillis, history.getNowMillis()));
     }
 

@@ -77,7 +77,7 @@ final class RouterLoad implements AutoCloseable {
         }
         driver = LoadDriver.connect(
                 lab.getTopology().getMemberPolicies().stream()
-                        .map(policy -> lab.getRouterProfile(policy.asn()))
+                        .flatMap(policy -> lab.getHost(policy.asn()).createRouterProfiles(policy.asn()).stream())
                         .toList(),
                 rate > 10_000 ? 2 : 1);
         driver.setChangeInspectors(PushRecorder::new);
