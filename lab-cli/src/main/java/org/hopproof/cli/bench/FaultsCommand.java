@@ -47,6 +47,9 @@ final class FaultsCommand implements Callable<Integer> {
     @Option(names = "--standbys", paramLabel = "S", description = "Further hosts of each network (default: 0).")
     private int standbyCount;
 
+    @Option(names = "--relays", paramLabel = "N", description = "Relay processes (default: 2).")
+    private int relayCount = parameters.lab.relayCount;
+
     @Option(names = "--log-replicas", paramLabel = "R", description = "Log replicas: 3 or 5 (default: 3).")
     private int replicaCount = parameters.lab.replicaCount;
 
@@ -90,6 +93,7 @@ final class FaultsCommand implements Callable<Integer> {
         parameters.checksDeadlines = !check.skipsDeadlines;
         parameters.lab.hostCount = hostCount;
         parameters.lab.standbyCount = standbyCount;
+        parameters.lab.relayCount = relayCount;
         parameters.lab.replicaCount = replicaCount;
         parameters.lab.hasWarmUp = !skipsWarmUp;
         parameters.lab.jvmOptions = jvmOptions == null ? List.of() : jvmOptions;

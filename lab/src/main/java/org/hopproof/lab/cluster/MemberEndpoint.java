@@ -1,5 +1,7 @@
 package org.hopproof.lab.cluster;
 
+import org.hopproof.log.directory.Admission;
+import org.hopproof.log.directory.SigningKey;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.util.List;
@@ -54,8 +56,25 @@ public final class MemberEndpoint implements AutoCloseable {
 
     /** Becomes a further host of each of {@code asns}, and returns once it reaches the lab's running hosts. */
     public static MemberEndpoint join(Lab lab, int[] asns) throws IOException {
+        return bindNetworks(lab, deriveKeys(lab, asns));
+    }
+
+    /**
+     * Admits {@code asns}, which the lab lists as non-members, and becomes their only host. They commit nothing. Returns
+     * once it reaches the lab's running hosts.
+     */
+    public static MemberEndpoint admit(Lab lab, int[] asns) throws IOException {
+        Map<Integer, NetworkKeys> keys = IntStream.of(asns).boxed().collect(Collectors.toMap(asn -> asn, asn -> NetworkKeys.generate()));
+        List<Admission> admissions = keys.entrySet().parallelStream().map(entry -> entry.getValue().createAdmission(entry.getKey())).toList();
+        SigningKey federationKey = SigningKey.load(lab.getFederationKeyFile());
+        try (LogClient operator = RemoteLogClient.createForOperator(Federation.load(lab.getFederationFile()), federationKey, Environment.SYSTEM)) {
+            operator.appendAll(Commands.admit(operator.sync().join(), federationKey, admissions)).join();
+        }
+        return bindNetworks(lab, keys);
+    }
+
+    private static MemberEndpoint bindNetworks(Lab lab, Map<Integer, NetworkKeys> keys) throws IOException {
         Identity identity = Identity.generate();
-        Map<Integer, NetworkKeys> keys = deriveKeys(lab, asns);
         MemberEndpoint endpoint = new MemberEndpoint(lab, identity, keys);
         try {
             Directory directory = endpoint.mirror.syncNow().join().directory();

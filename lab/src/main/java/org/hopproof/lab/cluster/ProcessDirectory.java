@@ -60,7 +60,7 @@ public record ProcessDirectory(Path path) {
      * Puts a host's keys back after its data directory was emptied; policies and budget ledgers stay lost. A host with
      * partners needs no help.
      */
-    void restoreLostKeys() throws IOException {
+    public void restoreLostKeys() throws IOException {
         if (!Files.exists(getDataDirectory().resolve(NodeStore.FILE_NAME))
                 && !Files.exists(path.resolve(RejoinFile.FILE_NAME))) {
             HostSpec host = readHostSpec();

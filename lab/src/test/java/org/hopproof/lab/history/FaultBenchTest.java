@@ -39,6 +39,31 @@ class FaultBenchTest {
     }
 
     @Test
+    void standbysAndASecondRelayKeepEveryUpdateDecided() throws IOException {
+        HistoryReport report = runAndCheck(createStandbyParameters());
+
+        assertNoViolation(report);
+        assertThat(report.faults()).containsKeys("relay_kill", "host empty_disk");
+    }
+
+    /** A loaded machine adds late verdicts, so the report must show the cause and the size of the planted loss. */
+    @Test
+    void checkerCatchesASingleRelayAndAnUnusedStandby() throws IOException {
+        FaultParameters parameters = createStandbyParameters();
+        parameters.checksDeadlines = true;
+
+        HistoryReport report = runWithPlantedFaults(parameters, PlantedFault.SINGLE_RELAY, PlantedFault.UNUSED_STANDBY);
+
+        for (String spanName : List.of("during relay_kill", "during empty_disk")) {
+            assertThat(report.examples()).anyMatch(line -> line.startsWith("PROGRESS") && line.contains(spanName));
+            assertThat(report.spans())
+                    .filteredOn(span -> span.name().startsWith(spanName))
+                    .singleElement()
+                    .satisfies(span -> assertThat(span.misses().getOrDefault("unreachable", 0L)).isGreaterThan(span.requiredCount() / 200));
+        }
+    }
+
+    @Test
     void checkerCatchesTheAsraRangeAndASkippedUsabilityCheck() throws IOException {
         HistoryReport report = runWithPlantedFaults(
                 createParameters(3, FaultKind.LOG_PARTITION),
@@ -83,6 +108,12 @@ class FaultBenchTest {
         return parameters;
     }
 
+    private static FaultParameters createStandbyParameters() {
+        FaultParameters parameters = createParameters(5, FaultKind.RELAY_KILL, FaultKind.EMPTY_DISK);
+        parameters.lab.standbyCount = 1;
+        return parameters;
+    }
+
     private HistoryReport runWithPlantedFaults(FaultParameters parameters, PlantedFault... faults) throws IOException {
         Path classes = directory.resolve("classes");
         PlantedFault.compileFaults(List.of(faults), classes, parameters.lab.classPath);
@@ -93,7 +124,7 @@ class FaultBenchTest {
 
     private HistoryReport runAndCheck(FaultParameters parameters) throws IOException {
         FaultBench.recordHistory(parameters, directory);
-        HistoryReport report = HistoryChecker.checkHistory(directory, false);
+        HistoryReport report = HistoryChecker.checkHistory(directory, parameters.checksDeadlines);
         report.toLines().forEach(System.out::println);
         return report;
     }

@@ -28,15 +28,27 @@ enum PlantedFault {
     EARLY_ACKNOWLEDGEMENT(
             "node",
             "node/prover/NetworkState",
-            "pendingRequest = change.request();",
-            "if (change.request() != null) change.request().result().complete(change.row().epoch());"),
+            "requests.activate(change.request(), change.tree(), round);",
+            "change.request().result().complete(change.tree() == null ? prover.getStatus().epoch() : change.tree().getEpoch());"),
     SKIPPED_USABILITY_CHECK("log", "log/client/LogView", "getAgeMillis(clock) < USABLE_MILLIS", "isSynced()"),
     MIXED_EPOCHS("node", "node/verifier/cache/LinkEnd", "directory.getEpoch(index) ^ getEpoch(word)", "0"),
     BUDGET_RESET_ON_RESTART(
             "node",
             "node/budget/BudgetGroup",
             "accounts.computeIfAbsent(spec.asn(), Account::new)",
-            "new Account(spec.asn())");
+            "new Account(spec.asn())"),
+    /** A host uses one relay only. */
+    SINGLE_RELAY(
+            "node",
+            "node/transport/RoutePublisher",
+            "relayIndexes = chooseShared(shared, published);",
+            "relayIndexes = new int[] {directory.findHostIndex(fingerprint) % shared.size()};"),
+    /** A standby has a slot in the directory, but is never asked. */
+    UNUSED_STANDBY(
+            "node",
+            "node/transport/RelayedSender",
+            "int hostIndex = directory.getHostIndex(proverIndex, slot);",
+            "int hostIndex = slot == 0 ? directory.getHostIndex(proverIndex, slot) : -1;");
 
     private final Path sourceFile;
     private final String original;

@@ -1,5 +1,6 @@
 package org.hopproof.lab.history.run;
 
+import java.util.stream.IntStream;
 import io.netty.channel.EventLoop;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -24,12 +25,14 @@ import org.hopproof.node.transport.Question;
 import org.hopproof.node.transport.QuestionSender;
 
 /**
- * Members of the lab's first host that ask its target networks questions without tokens, and record the outcomes. They
+ * Members with a host of their own that ask the lab's target networks questions without tokens, and record the outcomes. They
  * ask a few all the time, so that every fault meets a budget in use, and many during a flood. Thread-safe: all state is
  * confined to one event loop.
  */
 final class Coalition implements AutoCloseable {
-    private static final int QUERIER_COUNT = 8;
+    /** The lab lists them as non-members with no links. */
+    static final int[] QUERIERS = IntStream.range(0, 8).map(offset -> (int) 4_200_000_000L + offset).toArray();
+
     private static final int PROBE_INTERVAL_MILLIS = 100;
     private static final int FLOOD_INTERVAL_MILLIS = 5;
     private static final int FLOOD_BATCH_SIZE = 500;
@@ -39,7 +42,6 @@ final class Coalition implements AutoCloseable {
 
     private final HistoryWriter history;
     private final Supplier<Directory> directories;
-    private final int[] queriers;
     private final SplittableRandom random;
     private final MemberEndpoint endpoint;
     private final EventLoop eventLoop;
@@ -52,9 +54,7 @@ final class Coalition implements AutoCloseable {
         this.history = history;
         this.directories = directories;
         this.random = random;
-        HostSpec host = lab.getHosts().get(0);
-        queriers = Arrays.copyOf(host.asns(), QUERIER_COUNT);
-        endpoint = MemberEndpoint.join(lab, queriers);
+        endpoint = MemberEndpoint.admit(lab, QUERIERS);
         eventLoop = endpoint.getEventLoop();
         AnswerListener listener = new AnswerListener() {
             @Override
@@ -95,7 +95,7 @@ final class Coalition implements AutoCloseable {
         Directory directory = directories.get();
         int proverIndex = directory.findIndex(target.asn());
         Question question = new Question();
-        question.querier = queriers[random.nextInt(queriers.length)];
+        question.querier = QUERIERS[random.nextInt(QUERIERS.length)];
         question.prover = target.asn();
         question.proverEpoch = directory.getEpoch(proverIndex);
         Batch batch = new Batch(question.querier, question.prover, size);

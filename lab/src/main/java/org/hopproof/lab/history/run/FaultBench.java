@@ -71,7 +71,7 @@ public final class FaultBench implements FaultPlayer.HostActions {
         Population population = Population.create(parameters.networkCount, parameters.lab.hostCount, parameters.seed);
         UpdatePlan plan = new TrafficPatterns(new RoutePlanner(population.topology(), parameters.seed, LEAK_SHARE))
                 .planChurn(population.topology().getMemberIndices(), RouterLoad.countUpdates(parameters.rate), 0);
-        try (Lab lab = Lab.createTemporary(population.topology(), parameters.lab)) {
+        try (Lab lab = Lab.createTemporary(population.createLabTopology(), parameters.lab)) {
             Workload updates = new LinkTokenWorkload(new UnscheduledPlan(plan), lab::getLinkToken);
             HistoryWriter history = new HistoryWriter(
                     outputDirectory,
@@ -145,7 +145,7 @@ public final class FaultBench implements FaultPlayer.HostActions {
 
     private void recordChargeableSubjects(int asn) {
         BudgetState state = BudgetState.derive(lab.getHost(asn).deriveKeys(asn).toBytes());
-        long[] subjects = IntStream.of(population.topology().getAsns())
+        long[] subjects = IntStream.of(lab.getTopology().getAsns())
                 .filter(state::isChargeable)
                 .mapToLong(Asn::toLong)
                 .toArray();

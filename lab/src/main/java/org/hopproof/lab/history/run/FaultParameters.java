@@ -18,9 +18,7 @@ public final class FaultParameters {
     public int rate = 60_000;
 
     /** Each round has one step for each of these, in a seeded order. */
-    public List<FaultKind> kinds = java.util.stream.Stream.of(FaultKind.values())
-            .filter(kind -> !kind.isRelayFault())
-            .toList();
+    public List<FaultKind> kinds = List.of(FaultKind.values());
 
     public int roundCount = 1;
 
@@ -39,6 +37,9 @@ public final class FaultParameters {
         checkRange("--rounds", roundCount, 1, 100);
         checkRange("--hosts", lab.hostCount, 2, Math.min(FaultTimeline.MAX_HOST_COUNT, networkCount / 10));
         checkRange("--log-replicas", lab.replicaCount, 3, 9);
+        if (kinds.stream().anyMatch(FaultKind::isRelayFault) && lab.relayCount < 2) {
+            throw new BadInputException("--relays " + lab.relayCount + " is too few for a relay fault; use 2 or more, or set --faults");
+        }
     }
 
     private static void checkRange(String name, int value, int minimum, int maximum) {

@@ -1,5 +1,8 @@
 package org.hopproof.lab.history.run;
 
+import org.hopproof.lab.cluster.ProcessDirectory;
+import org.hopproof.node.store.StoredNetwork;
+import org.hopproof.node.store.NodeStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -79,7 +82,7 @@ final class FaultPlayer {
     /** Returns when every fault of {@code step} is undone and every process is ready. */
     void playStep(Step step) throws IOException, InterruptedException {
         String process =
-                step.fault().kind().isLogFault() ? Lab.ANY_PROCESS : ProcessKind.HOST.formatName(step.hostIndex());
+                step.fault().kind().isLogFault() ? Lab.ANY_PROCESS : (step.fault().kind().isRelayFault() ? ProcessKind.RELAY : ProcessKind.HOST).formatName(step.processIndex());
         try (Tasks tasks = new Tasks("fault")) {
             for (Fault fault : step.hostFaults()) {
                 tasks.startTask(() -> {
@@ -195,6 +198,8 @@ final class FaultPlayer {
         Thread.sleep(random.nextInt(MAX_KILL_DELAY_MILLIS));
         lab.kill(process);
         Path dataDirectory = lab.getDataDirectory(process);
+        boolean needsOperator = fault.kind() != FaultKind.KILL && !replicas.contains(process) && parameters.lab.standbyCount == 0;
+        List<StoredNetwork> backups = needsOperator ? loadNetworks(dataDirectory) : List.of();
         if (fault.kind() == FaultKind.KILL) {
             copyDisk(process);
             if (replicas.contains(process) && random.nextBoolean()) {
@@ -208,9 +213,33 @@ final class FaultPlayer {
             }
         }
         holdFault(fault, process);
+        if (needsOperator) {
+            restoreSecrets(process, backups);
+        }
         restartProcesses(List.of(process));
-        if (fault.kind() != FaultKind.KILL && !replicas.contains(process) && parameters.lab.standbyCount == 0) {
+        if (needsOperator) {
             actions.restorePolicies(getHost(process));
+        }
+    }
+
+    private static List<StoredNetwork> loadNetworks(Path dataDirectory) throws IOException {
+        try (NodeStore store = NodeStore.open(dataDirectory)) {
+            return store.loadNetworks();
+        }
+    }
+
+    /**
+     * A store from before a budget reset refuses everything, so its operator restores the secrets of a later backup.
+     * The policies and the ledger stay old or lost.
+     */
+    private void restoreSecrets(String host, List<StoredNetwork> backups) throws IOException {
+        new ProcessDirectory(lab.getDirectory().resolve(host)).restoreLostKeys();
+        try (NodeStore store = NodeStore.open(lab.getDataDirectory(host))) {
+            List<StoredNetwork> restored = new ArrayList<>();
+            for (StoredNetwork backup : backups) {
+                restored.add(store.loadNetwork(backup.asn()).withSecrets(backup.secrets(), backup.pendingSecrets()));
+            }
+            store.saveNetworks(restored);
         }
     }
 

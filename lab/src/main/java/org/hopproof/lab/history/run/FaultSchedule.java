@@ -38,7 +38,7 @@ final class FaultSchedule {
      * @param hostFaults further faults of the same host
      * @param replicaSequences each is played in order until the step's fault ends, on one replica at a time
      */
-    record Step(Fault fault, int hostIndex, List<Fault> hostFaults, List<List<Fault>> replicaSequences) {}
+    record Step(Fault fault, int processIndex, List<Fault> hostFaults, List<List<Fault>> replicaSequences) {}
 
     private FaultSchedule() {}
 
@@ -55,7 +55,7 @@ final class FaultSchedule {
 
     private static Step createStep(FaultKind kind, FaultParameters parameters, Random random) {
         Fault fault = createFault(kind, random);
-        int hostIndex = random.nextInt(parameters.lab.hostCount);
+        int processIndex = random.nextInt(kind.isRelayFault() ? parameters.lab.relayCount : parameters.lab.hostCount);
         // A wall clock that moves while its host is cut off must not extend the use of an epoch.
         List<Fault> hostFaults = kind == FaultKind.LOG_PARTITION
                 ? List.of(new Fault(FaultKind.CLOCK_STEP, fault.durationMillis, random.nextLong()))
@@ -70,7 +70,7 @@ final class FaultSchedule {
                                 : createSequence(random));
             }
         }
-        return new Step(fault, hostIndex, hostFaults, sequences);
+        return new Step(fault, processIndex, hostFaults, sequences);
     }
 
     private static List<Fault> createSequence(Random random) {

@@ -1,5 +1,6 @@
 package org.hopproof.lab.history.run;
 
+import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -11,6 +12,7 @@ import org.hopproof.lab.topology.TopologyGenerator;
 /**
  * The networks of a run and their parts in it.
  *
+ * @param topology the networks that carry traffic
  * @param changing the largest transit networks of each host, whose policies change
  * @param resetTargets for each host, a network that is asked guesses and resets its budget after every step
  * @param fixedTargets for each host, a network that is asked guesses and never resets its budget
@@ -42,6 +44,14 @@ record Population(Topology topology, List<Policy> changing, List<Policy> resetTa
             population.fixedTargets.add(bySize.get(CHANGING_COUNT_PER_HOST + 1));
         }
         return population;
+    }
+
+    /** Returns {@link #topology} with the coalition's ASNs listed. */
+    Topology createLabTopology() {
+        List<Policy> nonMembers = new ArrayList<>();
+        IntStream.range(0, topology.getSize()).filter(index -> !topology.isMember(index)).forEach(index -> nonMembers.add(topology.getPolicy(index)));
+        IntStream.of(Coalition.QUERIERS).forEach(asn -> nonMembers.add(new Policy(asn, new int[0], new int[0], new int[0])));
+        return new Topology(topology.getMemberPolicies(), nonMembers);
     }
 
     List<Policy> getTargets() {
