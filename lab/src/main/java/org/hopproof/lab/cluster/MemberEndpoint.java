@@ -1,7 +1,5 @@
 package org.hopproof.lab.cluster;
 
-import org.hopproof.log.directory.Admission;
-import org.hopproof.log.directory.SigningKey;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.util.List;
@@ -11,11 +9,13 @@ import java.util.stream.IntStream;
 import org.hopproof.log.client.LogClient;
 import org.hopproof.log.client.LogMirror;
 import org.hopproof.log.client.RemoteLogClient;
+import org.hopproof.log.directory.Admission;
 import org.hopproof.log.directory.Command;
 import org.hopproof.log.directory.Commands;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.Federation;
 import org.hopproof.log.directory.NetworkKeys;
+import org.hopproof.log.directory.SigningKey;
 import org.hopproof.net.Clock;
 import org.hopproof.net.Environment;
 import org.hopproof.net.Identity;
@@ -64,11 +64,16 @@ public final class MemberEndpoint implements AutoCloseable {
      * once it reaches the lab's running hosts.
      */
     public static MemberEndpoint admit(Lab lab, int[] asns) throws IOException {
-        Map<Integer, NetworkKeys> keys = IntStream.of(asns).boxed().collect(Collectors.toMap(asn -> asn, asn -> NetworkKeys.generate()));
-        List<Admission> admissions = keys.entrySet().parallelStream().map(entry -> entry.getValue().createAdmission(entry.getKey())).toList();
+        Map<Integer, NetworkKeys> keys =
+                IntStream.of(asns).boxed().collect(Collectors.toMap(asn -> asn, asn -> NetworkKeys.generate()));
+        List<Admission> admissions = keys.entrySet().parallelStream()
+                .map(entry -> entry.getValue().createAdmission(entry.getKey()))
+                .toList();
         SigningKey federationKey = SigningKey.load(lab.getFederationKeyFile());
-        try (LogClient operator = RemoteLogClient.createForOperator(Federation.load(lab.getFederationFile()), federationKey, Environment.SYSTEM)) {
-            operator.appendAll(Commands.admit(operator.sync().join(), federationKey, admissions)).join();
+        try (LogClient operator = RemoteLogClient.createForOperator(
+                Federation.load(lab.getFederationFile()), federationKey, Environment.SYSTEM)) {
+            operator.appendAll(Commands.admit(operator.sync().join(), federationKey, admissions))
+                    .join();
         }
         return bindNetworks(lab, keys);
     }

@@ -59,7 +59,8 @@ class FaultBenchTest {
             assertThat(report.spans())
                     .filteredOn(span -> span.name().startsWith(spanName))
                     .singleElement()
-                    .satisfies(span -> assertThat(span.misses().getOrDefault("unreachable", 0L)).isGreaterThan(span.requiredCount() / 200));
+                    .satisfies(span -> assertThat(span.misses().getOrDefault("unreachable", 0L))
+                            .isGreaterThan(span.requiredCount() / 200));
         }
     }
 

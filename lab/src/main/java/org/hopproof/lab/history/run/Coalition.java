@@ -1,20 +1,18 @@
 package org.hopproof.lab.history.run;
 
-import java.util.stream.IntStream;
 import io.netty.channel.EventLoop;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.hopproof.core.path.Asn;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.core.verdict.Reason;
-import org.hopproof.lab.cluster.HostSpec;
 import org.hopproof.lab.cluster.Lab;
 import org.hopproof.lab.cluster.MemberEndpoint;
 import org.hopproof.lab.history.Event;
@@ -31,7 +29,8 @@ import org.hopproof.node.transport.QuestionSender;
  */
 final class Coalition implements AutoCloseable {
     /** The lab lists them as non-members with no links. */
-    static final int[] QUERIERS = IntStream.range(0, 8).map(offset -> (int) 4_200_000_000L + offset).toArray();
+    static final int[] QUERIERS =
+            IntStream.range(0, 8).map(offset -> (int) 4_200_000_000L + offset).toArray();
 
     private static final int PROBE_INTERVAL_MILLIS = 100;
     private static final int FLOOD_INTERVAL_MILLIS = 5;

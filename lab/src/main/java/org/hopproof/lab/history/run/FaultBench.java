@@ -50,7 +50,8 @@ public final class FaultBench implements FaultPlayer.HostActions {
             HistoryWriter history,
             LogReaders readers,
             Operators operators,
-            Coalition coalition, RouterLoad load) {
+            Coalition coalition,
+            RouterLoad load) {
         this.parameters = parameters;
         this.population = population;
         this.lab = lab;

@@ -38,7 +38,8 @@ public final class FaultParameters {
         checkRange("--hosts", lab.hostCount, 2, Math.min(FaultTimeline.MAX_HOST_COUNT, networkCount / 10));
         checkRange("--log-replicas", lab.replicaCount, 3, 9);
         if (kinds.stream().anyMatch(FaultKind::isRelayFault) && lab.relayCount < 2) {
-            throw new BadInputException("--relays " + lab.relayCount + " is too few for a relay fault; use 2 or more, or set --faults");
+            throw new BadInputException(
+                    "--relays " + lab.relayCount + " is too few for a relay fault; use 2 or more, or set --faults");
         }
     }
 

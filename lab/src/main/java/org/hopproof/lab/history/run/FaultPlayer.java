@@ -1,8 +1,5 @@
 package org.hopproof.lab.history.run;
 
-import org.hopproof.lab.cluster.ProcessDirectory;
-import org.hopproof.node.store.StoredNetwork;
-import org.hopproof.node.store.NodeStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,11 +10,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.hopproof.lab.cluster.HostSpec;
 import org.hopproof.lab.cluster.Lab;
 import org.hopproof.lab.cluster.Polling;
+import org.hopproof.lab.cluster.ProcessDirectory;
 import org.hopproof.lab.cluster.ProcessKind;
 import org.hopproof.lab.history.Event;
 import org.hopproof.lab.history.FaultKind;
@@ -26,6 +23,8 @@ import org.hopproof.lab.history.run.FaultSchedule.Fault;
 import org.hopproof.lab.history.run.FaultSchedule.Step;
 import org.hopproof.net.DurableFiles;
 import org.hopproof.net.FileTrees;
+import org.hopproof.node.store.NodeStore;
+import org.hopproof.node.store.StoredNetwork;
 
 /** Injects and undoes the faults of a schedule, and records each once its process is ready. Used by one thread. */
 final class FaultPlayer {
@@ -81,8 +80,10 @@ final class FaultPlayer {
 
     /** Returns when every fault of {@code step} is undone and every process is ready. */
     void playStep(Step step) throws IOException, InterruptedException {
-        String process =
-                step.fault().kind().isLogFault() ? Lab.ANY_PROCESS : (step.fault().kind().isRelayFault() ? ProcessKind.RELAY : ProcessKind.HOST).formatName(step.processIndex());
+        String process = step.fault().kind().isLogFault()
+                ? Lab.ANY_PROCESS
+                : (step.fault().kind().isRelayFault() ? ProcessKind.RELAY : ProcessKind.HOST)
+                        .formatName(step.processIndex());
         try (Tasks tasks = new Tasks("fault")) {
             for (Fault fault : step.hostFaults()) {
                 tasks.startTask(() -> {
@@ -198,7 +199,8 @@ final class FaultPlayer {
         Thread.sleep(random.nextInt(MAX_KILL_DELAY_MILLIS));
         lab.kill(process);
         Path dataDirectory = lab.getDataDirectory(process);
-        boolean needsOperator = fault.kind() != FaultKind.KILL && !replicas.contains(process) && parameters.lab.standbyCount == 0;
+        boolean needsOperator =
+                fault.kind() != FaultKind.KILL && !replicas.contains(process) && parameters.lab.standbyCount == 0;
         List<StoredNetwork> backups = needsOperator ? loadNetworks(dataDirectory) : List.of();
         if (fault.kind() == FaultKind.KILL) {
             copyDisk(process);

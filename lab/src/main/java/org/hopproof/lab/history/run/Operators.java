@@ -1,6 +1,5 @@
 package org.hopproof.lab.history.run;
 
-import org.hopproof.gateway.client.ClientProfile;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Duration;
@@ -17,6 +16,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.hopproof.core.path.Asn;
 import org.hopproof.core.policy.Policy;
+import org.hopproof.gateway.client.ClientProfile;
 import org.hopproof.gateway.format.PolicyChange;
 import org.hopproof.gateway.http.ApiClient;
 import org.hopproof.lab.cluster.HostSpec;
@@ -138,7 +138,8 @@ final class Operators implements AutoCloseable {
             } catch (IOException e) {
                 if (System.nanoTime() - startNanos > RETRY_TIMEOUT.toNanos()) {
                     throw new IOException(
-                            subject + " of " + Asn.format(asn) + " was not acknowledged in " + RETRY_TIMEOUT.toSeconds() + " s: " + e.getMessage(),
+                            subject + " of " + Asn.format(asn) + " was not acknowledged in " + RETRY_TIMEOUT.toSeconds()
+                                    + " s: " + e.getMessage(),
                             e);
                 }
                 Thread.sleep(RETRY_DELAY_MILLIS);
@@ -169,8 +170,7 @@ final class Operators implements AutoCloseable {
     void resetBudget(int asn) throws IOException, InterruptedException {
         int sentMillis = history.getNowMillis();
         retryAttempt(
-                "a budget reset", asn,
-                profile -> new ApiClient(profile).post("budget/reset", null, JsonNode.class));
+                "a budget reset", asn, profile -> new ApiClient(profile).post("budget/reset", null, JsonNode.class));
         history.writeEvent(new Event.BudgetReset(Asn.toLong(asn), sentMillis, history.getNowMillis()));
     }
 

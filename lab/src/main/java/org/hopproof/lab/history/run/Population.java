@@ -1,10 +1,10 @@
 package org.hopproof.lab.history.run;
 
-import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.lab.topology.Topology;
 import org.hopproof.lab.topology.TopologyGenerator;
@@ -49,8 +49,11 @@ record Population(Topology topology, List<Policy> changing, List<Policy> resetTa
     /** Returns {@link #topology} with the coalition's ASNs listed. */
     Topology createLabTopology() {
         List<Policy> nonMembers = new ArrayList<>();
-        IntStream.range(0, topology.getSize()).filter(index -> !topology.isMember(index)).forEach(index -> nonMembers.add(topology.getPolicy(index)));
-        IntStream.of(Coalition.QUERIERS).forEach(asn -> nonMembers.add(new Policy(asn, new int[0], new int[0], new int[0])));
+        IntStream.range(0, topology.getSize())
+                .filter(index -> !topology.isMember(index))
+                .forEach(index -> nonMembers.add(topology.getPolicy(index)));
+        IntStream.of(Coalition.QUERIERS)
+                .forEach(asn -> nonMembers.add(new Policy(asn, new int[0], new int[0], new int[0])));
         return new Topology(topology.getMemberPolicies(), nonMembers);
     }
 
