@@ -6,6 +6,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.hopproof.lab.bench.Bench;
 import org.hopproof.lab.bench.BenchParameters;
 import org.hopproof.lab.bench.Scenario;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -45,6 +46,17 @@ public final class BenchCommand {
 
     /** The options of every load scenario. */
     static final class RunOptions extends LabRunOptions {
+        @Option(names = "--relays", paramLabel = "N", description = "Relay processes (default: as for 'lab up').")
+        @Nullable
+        Integer relayCount;
+
+        @Option(
+                names = "--standbys",
+                paramLabel = "S",
+                description = "Further hosts of each network (default: 1 for failover and rolling-restart, else 0).")
+        @Nullable
+        Integer standbyCount;
+
         @Mixin
         BenchOptions load;
     }
@@ -110,6 +122,8 @@ public final class BenchCommand {
         parameters.seed = options.seed;
         parameters.networkCount = options.networkCount;
         parameters.hostCount = options.hostCount;
+        parameters.relayCount = options.relayCount;
+        parameters.standbyCount = options.standbyCount;
         parameters.replicaCount = options.replicaCount;
         parameters.jvmOptions = options.jvmOptions == null ? List.of() : options.jvmOptions;
         parameters.progress = spec.commandLine().getErr()::println;

@@ -2,6 +2,7 @@ package org.hopproof.lab.bench;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.hopproof.lab.cluster.Lab;
 import org.hopproof.lab.cluster.LabOptions;
@@ -27,6 +28,10 @@ public final class Bench {
                 && (parameters.scenario == Scenario.RESET_FAILURE || parameters.scenario == Scenario.FAILOVER);
         options.hostCount = needsMoreHosts ? Math.min(FAILURE_HOST_COUNT, topology.getSize()) : parameters.hostCount;
         options.replicaCount = parameters.replicaCount;
+        boolean needsStandbys =
+                parameters.scenario == Scenario.FAILOVER || parameters.scenario == Scenario.ROLLING_RESTART;
+        options.standbyCount = Objects.requireNonNullElse(parameters.standbyCount, needsStandbys ? 1 : 0);
+        options.relayCount = Objects.requireNonNullElse(parameters.relayCount, options.relayCount);
         options.jvmOptions = parameters.jvmOptions;
         options.progress = parameters.progress;
         try (Lab lab = Lab.createTemporary(topology, options)) {

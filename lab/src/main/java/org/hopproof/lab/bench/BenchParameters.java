@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.hopproof.core.BadInputException;
 import org.hopproof.lab.topology.UpdatePlan;
+import org.jspecify.annotations.Nullable;
 
 /** What a benchmark runs. Set the fields before passing it to {@link Bench}. Not thread-safe. */
 public final class BenchParameters {
@@ -33,6 +34,12 @@ public final class BenchParameters {
     public int hostCount;
 
     public int replicaCount = 3;
+
+    /** The further hosts of each network; null is 1 in the scenarios that are about standbys, and 0 in the others. */
+    public @Nullable Integer standbyCount;
+
+    /** The number of relay processes; null is the default of a lab. */
+    public @Nullable Integer relayCount;
 
     /** Extra options for the JVM of every host and log replica. */
     public List<String> jvmOptions = List.of();

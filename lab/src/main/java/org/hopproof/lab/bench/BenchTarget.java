@@ -3,6 +3,7 @@ package org.hopproof.lab.bench;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import org.hopproof.gateway.client.ClientProfile;
 import org.hopproof.lab.cluster.Cluster;
@@ -16,23 +17,25 @@ import org.hopproof.lab.workload.StoredLinkTokens;
  *
  * @param localLab the processes on this machine, which it measures and on which it injects faults
  * @param processNames the processes on all machines
+ * @param hostNamesByAsn the hosts of any member, its primary first
  */
-public record BenchTarget(Cluster cluster, Lab localLab, LinkTokenSource linkTokens, Set<String> processNames) {
+public record BenchTarget(
+        Cluster cluster,
+        Lab localLab,
+        LinkTokenSource linkTokens,
+        Set<String> processNames,
+        IntFunction<List<String>> hostNamesByAsn) {
     static BenchTarget ofLab(Lab lab) throws IOException {
         return new BenchTarget(
                 lab,
                 lab,
                 new StoredLinkTokens(lab),
-                lab.getProcesses().stream().map(ProcessStatus::name).collect(Collectors.toSet()));
-    }
-
-    /** Returns the names of the hosts of the member {@code asn}, the primary first. */
-    List<String> getHostNames(int asn) {
-        return List.of(cluster.getHostName(asn));
+                lab.getProcesses().stream().map(ProcessStatus::name).collect(Collectors.toSet()),
+                lab::getHostNames);
     }
 
     /** Returns what the routers of the local member {@code asn} connect to, the primary first. */
     List<ClientProfile> getRouterProfiles(int asn) {
-        return List.of(cluster.getRouterProfile(asn));
+        return localLab.getHost(asn).createRouterProfiles(asn);
     }
 }

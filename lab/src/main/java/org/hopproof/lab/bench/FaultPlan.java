@@ -36,9 +36,10 @@ final class FaultPlan {
             }
         }
         for (int index : names.isEmpty() ? new int[0] : topology.getMemberIndices()) {
-            List<String> hostNames = target.getHostNames(topology.getAsn(index));
-            unavailable.set(index, names.containsAll(hostNames));
-            displaced.set(index, !unavailable.get(index) && names.contains(hostNames.get(0)));
+            int asn = topology.getAsn(index);
+            if (names.contains(target.cluster().getHostName(asn))) {
+                (names.containsAll(target.hostNamesByAsn().apply(asn)) ? unavailable : displaced).set(index);
+            }
         }
     }
 

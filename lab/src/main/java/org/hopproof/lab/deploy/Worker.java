@@ -15,7 +15,9 @@ import org.hopproof.lab.bench.BenchReport;
 import org.hopproof.lab.bench.BenchTarget;
 import org.hopproof.lab.bench.WorkerSchedule;
 import org.hopproof.lab.cluster.Cluster;
+import org.hopproof.lab.cluster.HostSpec;
 import org.hopproof.lab.cluster.Lab;
+import org.hopproof.lab.cluster.ProcessDirectory;
 import org.hopproof.lab.cluster.ProcessKind;
 import org.hopproof.lab.cluster.ProcessStatus;
 import org.hopproof.lab.topology.Topology;
@@ -63,11 +65,24 @@ public final class Worker implements Cluster {
         // A report of an earlier run must not stand in for this one.
         Files.deleteIfExists(options.outputFile());
         BenchReport report = Bench.runScenarios(
-                new BenchTarget(worker, lab, worker.linkTokens, allNames),
+                new BenchTarget(worker, lab, worker.linkTokens, allNames, asn -> worker.readHostNames(directory, deployment, asn)),
                 scenarios,
                 new WorkerSchedule(options.startWallMillis(), deployment.seed(), options.skippedVerifierCount()),
                 partial -> saveReport(machineId, options, false, partial));
         return saveReport(machineId, options, true, report);
+    }
+
+    /** Only with standbys does this need the directory of another machine's host. */
+    private List<String> readHostNames(Path directory, Deployment deployment, int asn) {
+        if (deployment.roster().standbyCount() == 0) {
+            return List.of(getHostName(asn));
+        }
+        try {
+            return new ProcessDirectory(directory.resolve(getHostName(asn)))
+                    .readHostSpec().listHosts(asn).stream().map(HostSpec.Endpoint::name).toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static WorkerReport saveReport(String machineId, Options options, boolean isComplete, BenchReport report) {

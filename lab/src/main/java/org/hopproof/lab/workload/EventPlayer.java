@@ -1,7 +1,5 @@
 package org.hopproof.lab.workload;
 
-import static java.util.Objects.requireNonNull;
-
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.time.Duration;
@@ -33,6 +31,9 @@ import org.hopproof.lab.workload.ReplayEvent.Fault;
 final class EventPlayer implements AutoCloseable {
     /** How long after the last event has ended a change is still retried. */
     private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(2);
+
+    /** How long a change waits for one host before it is sent to the network's next. */
+    private static final Duration HOST_TIMEOUT = Duration.ofSeconds(10);
 
     private static final long RETRY_INTERVAL_MILLIS = 100;
 
@@ -77,7 +78,7 @@ final class EventPlayer implements AutoCloseable {
     }
 
     private void checkNode(ReplayEvent event, int asn) {
-        if (target.findProfile(asn) == null) {
+        if (target.findProfiles(asn).isEmpty()) {
             throw new BadInputException("event " + event.index() + ": " + Asn.format(asn) + " has no node here");
         }
     }
@@ -128,7 +129,7 @@ final class EventPlayer implements AutoCloseable {
     }
 
     private void submitCustomerChange(Change event, int provider, PolicyChange change) {
-        if (target.findProfile(provider) != null) {
+        if (!target.findProfiles(provider).isEmpty()) {
             enqueueAction(event, provider, () -> retryChange(provider, change));
         }
     }
@@ -142,10 +143,12 @@ final class EventPlayer implements AutoCloseable {
     }
 
     private int retryChange(int asn, PolicyChange change) throws IOException, InterruptedException {
-        ClientProfile profile = requireNonNull(target.findProfile(asn));
-        while (true) {
+        List<ClientProfile> profiles = target.findProfiles(asn);
+        for (int attempt = 0; ; attempt++) {
             try {
-                return new ApiClient(profile).changePolicy(change);
+                ClientProfile profile = profiles.get(attempt % profiles.size());
+                return (profiles.size() > 1 ? new ApiClient(profile, HOST_TIMEOUT) : new ApiClient(profile))
+                        .changePolicy(change);
             } catch (IOException e) {
                 if (getElapsedNanos() > retryUntilNanos) {
                     throw e;

@@ -9,7 +9,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.hopproof.core.BadInputException;
@@ -57,8 +56,8 @@ public final class Replay {
                     ? new StoredLinkTokens(target.requireLab("--link-tokens"), collectAddedNeighbors(events))
                     : LinkTokenSource.NONE;
             List<ClientProfile> profiles = IntStream.of(recorded.getDistinctVerifiers())
-                    .mapToObj(target::findProfile)
-                    .filter(Objects::nonNull)
+                    .mapToObj(target::findProfiles)
+                    .flatMap(List::stream)
                     .toList();
             ReplayOutput output = new ReplayOutput(recorded);
             try (OutputStream file = Files.newOutputStream(options.outputFile())) {

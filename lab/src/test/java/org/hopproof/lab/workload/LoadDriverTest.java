@@ -10,28 +10,38 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.AtomicReference;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.core.verdict.Reason;
+import org.hopproof.core.verdict.Result;
 import org.hopproof.core.verdict.Verdict;
 import org.hopproof.gateway.client.ClientProfile;
 import org.hopproof.gateway.daemon.NodeDaemon;
 import org.hopproof.gateway.daemon.PrivateFederation;
 import org.hopproof.gateway.stream.StreamServer;
+import org.hopproof.lab.cluster.Polling;
 import org.hopproof.lab.workload.Workload.Operation;
 import org.hopproof.net.Address;
 import org.hopproof.net.Environment;
+import org.hopproof.net.Transport;
 import org.hopproof.node.budget.BudgetSettings;
 import org.hopproof.node.budget.BudgetState;
 import org.hopproof.node.host.Host;
+import org.hopproof.node.verifier.Verifier;
 import org.hopproof.node.verifier.VerifierSettings;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** AS1, AS2 and AS3 are customers of AS4. Even updates go to AS2 and odd ones to AS3, all with the path 4 1. */
 @Timeout(180)
@@ -135,6 +145,58 @@ class LoadDriverTest {
                 runUntilValid(driver, workload, 2);
             }
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"closed", "paused", "not serving"})
+    void routerGetsEveryResultFromItsStandbyOnceItsHostFails(String failure) throws Exception {
+        ClientProfile standby = federation.getProfiles().get(1);
+        Host host = daemon.getHost();
+        AtomicBoolean isServing = new AtomicBoolean(true);
+        CountDownLatch resumed = new CountDownLatch(1);
+        StreamServer.Authenticator authenticator = new StreamServer.Authenticator() {
+            @Override
+            public Verifier findVerifier(int asn, String credential) {
+                // The primary answers as AS3, which tells its results apart.
+                return host.findNode(3).getVerifier();
+            }
+
+            @Override
+            public boolean isServing() {
+                return isServing.get();
+            }
+        };
+        try (Transport transport = new Transport("primary", 1, Transport.Interceptor.NONE);
+                StreamServer server =
+                        StreamServer.start(transport, new Address("127.0.0.1", 0), host.getIdentity(), authenticator)) {
+            Address address = server.getAddress();
+            List<ClientProfile> profiles =
+                    List.of(new ClientProfile(2, address, address, standby.hostFingerprint(), "any"), standby);
+            try (LoadDriver driver =
+                    LoadDriver.connect(profiles, 1, Duration.ofSeconds(60), LoadDriver.DEFAULT_SEND_INTERVAL)) {
+                assertThat(findAnsweringAsn(driver)).isEqualTo(3);
+                switch (failure) {
+                    case "closed" -> server.close();
+                    case "paused" -> transport.getNextEventLoop().submit(() -> resumed.await(90, TimeUnit.SECONDS));
+                    default -> {
+                        isServing.set(false);
+                        Polling.waitUntil("the standby", Duration.ofSeconds(60), () -> findAnsweringAsn(driver) == 2);
+                    }
+                }
+                assertThat(findAnsweringAsn(driver)).isEqualTo(2);
+            } finally {
+                resumed.countDown();
+            }
+        }
+    }
+
+    /** Sends one update to AS2, and returns the verifier that its result names, or 0 if the client refused it. */
+    private static int findAnsweringAsn(LoadDriver driver) {
+        AtomicReference<Result> last = new AtomicReference<>();
+        do {
+            driver.run(new TestWorkload(1, Operation.VERIFY), () -> (index, result, latency) -> last.set(result.copy()));
+        } while (last.get().reason == Reason.OVERLOADED);
+        return last.get().hopCount == 0 ? 0 : last.get().asns[last.get().hopCount];
     }
 
     @Test

@@ -1,0 +1,23 @@
+package org.hopproof.lab.workload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class MissTimelineTest {
+    @Test
+    void outageSpansConsecutiveIntervalsOfMissesAndIgnoresRareOnes() {
+        MissTimeline total = new MissTimeline();
+        MissTimeline other = new MissTimeline();
+        for (int millis = 0; millis < 30_000; millis++) {
+            boolean isSent = millis < 20_200 || millis >= 20_300;
+            boolean isMiss = millis % 50 == 0 || (millis >= 20_000 && millis < 20_650);
+            if (isSent) {
+                (millis % 2 == 0 ? total : other).recordResult(millis * 1_000_000L, isMiss);
+            }
+        }
+        total.addTimeline(other);
+        assertThat(total.computeLongestOutageMillis()).isEqualTo(650);
+        assertThat(total.countMissesBySecond()).containsEntry("3", 20L).containsEntry("20", 557L);
+    }
+}
