@@ -31,7 +31,7 @@ public final class BenchOptions {
     @Mixin
     private LinkTokenOption linkTokens;
 
-    @Option(names = "--load-threads", paramLabel = "N", description = "Load generator threads (default: cores / 6).")
+    @Option(names = "--load-threads", paramLabel = "N", description = "Load generator threads (default: cores / 4).")
     private int loadThreadCount;
 
     @Option(

@@ -23,8 +23,8 @@ final class LoadSession implements AutoCloseable {
     /** Above every index of a plan, so that pushed verdicts of warm-up routes can be told apart. */
     static final long FIRST_WARM_UP_ROUTE_ID = 1L << 32;
 
-    private static final int CORES_PER_THREAD = 6;
-    private static final int WARM_UP_RATE_PER_THREAD = 10_000;
+    private static final int CORES_PER_THREAD = 4;
+    private static final int WARM_UP_RATE_PER_THREAD = 6_250;
 
     /** Few, so that the warm-up leaves the provers' caches cold. */
     private static final int WARM_UP_ORIGIN_COUNT = 64;
@@ -43,12 +43,9 @@ final class LoadSession implements AutoCloseable {
                 : Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_PER_THREAD);
         warmUpPlan = planWarmUp(run, (int) (run.parameters.warmUpSeconds * WARM_UP_RATE_PER_THREAD * threadCount));
         traffic.forEach(part -> part.plan().getVerifiers().forEach(measuredAsns::add));
-        // In order of their hosts, so that every thread gets an equal share of each host's routers.
         driver = LoadDriver.connect(
                 IntStream.concat(warmUpPlan.getVerifiers(), measuredAsns.intStream())
-                        .boxed()
-                        .sorted(Comparator.comparing(run.cluster::getHostName))
-                        .map(run.context.target::getRouterProfiles)
+                        .mapToObj(run.context.target::getRouterProfiles)
                         .flatMap(List::stream)
                         .toList(),
                 threadCount,

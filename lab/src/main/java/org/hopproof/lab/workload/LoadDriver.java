@@ -54,21 +54,24 @@ public final class LoadDriver implements AutoCloseable {
     public static LoadDriver connect(
             Collection<ClientProfile> profiles, int threadCount, Duration timeout, Duration sendInterval) {
         LoadDriver driver = new LoadDriver(threadCount, timeout, sendInterval);
-        List<List<List<ClientProfile>>> shares = new ArrayList<>();
-        driver.threads.forEach(thread -> shares.add(new ArrayList<>()));
-        profiles.stream()
+        List<List<ClientProfile>> routers = profiles.stream()
                 .distinct()
                 .collect(Collectors.groupingBy(ClientProfile::asn, LinkedHashMap::new, Collectors.toList()))
-                .forEach((asn, hostProfiles) -> {
-                    int routerNumber = driver.routerNumbersByAsn.size();
-                    driver.routerNumbersByAsn.put((int) asn, routerNumber);
-                    shares.get(routerNumber % threadCount).add(hostProfiles);
-                });
+                .values()
+                .stream()
+                .sorted(Comparator.comparing(hosts -> hosts.get(0).streamAddress().toString()))
+                .toList();
         List<CompletableFuture<Void>> connected = new ArrayList<>();
+        // Each thread serves as few hosts as possible, because a write costs as much as dozens of updates.
         for (int index = 0; index < threadCount; index++) {
+            List<List<ClientProfile>> share =
+                    routers.subList(routers.size() * index / threadCount, routers.size() * (index + 1) / threadCount);
+            for (int slot = 0; slot < share.size(); slot++) {
+                driver.routerNumbersByAsn.put(share.get(slot).get(0).asn(), slot * threadCount + index);
+            }
             DriverThread thread = driver.threads.get(index);
-            connected.add(CompletableFuture.completedFuture(shares.get(index))
-                    .thenComposeAsync(thread::connectHosts, thread.eventLoop));
+            connected.add(
+                    CompletableFuture.completedFuture(share).thenComposeAsync(thread::connectHosts, thread.eventLoop));
         }
         connected.forEach(CompletableFuture::join);
         return driver;
