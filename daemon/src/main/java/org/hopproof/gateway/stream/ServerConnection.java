@@ -35,7 +35,9 @@ import org.slf4j.event.Level;
 final class ServerConnection extends ByteToMessageDecoder {
     private static final Logger LOG = LoggerFactory.getLogger(ServerConnection.class);
     private static final int MAX_CREDENTIAL_LENGTH = 1024;
-    private static final int TICKS_PER_SECOND = 1000 / Frames.HEARTBEAT_INTERVAL_MILLIS;
+    private static final int TICKS_PER_HEARTBEAT = 2;
+    private static final int TICK_MILLIS = Frames.HEARTBEAT_INTERVAL_MILLIS / TICKS_PER_HEARTBEAT;
+    private static final int TICKS_PER_SECOND = 1000 / TICK_MILLIS;
     private static final Result NOT_OPEN = Result.refuse(Reason.UNREACHABLE, "the session is not open");
     private static final RoutePartitioner SINGLE_PARTITION = new RoutePartitioner(1);
 
@@ -70,6 +72,7 @@ final class ServerConnection extends ByteToMessageDecoder {
     private int version;
 
     private boolean isAuthenticated;
+    private boolean isReportedAsServing;
     private boolean isFailed;
     private int deniedCount;
     private long tickCount;
@@ -83,9 +86,8 @@ final class ServerConnection extends ByteToMessageDecoder {
         flow = new FlowControl(channel, server.bufferBudget);
         replies = new FrameBuffer(channel.alloc(), flow::sendFrames);
         credentialVersion = authenticator.getCredentialVersion();
-        int interval = Frames.HEARTBEAT_INTERVAL_MILLIS;
         ticker = channel.eventLoop()
-                .scheduleWithFixedDelay(this::advanceTick, interval, interval, TimeUnit.MILLISECONDS);
+                .scheduleWithFixedDelay(this::advanceTick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     @Override
@@ -116,7 +118,7 @@ final class ServerConnection extends ByteToMessageDecoder {
             version = Math.min(Frames.VERSION, Frames.readGreeting(input, body, type == Frames.HELLO ? bodyLength : 0));
             Frames.writeGreeting(replies.getBuffer(), Frames.WELCOME, version);
             if (version > 1) {
-                Frames.writeHeartbeat(replies.getBuffer(), version, authenticator.isServing());
+                writeHeartbeat();
             }
             return;
         }
@@ -270,10 +272,21 @@ final class ServerConnection extends ByteToMessageDecoder {
             closeWithError("no session was opened within " + limits.authenticationSeconds() + " s");
         } else if (flow.getStallNanos() > TimeUnit.SECONDS.toNanos(limits.stallSeconds())) {
             flow.abortConnection("the client has not read its results for " + limits.stallSeconds() + " s", null);
-        } else if (!isFailed && (version > 1 || (version == 1 && tickCount % TICKS_PER_SECOND == 0))) {
-            Frames.writeHeartbeat(replies.getBuffer(), version, authenticator.isServing());
+        } else if (!isFailed && isHeartbeatDue()) {
+            writeHeartbeat();
             replies.flush();
         }
+    }
+
+    private boolean isHeartbeatDue() {
+        return version > 1
+                ? tickCount % TICKS_PER_HEARTBEAT == 0 || authenticator.isServing() != isReportedAsServing
+                : version == 1 && tickCount % TICKS_PER_SECOND == 0;
+    }
+
+    private void writeHeartbeat() {
+        isReportedAsServing = authenticator.isServing();
+        Frames.writeHeartbeat(replies.getBuffer(), version, isReportedAsServing);
     }
 
     private void closeWithError(String cause) {

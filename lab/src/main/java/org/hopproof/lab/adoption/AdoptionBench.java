@@ -2,6 +2,7 @@ package org.hopproof.lab.adoption;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -16,6 +17,7 @@ import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.core.verdict.Verdict;
 import org.hopproof.gateway.client.VerifyClient;
+import org.hopproof.gateway.format.ResultJson;
 import org.hopproof.lab.adoption.AdoptionModel.Order;
 import org.hopproof.lab.adoption.AdoptionReport.Curve;
 import org.hopproof.lab.adoption.AdoptionReport.LabCheck;
@@ -25,7 +27,9 @@ import org.hopproof.lab.cluster.LabOptions;
 import org.hopproof.lab.cluster.Polling;
 import org.hopproof.lab.topology.Topology;
 import org.hopproof.lab.topology.TopologyGenerator;
+import org.hopproof.lab.workload.LinkTokenSource;
 import org.hopproof.lab.workload.LoadReport;
+import org.hopproof.lab.workload.StoredLinkTokens;
 
 /** Computes how many leaks are proven as a federation grows, and checks that computation against small labs. */
 public final class AdoptionBench {
@@ -85,7 +89,7 @@ public final class AdoptionBench {
         return new Point(share, provenCount / totalCount, invalidCount / totalCount, aspaCount / totalCount);
     }
 
-    /** The routes carry no link tokens, as if the leaker had stripped them. */
+    /** The routes carry the members' link tokens. */
     private static LabCheck checkInLab(Order order, double share, long seed) throws IOException {
         Topology topology = TopologyGenerator.generate(LAB_NETWORK_COUNT, seed);
         AdoptionModel model =
@@ -93,17 +97,22 @@ public final class AdoptionBench {
         List<PlantedLeak> leaks =
                 PlantedLeak.plantLeaks(topology, model.members().stream().toArray(), LAB_LEAK_ATTEMPT_COUNT, seed);
         int provenCount = 0;
-        int mismatchCount = 0;
+        List<String> mismatches = new ArrayList<>();
         try (Lab lab = Lab.createTemporary(model.createLabTopology(), LabOptions.createLightweight());
                 VerifyClient client = new VerifyClient()) {
+            LinkTokenSource linkTokens = new StoredLinkTokens(lab);
             for (PlantedLeak leak : leaks) {
+                linkTokens.attachTokens(leak.verifierAsn(), leak.update());
                 Result actual = verifyLeak(lab, client, leak);
                 Result expected = model.decideRoute(leak);
                 provenCount += actual.leakProven ? 1 : 0;
-                mismatchCount += actual.verdict != expected.verdict || actual.leakProven != expected.leakProven ? 1 : 0;
+                if (actual.verdict != expected.verdict || actual.leakProven != expected.leakProven) {
+                    mismatches.add("expected " + Labels.format(expected.verdict) + " with leak_proven "
+                            + expected.leakProven + ", got " + ResultJson.format(actual));
+                }
             }
         }
-        return new LabCheck(Labels.format(order), share, topology.getSize(), leaks.size(), provenCount, mismatchCount);
+        return new LabCheck(Labels.format(order), share, topology.getSize(), leaks.size(), provenCount, mismatches);
     }
 
     /** Repeats a request that missed its deadline, since the lab's hosts skip their warm-up. */

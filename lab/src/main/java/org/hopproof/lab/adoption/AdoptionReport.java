@@ -18,13 +18,13 @@ public record AdoptionReport(
     /**
      * The same model beside a lab of real processes.
      *
-     * @param mismatchCount leaks whose verdict or {@code leak_proven} in the lab differs from the model's
+     * @param mismatches the leaks whose verdict or {@code leak_proven} in the lab differs from the model's
      */
     public record LabCheck(
-            String order, double members, int networkCount, int leakCount, int provenCount, int mismatchCount) {}
+            String order, double members, int networkCount, int leakCount, int provenCount, List<String> mismatches) {}
 
     public boolean hasMismatch() {
-        return labChecks.stream().anyMatch(check -> check.mismatchCount > 0);
+        return labChecks.stream().anyMatch(check -> !check.mismatches.isEmpty());
     }
 
     public List<String> toLines() {
@@ -50,7 +50,8 @@ public record AdoptionReport(
                 check.order.replace('_', ' '),
                 check.provenCount,
                 check.leakCount,
-                check.mismatchCount)));
+                check.mismatches.size())));
+        labChecks.forEach(check -> check.mismatches.stream().limit(5).forEach(text -> lines.add("MISMATCH: " + text)));
         return lines;
     }
 }

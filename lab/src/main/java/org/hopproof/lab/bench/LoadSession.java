@@ -5,7 +5,6 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;

@@ -18,7 +18,7 @@ class AdoptionBenchTest {
         AdoptionReport report = AdoptionBench.run(TopologyGenerator.generate(1000, 3), 3, line -> {});
 
         assertThat(report.labChecks()).hasSize(2).allSatisfy(check -> {
-            assertThat(check.mismatchCount()).isZero();
+            assertThat(check.mismatches()).isEmpty();
             assertThat(check.provenCount()).isBetween(1, check.leakCount() - 1);
         });
         assertThat(report.curves()).hasSize(2).allSatisfy(curve -> {

@@ -107,6 +107,14 @@ class BenchTest {
     }
 
     @Test
+    void secondRunOnTheSameVerifiersFails() throws IOException {
+        BenchParameters parameters = createParameters(Scenario.MASS_RESET, 1_000);
+        parameters.routerCount = 4;
+        runScenario(lab, parameters);
+        assertThat(runScenario(lab, parameters).findFailures()).contains("1,000/s: 4 measured verifiers were not cold");
+    }
+
+    @Test
     void questionFloodRepeatsNoLink() throws IOException {
         BenchParameters parameters = createParameters(Scenario.QUESTION_FLOOD, 2_000);
         parameters.variants = Scenario.QUESTION_FLOOD.getVariants();
