@@ -55,10 +55,14 @@ final class AdoptionCommand implements Callable<Integer> {
                 ? TopologyFiles.readAsRel(topologyFile)
                 : TopologyGenerator.generate(
                         Objects.requireNonNullElse(networkCount, Scenario.FULL_NETWORK_COUNT), seed);
-        if (plotFile != null && topologyFile != null && Files.exists(plotFile) && Files.isSameFile(plotFile, topologyFile)) {
+        if (plotFile != null
+                && topologyFile != null
+                && Files.exists(plotFile)
+                && Files.isSameFile(plotFile, topologyFile)) {
             throw new BadInputException("--plot " + plotFile + " would overwrite the topology");
         }
-        AdoptionReport report = AdoptionBench.run(topology, seed, spec.commandLine().getErr()::println);
+        AdoptionReport report =
+                AdoptionBench.run(topology, seed, spec.commandLine().getErr()::println);
         PrintWriter output = spec.commandLine().getOut();
         if (isJson) {
             output.println(Json.MAPPER.writeValueAsString(report));

@@ -18,7 +18,13 @@ import picocli.CommandLine.Spec;
         name = "bench",
         description = "Starts a lab, loads it, checks every verdict and stops it.",
         synopsisSubcommandLabel = "SCENARIO",
-        subcommands = {AdoptionCommand.class, InterfacesCommand.class, CollusionCommand.class, FaultsCommand.class, LogBenchCommand.class})
+        subcommands = {
+            AdoptionCommand.class,
+            InterfacesCommand.class,
+            CollusionCommand.class,
+            FaultsCommand.class,
+            LogBenchCommand.class
+        })
 public final class BenchCommand {
     @Spec
     private CommandSpec spec;

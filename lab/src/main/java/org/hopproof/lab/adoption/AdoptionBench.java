@@ -56,8 +56,10 @@ public final class AdoptionBench {
                 .map(order -> computeCurve(topology, order, leaks, seed))
                 .toList();
         progress.accept("Checking the model against two labs of " + LAB_NETWORK_COUNT + " networks");
-        List<LabCheck> checks = List.of(checkInLab(Order.LARGEST_FIRST, 0.1, seed), checkInLab(Order.RANDOM, 0.5, seed));
-        return new AdoptionReport(AdoptionReport.FORMAT_VERSION, topology.getSize(), seed, leaks.size(), curves, checks);
+        List<LabCheck> checks =
+                List.of(checkInLab(Order.LARGEST_FIRST, 0.1, seed), checkInLab(Order.RANDOM, 0.5, seed));
+        return new AdoptionReport(
+                AdoptionReport.FORMAT_VERSION, topology.getSize(), seed, leaks.size(), curves, checks);
     }
 
     private static Curve computeCurve(Topology topology, Order order, List<PlantedLeak> leaks, long seed) {

@@ -50,7 +50,9 @@ public final class AdoptionPlot {
 
     private void appendPanel(Curve curve, int left) {
         append("<g transform='translate(%d %d)'>", left, TOP);
-        append("<text y='-10' font-weight='bold'>Members: %s</text>", curve.order().replace('_', ' '));
+        append(
+                "<text y='-10' font-weight='bold'>Members: %s</text>",
+                curve.order().replace('_', ' '));
         for (int percent = 0; percent <= 100; percent += 25) {
             int y = HEIGHT - HEIGHT * percent / 100;
             append("<path d='M0 %d h%d' stroke='#ddd'/>", y, WIDTH);
@@ -62,7 +64,9 @@ public final class AdoptionPlot {
             append("<path d='M%d 0 v%d' stroke='#ddd'/>", x, HEIGHT);
             append("<text x='%d' y='%d' text-anchor='middle'>%s</text>", x, HEIGHT + 18, MEMBER_LABELS.get(decade));
         }
-        append("<text x='%d' y='%d' text-anchor='middle'>Share of networks that are members</text>", WIDTH / 2, HEIGHT + 36);
+        append(
+                "<text x='%d' y='%d' text-anchor='middle'>Share of networks that are members</text>",
+                WIDTH / 2, HEIGHT + 36);
         for (Series series : SERIES) {
             append("<polyline fill='none' stroke-linejoin='round' %s points='", series.style);
             for (Point point : curve.points()) {

@@ -29,10 +29,12 @@ public record AdoptionReport(
 
     public List<String> toLines() {
         List<String> lines = new ArrayList<>();
-        lines.add(String.format(Locale.ROOT, "%,d planted leaks, %,d networks, seed %d", leakCount, networkCount, seed));
+        lines.add(
+                String.format(Locale.ROOT, "%,d planted leaks, %,d networks, seed %d", leakCount, networkCount, seed));
         for (Curve curve : curves) {
             lines.add("");
-            lines.add("%-16s%14s%14s%14s".formatted(curve.order.replace('_', ' '), "leak_proven", "plain ASPA", "invalid"));
+            lines.add("%-16s%14s%14s%14s"
+                    .formatted(curve.order.replace('_', ' '), "leak_proven", "plain ASPA", "invalid"));
             curve.points.forEach(point -> lines.add(String.format(
                     Locale.ROOT,
                     "%6.1f%% members %13.1f%%%13.1f%%%13.1f%%",

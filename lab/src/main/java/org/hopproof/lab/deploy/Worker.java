@@ -65,7 +65,12 @@ public final class Worker implements Cluster {
         // A report of an earlier run must not stand in for this one.
         Files.deleteIfExists(options.outputFile());
         BenchReport report = Bench.runScenarios(
-                new BenchTarget(worker, lab, worker.linkTokens, allNames, asn -> worker.readHostNames(directory, deployment, asn)),
+                new BenchTarget(
+                        worker,
+                        lab,
+                        worker.linkTokens,
+                        allNames,
+                        asn -> worker.readHostNames(directory, deployment, asn)),
                 scenarios,
                 new WorkerSchedule(options.startWallMillis(), deployment.seed(), options.skippedVerifierCount()),
                 partial -> saveReport(machineId, options, false, partial));
@@ -79,7 +84,9 @@ public final class Worker implements Cluster {
         }
         try {
             return new ProcessDirectory(directory.resolve(getHostName(asn)))
-                    .readHostSpec().listHosts(asn).stream().map(HostSpec.Endpoint::name).toList();
+                    .readHostSpec().listHosts(asn).stream()
+                            .map(HostSpec.Endpoint::name)
+                            .toList();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

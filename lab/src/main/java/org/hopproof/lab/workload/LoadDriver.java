@@ -60,7 +60,8 @@ public final class LoadDriver implements AutoCloseable {
                 .collect(Collectors.groupingBy(ClientProfile::asn, LinkedHashMap::new, Collectors.toList()))
                 .values()
                 .stream()
-                .sorted(Comparator.comparing(hosts -> hosts.get(0).streamAddress().toString()))
+                .sorted(Comparator.comparing(
+                        hosts -> hosts.get(0).streamAddress().toString()))
                 .toList();
         List<CompletableFuture<Void>> connected = new ArrayList<>();
         // Each thread serves as few hosts as possible, because a write costs as much as dozens of updates.

@@ -30,7 +30,8 @@ class AdoptionBenchTest {
         assertThat(report.curves().get(0).points().get(4).leakProven())
                 .isGreaterThan(2 * report.curves().get(1).points().get(4).leakProven());
 
-        InputStream svg = new ByteArrayInputStream(AdoptionPlot.formatSvg(report).getBytes(UTF_8));
+        InputStream svg =
+                new ByteArrayInputStream(AdoptionPlot.formatSvg(report).getBytes(UTF_8));
         assertThat(DocumentBuilderFactory.newInstance()
                         .newDocumentBuilder()
                         .parse(svg)

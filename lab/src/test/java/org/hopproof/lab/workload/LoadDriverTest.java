@@ -194,7 +194,8 @@ class LoadDriverTest {
     private static int findAnsweringAsn(LoadDriver driver) {
         AtomicReference<Result> last = new AtomicReference<>();
         do {
-            driver.run(new TestWorkload(1, Operation.VERIFY), () -> (index, result, latency) -> last.set(result.copy()));
+            driver.run(
+                    new TestWorkload(1, Operation.VERIFY), () -> (index, result, latency) -> last.set(result.copy()));
         } while (last.get().reason == Reason.OVERLOADED);
         return last.get().hopCount == 0 ? 0 : last.get().asns[last.get().hopCount];
     }
