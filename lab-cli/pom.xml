@@ -16,14 +16,15 @@
   </properties>
 
   <dependencies>
+    <!-- First on the class path: the manifest of hopproof.jar leads to the lab's jar of the previous build. -->
     <dependency>
       <groupId>org.hopproof</groupId>
-      <artifactId>hopproof-cli</artifactId>
+      <artifactId>hopproof-lab</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>org.hopproof</groupId>
-      <artifactId>hopproof-lab</artifactId>
+      <artifactId>hopproof-cli</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

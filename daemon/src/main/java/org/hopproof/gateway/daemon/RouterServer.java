@@ -35,11 +35,12 @@ final class RouterServer implements AutoCloseable {
     }
 
     RouterListener listen(BgpSettings settings) throws IOException {
-        return addListener(BgpSpeaker.start(settings, createContext("bgp", settings.asn())));
+        return addListener(BgpSpeaker.start(settings, createContext(getNode("bgp", settings.asn()))));
     }
 
     RouterListener listen(BmpSettings settings) throws IOException {
-        return addListener(BmpListener.start(settings, createContext("bmp", settings.asn())));
+        Node node = getNode("bmp", settings.asn());
+        return addListener(BmpListener.start(settings, node.getProver()::isNeighborListed, createContext(node)));
     }
 
     private RouterListener addListener(RouterListener listener) {
@@ -47,11 +48,15 @@ final class RouterServer implements AutoCloseable {
         return listener;
     }
 
-    private RouterContext createContext(String table, long asn) {
+    private Node getNode(String table, long asn) {
         Node node = host.findNode(Asn.fromLong(asn));
         if (node == null) {
             throw new BadInputException("[[" + table + "]] asn " + asn + " is not a network of this host");
         }
+        return node;
+    }
+
+    private RouterContext createContext(Node node) {
         return new RouterContext(node.getVerifier(), transport.getNextEventLoop(), memory, log);
     }
 

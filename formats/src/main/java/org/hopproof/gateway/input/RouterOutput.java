@@ -32,7 +32,7 @@ final class RouterOutput {
                     + "|Table \\S+:|\\S+: \\d+ destinations|Displayed |Total number|Processed \\d|[A-Z][a-z]{2} [A-Z][a-z]{2} +\\d+ \\d\\d:).*");
     private static final Pattern ATTRIBUTE = Pattern.compile(
             "BGP\\.\\w+:|bgp_\\w+:|Type: |Origin (?:IGP|EGP|incomplete)"
-                    + "|Last update|Refresh Epoch|Path #\\d|Not advertised|Advertised |(?:> )?to \\S+ via |via \\S+ on |\\S+ .{0,40}from \\S+ \\(");
+                    + "|Last update|Refresh Epoch|Path #\\d|Not advertised|Advertised |(?:> )?to \\S+ via |via \\S+ on |\\S+ .{0,40}from \\S+ \\(\\d+\\.");
     private static final Pattern ENTRY_HEADER =
             Pattern.compile("BGP routing table entry (?:for|information of) (?:(" + PREFIX + ")\\b)?");
     private static final Pattern ROUTE_HEADER =

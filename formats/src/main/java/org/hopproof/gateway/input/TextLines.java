@@ -15,7 +15,9 @@ public final class TextLines {
     private static final Pattern SPREADSHEET_ERROR =
             Pattern.compile("#(?:N/?[ADV]|[\u00A1\u00BF]?[\\p{Lu}/0_]+[!?])(?![^\\s|,;\"])|#{3,}(?=[|,;\\t] ?\\d)");
 
-    private static final Pattern EMPTY_ROW = Pattern.compile("[\\s|,;\"]*");
+    private static final Pattern EMPTY_ROW = Pattern.compile("[\\s|,;\"]*|```\\w*");
+
+    private static final Pattern COLOR_CODE = Pattern.compile("\\e\\[[\\d;]*[mK]");
 
     private TextLines() {}
 
@@ -75,15 +77,17 @@ public final class TextLines {
         return reader;
     }
 
-    /** Replaces the no-break and zero-width spaces that come with text from a web page or a mail. */
+    /** Replaces the no-break and zero-width spaces of text from a web page, and drops a terminal's color codes. */
     static String normalizeSpaces(String text) {
-        return text.replace('\u00A0', ' ')
+        String plain =
+                text.indexOf('\u001B') < 0 ? text : COLOR_CODE.matcher(text).replaceAll("");
+        return plain.replace('\u00A0', ' ')
                 .replace('\u202F', ' ')
                 .replace("\u200B", "")
                 .replace("\uFEFF", "");
     }
 
-    /** Returns whether the stripped {@code line} is a comment or holds only separators. */
+    /** Returns whether the stripped {@code line} is a comment, a Markdown fence or only separators. */
     static boolean isEmptyRow(String line) {
         return EMPTY_ROW
                 .matcher(line.startsWith("#") ? removeComment(line) : line)

@@ -91,6 +91,8 @@ class PastedTextTest {
                 "0    100      0 7 8 9 ?",
                 "AS7 -> AS8 \u2192 AS9",
                 "7>8>9",
+                "```text\n\u001B[1;32m7 8\u001B[0m 9\n```",
+                "7 8 9 # from upstream (checked)",
                 "\u201C7 8 9\u201D",
                 "7,8,9 # checked",
                 "*                   198.51.100.1                           0 7 8 9 i",

@@ -13,6 +13,7 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.hopproof.core.path.Asn;
 import org.hopproof.core.policy.Policy;
+import org.hopproof.core.policy.Relation;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.node.budget.Budget;
 import org.hopproof.node.budget.BudgetState;
@@ -145,6 +146,12 @@ public final class Prover {
             throw createUnavailable();
         }
         return committed;
+    }
+
+    /** Returns whether the latest saved policy names {@code neighborAsn}. It needs no sync with the log. */
+    public boolean isNeighborListed(int neighborAsn) {
+        Policy saved = network.findLatestPolicy();
+        return saved != null && saved.getRelation(neighborAsn) != Relation.NONE;
     }
 
     /** Returns the policy that the log's root commits to, or raises {@link ProverUnavailableException}. */

@@ -1,6 +1,7 @@
 package org.hopproof.gateway.bmp;
 
 import java.io.IOException;
+import java.util.function.IntPredicate;
 import org.hopproof.gateway.router.RouterContext;
 import org.hopproof.gateway.router.RouterListener;
 
@@ -11,8 +12,14 @@ import org.hopproof.gateway.router.RouterListener;
 public final class BmpListener {
     private BmpListener() {}
 
-    public static RouterListener start(BmpSettings settings, RouterContext context) throws IOException {
+    /** @param isListed tells on any thread whether the network's policy names an ASN */
+    public static RouterListener start(BmpSettings settings, IntPredicate isListed, RouterContext context)
+            throws IOException {
         return RouterListener.start(
-                "BMP", settings, BmpSettings.DEFAULT_LISTEN, context, router -> new BmpSession(settings, router));
+                "BMP",
+                settings,
+                BmpSettings.DEFAULT_LISTEN,
+                context,
+                router -> new BmpSession(settings, isListed, router));
     }
 }

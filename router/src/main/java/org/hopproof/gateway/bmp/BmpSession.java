@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import org.hopproof.core.path.Asn;
 import org.hopproof.gateway.bgp.message.ByteReader;
 import org.hopproof.gateway.bgp.message.MalformedMessageException;
@@ -23,12 +24,14 @@ final class BmpSession extends RouterConnection {
     private record PeerKey(int type, long distinguisher, long addressHigh, long addressLow) {}
 
     private final int asn;
+    private final IntPredicate isListed;
     private final Map<PeerKey, MonitoredPeer> peers = new HashMap<>();
     private final UpdateParser parser = new UpdateParser();
     private final ByteReader body = new ByteReader();
 
-    BmpSession(BmpSettings settings, ConfiguredRouter router) {
+    BmpSession(BmpSettings settings, IntPredicate isListed, ConfiguredRouter router) {
         super(router, BmpFormat.HEADER_LENGTH);
+        this.isListed = isListed;
         asn = Asn.fromLong(settings.asn());
         markEstablished("established");
     }
@@ -82,7 +85,7 @@ final class BmpSession extends RouterConnection {
                 onRouteLimit("the router reports more than " + MAX_PEER_COUNT + " peers");
                 return;
             }
-            peer = new MonitoredPeer(asn, peerAsn, this);
+            peer = new MonitoredPeer(asn, peerAsn, peerType == BmpFormat.LOC_RIB_PEER, isListed, this);
             peers.put(key, peer);
         }
         if (type == BmpFormat.PEER_UP) {
@@ -104,7 +107,7 @@ final class BmpSession extends RouterConnection {
 
     private void handleUpdate(MonitoredPeer peer, int flags, ByteReader message) {
         readBgpMessage(message, MessageHeader.UPDATE);
-        peer.parseUpdate(body, (flags & BmpFormat.TWO_BYTE_ASN_FLAG) == 0, parser);
+        peer.parseUpdate(body, flags, parser);
         if (parser.getAttributeError() != null) {
             logWarning("treating the routes of an UPDATE as withdrawn: " + parser.getAttributeError());
         }

@@ -1,12 +1,13 @@
 package org.hopproof.gateway.bmp;
 
+import java.util.function.IntPredicate;
+import org.hopproof.core.path.Asn;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.gateway.bgp.message.ByteReader;
-import org.hopproof.gateway.bgp.message.MalformedMessageException;
 import org.hopproof.gateway.bgp.message.OpenMessage;
 import org.hopproof.gateway.bgp.message.PeeringRoles;
-import org.hopproof.gateway.bgp.message.UpdateEncoding;
+import org.hopproof.gateway.bgp.message.RouteDecoder;
 import org.hopproof.gateway.bgp.message.UpdateParser;
 import org.hopproof.gateway.router.PrefixIndex;
 import org.hopproof.gateway.router.RouteStore;
@@ -20,18 +21,19 @@ final class MonitoredPeer {
     private final int ownAsn;
     private final int peerAsn;
     private final RouterConnection connection;
-    private final ByteReader body = new ByteReader();
+    private final IntPredicate isListed;
+    private final PeerEncoding encoding;
     private RouteStore routes;
-    private UpdateEncoding encoding;
     private Role role = Role.UNSPECIFIED;
     private boolean hasPrePolicyRoutes;
 
-    MonitoredPeer(int ownAsn, int peerAsn, RouterConnection connection) {
+    MonitoredPeer(int ownAsn, int peerAsn, boolean isLocRib, IntPredicate isListed, RouterConnection connection) {
         this.ownAsn = ownAsn;
         this.peerAsn = peerAsn;
         this.connection = connection;
         routes = createRoutes(connection);
-        encoding = new UpdateEncoding(true, 0, peerAsn == ownAsn);
+        this.isListed = isListed;
+        encoding = new PeerEncoding(isLocRib, isLocRib || peerAsn == ownAsn);
     }
 
     private static RouteStore createRoutes(RouterConnection connection) {
@@ -40,25 +42,12 @@ final class MonitoredPeer {
 
     /** Only the router's own role counts. A peer that could state one could turn its leaks into role conflicts. */
     void applyOpenMessages(OpenMessage sentOpen, OpenMessage receivedOpen) {
-        encoding = receivedOpen.negotiateEncoding(sentOpen);
+        encoding.applyOpenMessages(sentOpen, receivedOpen);
         role = PeeringRoles.getOpposite(sentOpen.role);
     }
 
-    /** Some routers omit the path identifiers that their session negotiated, which shows only as a parse error. */
-    void parseUpdate(ByteReader message, boolean hasFourByteAsns, UpdateParser parser) {
-        if (encoding.hasFourByteAsns() != hasFourByteAsns) {
-            encoding = new UpdateEncoding(hasFourByteAsns, encoding.addPathFamilies(), encoding.isInternal());
-        }
-        try {
-            parser.parseUpdate(body.copyRange("UPDATE", message), encoding);
-        } catch (MalformedMessageException e) {
-            if (encoding.addPathFamilies() == 0) {
-                throw e;
-            }
-            UpdateEncoding withoutPathIds = new UpdateEncoding(hasFourByteAsns, 0, encoding.isInternal());
-            parser.parseUpdate(message, withoutPathIds);
-            encoding = withoutPathIds;
-        }
+    void parseUpdate(ByteReader message, int flags, UpdateParser parser) {
+        encoding.parseUpdate(message, flags, parser);
     }
 
     void applyUpdate(UpdateParser parser, boolean isPostPolicy) {
@@ -89,7 +78,10 @@ final class MonitoredPeer {
         }
     }
 
-    /** Without a role, a first AS that is not the peer's is taken as a client of a transparent route server. */
+    /**
+     * The first AS must be the peer, or the verifier refuses the route. Only a transparent route server is exempt: the
+     * router's role says so, or else the peer has no role and is not in the policy, where its clients are.
+     */
     private void describeNeighbor(Update route) {
         // FRR 8 encodes a received route as if it were sending it, with its own ASN in front.
         if (route.path[0] == ownAsn && route.pathLength > 1) {
@@ -97,8 +89,15 @@ final class MonitoredPeer {
             System.arraycopy(route.path, 1, route.path, 0, route.pathLength);
         }
         route.role = role;
-        if (role != Role.UNSPECIFIED || route.path[0] == peerAsn) {
-            route.neighborAsn = peerAsn;
+        route.neighborAsn = peerAsn == RouteDecoder.AS_TRANS ? 0 : peerAsn;
+        if (route.neighborAsn == 0 || route.path[0] == peerAsn || role == Role.ROUTE_SERVER) {
+            return;
+        }
+        if (role == Role.UNSPECIFIED && !isListed.test(peerAsn)) {
+            route.role = Role.ROUTE_SERVER;
+        } else {
+            connection.logWarning("malformed_path: a path from the peer " + Asn.format(peerAsn) + " starts with "
+                    + Asn.format(route.path[0]) + "; its routes get no verdict");
         }
     }
 

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
+import org.hopproof.core.path.NormalizedPath;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.gateway.bgp.message.ByteReader;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.Test;
 
 class BmpSessionTest {
     private static final int ASN = 64510;
+    private static final int CUSTOMER = 64502;
     private static final int POST_POLICY = 0x40;
     private static final String ROUTE = encodeUpdate("", encodePath(64501, 64500), PREFIX);
 
@@ -33,7 +35,8 @@ class BmpSessionTest {
 
     private BmpSession createSession() {
         BmpSettings settings = new BmpSettings(ASN, null, List.of("127.0.0.1"), null);
-        return new BmpSession(settings, verifier.createRouter(settings, RouterMemory.createForHeap()));
+        return new BmpSession(
+                settings, asn -> asn == CUSTOMER, verifier.createRouter(settings, RouterMemory.createForHeap()));
     }
 
     /** The peer's address is derived from its ASN. */
@@ -88,8 +91,8 @@ class BmpSessionTest {
 
     @Test
     void verifiesRoutesOfATransparentRouteServerWithAndWithoutItsRole() {
-        sendUpdate(0, 64599, ROUTE);
-        assertThat(getLastAnnouncement().neighborAsn).isZero();
+        sendUpdate(0, 64598, ROUTE);
+        assertThat(getLastAnnouncement().role).isEqualTo(Role.ROUTE_SERVER);
         send(encodePeerUp(64599, Role.ROUTE_SERVER_CLIENT, Role.ROUTE_SERVER, 0));
         sendUpdate(0, 64599, ROUTE);
         assertThat(getLastAnnouncement().role).isEqualTo(Role.ROUTE_SERVER);
@@ -131,6 +134,54 @@ class BmpSessionTest {
         sendUpdate(0, 1, encodeUpdate("", encodePath(1), "00000001" + PREFIX + "00000002" + PREFIX));
         sendUpdate(0, 2, encodeUpdate("", encodePath(2), PREFIX));
         assertThat(verifier.getWatchedRoutes()).containsExactly("192.0.2.0/24 1", "192.0.2.0/24 1", "192.0.2.0/24 2");
+    }
+
+    @Test
+    void namesAListedPeerThatDoesNotLeadThePathAsTheNeighbor() {
+        sendUpdate(0, CUSTOMER, ROUTE);
+        assertThat(new NormalizedPath().loadUpdate(getLastAnnouncement())).contains("the neighbor is AS64502");
+    }
+
+    @Test
+    void verifiesARouteWithoutANextHop() {
+        sendUpdate(0, 7, encodeUpdate("", ORIGIN + encodeAttribute(0x40, 2, encodeSegment(2, 7)), PREFIX));
+        assertThat(verifier.getWatchedRoutes()).containsExactly("192.0.2.0/24 7");
+    }
+
+    @Test
+    void readsBothAsnSizesOfATwoByteSessionWhoseFlagIsClear() {
+        OpenMessage received = createOpen(7, 0, 0);
+        received.hasFourByteAsns = false;
+        send(encodePeerMessage(3, 0, 7, "00".repeat(20) + encodeOpen(createOpen(ASN, 0, 0)) + encodeOpen(received)));
+        sendUpdate(0, 7, encodeUpdate("", ORIGIN + NEXT_HOP + encodeAttribute(0x40, 2, "0202 0007 0008"), PREFIX));
+        sendUpdate(0, 7, encodeUpdate("", encodePath(7, 9), OTHER_PREFIX));
+        assertThat(verifier.getWatchedRoutes()).containsExactly("192.0.2.0/24 7 8", "203.0.113.0/24 7 9");
+    }
+
+    private void sendLocRibMessage(int type, String content) {
+        send(new StringBuilder(encodePeerMessage(type, 0, ASN, content))
+                .replace(12, 14, "03")
+                .toString());
+    }
+
+    /** The identifier is also a well-formed prefix, so only the capability tells the two readings apart. */
+    @Test
+    void keepsTheLocRibPathIdentifiersOfOneFamilyAfterThePeerUpOfAnother() {
+        for (Family family : Family.values()) {
+            OpenMessage open = createOpen(ASN, 0, family == Family.IPV4 ? family.getMask() : 0);
+            open.families = family.getMask();
+            sendLocRibMessage(3, "00".repeat(20) + encodeOpen(open) + encodeOpen(open));
+        }
+        sendLocRibMessage(0, encodeUpdate("", encodePath(7), OTHER_PREFIX + PREFIX));
+        assertThat(verifier.getWatchedRoutes()).containsExactly("192.0.2.0/24 7");
+    }
+
+    @Test
+    void detectsUndeclaredPathIdentifiersAndOmittedOnesOfALongPrefix() {
+        sendLocRibMessage(0, encodeUpdate("", encodePath(7), "00000001 180a0100"));
+        send(encodePeerUp(8, Role.UNSPECIFIED, Role.UNSPECIFIED, Family.ALL_MASK));
+        sendUpdate(0, 8, encodeUpdate("", encodePath(8), "190a020000"));
+        assertThat(verifier.getWatchedRoutes()).containsExactly("10.1.0.0/24 7", "10.2.0.0/25 8");
     }
 
     @Test
