@@ -116,7 +116,7 @@ class LabLifecycleTest {
         Polling.waitUntil(
                 "the processes to start",
                 TIMEOUT,
-                () -> Files.exists(LabFiles.of(directory).getManifestFile()) && countLiveProcesses() == 2);
+                () -> Files.exists(LabFiles.of(directory).getManifestFile()) && countLiveProcesses() == 4);
     }
 
     private long countLiveProcesses() throws IOException {

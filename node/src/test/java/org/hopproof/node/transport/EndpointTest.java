@@ -1,0 +1,163 @@
+package org.hopproof.node.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.hopproof.node.transport.TransportFixture.ECHO;
+import static org.hopproof.node.transport.TransportFixture.answered;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.hopproof.core.crypto.Sha256;
+import org.hopproof.core.verdict.Reason;
+import org.hopproof.node.Polling;
+import org.hopproof.node.transport.TransportFixture.Outcome;
+import org.hopproof.node.transport.TransportFixture.TestHost;
+import org.hopproof.relay.link.Frames;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The querier is on the relays 0 and 1, and the prover on 2 and 3. */
+class EndpointTest {
+    private static final int QUERIER = 64500;
+    private static final int PROVER = 64501;
+    private static final int THIRD = 64502;
+
+    private TransportFixture fixture;
+    private TestHost querier;
+    private TestHost prover;
+
+    @BeforeEach
+    void startHosts() throws Exception {
+        fixture = new TransportFixture(4);
+        querier = fixture.startHost(QUERIER, 0, 1);
+        prover = fixture.startHost(PROVER, 2, 3);
+        querier.warmUp(PROVER);
+    }
+
+    @AfterEach
+    void stopHosts() {
+        fixture.close();
+        assertThat(querier.surplusOutcomeCount).hasValue(0);
+    }
+
+    private static void assertAnswered(List<CompletableFuture<Outcome>> outcomes) {
+        for (int subject = 0; subject < outcomes.size(); subject++) {
+            assertThat(outcomes.get(subject).join()).isEqualTo(answered(subject));
+        }
+    }
+
+    @Test
+    void burstOfManyMessagesIsAnswered() {
+        assertAnswered(querier.sendQuestions(QUERIER, PROVER, IntStream.range(0, 2_000).toArray()));
+    }
+
+    @Test
+    void questionToTheOwnHostPassesARelay() {
+        List<byte[]> frames = querier.recordFrames(Frames.QUESTIONS);
+        assertThat(querier.fetchOutcome(QUERIER, 5)).isEqualTo(answered(5));
+        assertThat(frames).isNotEmpty();
+    }
+
+    @Test
+    void hostCannotAskInAnotherNetworksName() {
+        assertThat(querier.sendQuestions(PROVER, PROVER, 5).get(0).join().reason()).isEqualTo(Reason.UNREACHABLE);
+        assertThat(prover.receivedSubjects).doesNotContain(5);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3})
+    void lossOfAnyRelayCostsNoQuestion(int relayIndex) {
+        List<CompletableFuture<Outcome>> outcomes = new ArrayList<>();
+        CompletableFuture<Void> loss = CompletableFuture.runAsync(fixture.network.relays.get(relayIndex)::close);
+        while (!loss.isDone() || outcomes.size() < 200) {
+            outcomes.addAll(querier.sendQuestions(QUERIER, PROVER, outcomes.size()));
+            outcomes.get(outcomes.size() - 1).join();
+        }
+        assertAnswered(outcomes);
+    }
+
+    @Test
+    void stoppedHostFailsItsQuestionsAndIsUsedAgainAfterItsRestart() {
+        prover.close();
+        Polling.waitUntil(() -> querier.fetchOutcome(PROVER, 1).reason() == Reason.UNREACHABLE);
+        assertThat(querier.sendQuestions(QUERIER, PROVER, 1).get(0)).isDone();
+
+        fixture.startHost(PROVER, prover.identity, 2, 3);
+        assertThat(querier.fetchOutcome(PROVER, 2)).isEqualTo(answered(2));
+    }
+
+    @Test
+    void silentHostIsUsedAgainOnceItRepliesToAProbe() {
+        prover.filter = (relay, frame) -> frame[Frames.TYPE] == Frames.QUESTIONS ? List.of() : List.of(frame);
+        assertThat(querier.fetchOutcome(PROVER, 1).reason()).isEqualTo(Reason.UNREACHABLE);
+        assertThat(querier.sendQuestions(QUERIER, PROVER, 1).get(0)).isDone();
+
+        prover.filter = (relay, frame) -> List.of(frame);
+        Polling.waitUntil(() -> querier.fetchOutcome(PROVER, 2).equals(answered(2)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"stopped", "silent", "unavailable"})
+    void standbyAnswersForAHostThatIs(String state) {
+        TestHost standby = fixture.startHost(PROVER, 3, 1);
+        switch (state) {
+            case "stopped" -> prover.close();
+            case "silent" -> prover.filter = (relay, frame) -> List.of();
+            default -> prover.handler = (question, writer) -> writer.writeRefusal(question.id, Refusal.UNAVAILABLE);
+        }
+        assertAnswered(querier.sendQuestions(QUERIER, PROVER, IntStream.range(0, 100).toArray()));
+        assertThat(standby.receivedSubjects).contains(0, 99);
+    }
+
+    @Test
+    void budgetRefusalIsFinal() {
+        fixture.startHost(PROVER, 3, 1).handler = (question, writer) -> writer.writeRefusal(question.id, Refusal.UNAVAILABLE);
+        prover.handler = (question, writer) -> writer.writeRefusal(question.id, Refusal.BUDGET_EXCEEDED);
+        assertThat(querier.fetchOutcome(PROVER, 1).reason()).isEqualTo(Reason.BUDGET_EXCEEDED);
+    }
+
+    @Test
+    void answerThatWaitsLongerThanTheSilenceTimeoutArrives() {
+        prover.handler = (question, writer) -> {
+            Question copy = question.copy();
+            writer.getEventLoop().schedule(() -> ECHO.handleQuestion(copy, writer), 400, TimeUnit.MILLISECONDS);
+        };
+        assertThat(querier.fetchOutcome(PROVER, 1)).isEqualTo(answered(1));
+    }
+
+    @Test
+    void hostThatWithholdsItsAnswersGetsOneWindowAndDelaysNoOther() {
+        fixture.startHost(THIRD, 2, 3);
+        querier.warmUp(THIRD);
+        prover.endpoint.setHandler((question, writer) -> {});
+        List<CompletableFuture<Outcome>> outcomes = querier.sendQuestions(QUERIER, PROVER, new int[RelayedSender.WINDOW_SIZE + 1]);
+
+        assertThat(outcomes.get(RelayedSender.WINDOW_SIZE).getNow(null).reason()).isEqualTo(Reason.OVERLOADED);
+        assertThat(querier.fetchOutcome(THIRD, 1)).isEqualTo(answered(1));
+        assertThat(outcomes.get(0).join().reason()).isIn(Reason.TIMEOUT, Reason.UNREACHABLE);
+    }
+
+    @Test
+    void questionBehindAFloodIsServedBeforeMostOfIt() {
+        TestHost flooder = fixture.startHost(THIRD, 2, 3);
+        List<byte[]> frames = new CopyOnWriteArrayList<>();
+        prover.filter = (relay, frame) -> frame[Frames.TYPE] == Frames.QUESTIONS && frames.add(frame) ? List.of() : List.of(frame);
+        flooder.sendQuestions(THIRD, PROVER, new int[RelayedSender.WINDOW_SIZE]).forEach(CompletableFuture::join);
+        querier.fetchOutcome(PROVER, 7);
+        assertThat((int) Sha256.INT.get(frames.get(0), Frames.SOURCE_HOST)).isEqualTo(flooder.getHostIndex());
+        List<Integer> subjects = new ArrayList<>();
+        prover.endpoint.setHandler((question, writer) -> subjects.add(question.subject));
+
+        prover.injectFrames(2, frames);
+
+        Polling.waitUntil(() -> prover.eventLoop.submit(subjects::size).syncUninterruptibly().getNow() > RelayedSender.WINDOW_SIZE);
+        int position = prover.eventLoop.submit(() -> subjects.indexOf(7)).syncUninterruptibly().getNow();
+        assertThat(position).isBetween(0, 2 * EndpointLoop.WORK_PER_PASS);
+    }
+}
