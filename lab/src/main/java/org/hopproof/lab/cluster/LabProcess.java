@@ -97,7 +97,7 @@ public final class LabProcess {
                 new Enrollment(directory).appendPending(environment);
             }
             hasStarted = true;
-        } catch (IOException | RuntimeException | LinkageError e) {
+        } catch (IOException | RuntimeException | Error e) {
             exitAfterFailure(e);
         }
     }

@@ -11,6 +11,7 @@ import static org.hopproof.lab.cluster.ExampleTopology.RIGHT_TRANSIT;
 import static org.hopproof.lab.cluster.ExampleTopology.UNRELATED;
 import static org.hopproof.lab.cluster.ExampleTopology.VERIFIER;
 
+import org.hopproof.lab.workload.StoredLinkTokens;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -179,10 +180,12 @@ class LabTest {
     }
 
     private static Result awaitResult(int verifier, Update update, Predicate<Result> isExpected) throws IOException {
+        Update sent = update.copy();
+        new StoredLinkTokens(lab).attachTokens(verifier, sent);
         return Polling.waitForValue(
                 "the expected result",
                 TIMEOUT,
-                () -> Optional.of(client.verify(lab.getRouterProfile(verifier), update, false)
+                () -> Optional.of(client.verify(lab.getRouterProfile(verifier), sent, false)
                                 .join())
                         .filter(isExpected));
     }
