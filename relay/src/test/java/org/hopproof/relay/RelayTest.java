@@ -106,7 +106,9 @@ class RelayTest {
         assertThat(connectHost(Identity.generate()).isAccepted.join()).isFalse();
 
         RawHost member = connectMember();
-        network.log.appendAll(List.of(Commands.revoke(network.log.getDirectory(), network.log.getFederationKey(), 1))).join();
+        network.log
+                .appendAll(List.of(Commands.revoke(network.log.getDirectory(), network.log.getFederationKey(), 1)))
+                .join();
         member.closed.join();
     }
 
@@ -155,9 +157,13 @@ class RelayTest {
         }
 
         void sendMessage(int type, int targetHost, int targetRelay, int length) {
-            ByteBuf frame = Unpooled.wrappedBuffer(new byte[length]).setInt(Frames.SOURCE_HOST, 77).setInt(Frames.SOURCE_RELAY, 77);
+            ByteBuf frame = Unpooled.wrappedBuffer(new byte[length])
+                    .setInt(Frames.SOURCE_HOST, 77)
+                    .setInt(Frames.SOURCE_RELAY, 77);
             Frames.setTarget(frame, type, 0, targetHost, 0, targetRelay);
-            channel.eventLoop().submit(() -> sendFrame(channel.eventLoop(), 0, frame)).syncUninterruptibly();
+            channel.eventLoop()
+                    .submit(() -> sendFrame(channel.eventLoop(), 0, frame))
+                    .syncUninterruptibly();
         }
 
         @Override

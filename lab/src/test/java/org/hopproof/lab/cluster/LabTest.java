@@ -11,7 +11,6 @@ import static org.hopproof.lab.cluster.ExampleTopology.RIGHT_TRANSIT;
 import static org.hopproof.lab.cluster.ExampleTopology.UNRELATED;
 import static org.hopproof.lab.cluster.ExampleTopology.VERIFIER;
 
-import org.hopproof.lab.workload.StoredLinkTokens;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,6 +30,7 @@ import org.hopproof.gateway.format.PolicyChange;
 import org.hopproof.gateway.format.PolicyList;
 import org.hopproof.gateway.http.ApiClient;
 import org.hopproof.lab.cluster.ProcessStatus.State;
+import org.hopproof.lab.workload.StoredLinkTokens;
 import org.hopproof.log.client.LogClient;
 import org.hopproof.log.client.RemoteLogClient;
 import org.hopproof.log.directory.Directory;

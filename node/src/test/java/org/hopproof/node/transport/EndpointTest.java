@@ -54,7 +54,8 @@ class EndpointTest {
 
     @Test
     void burstOfManyMessagesIsAnswered() {
-        assertAnswered(querier.sendQuestions(QUERIER, PROVER, IntStream.range(0, 2_000).toArray()));
+        assertAnswered(
+                querier.sendQuestions(QUERIER, PROVER, IntStream.range(0, 2_000).toArray()));
     }
 
     @Test
@@ -66,7 +67,8 @@ class EndpointTest {
 
     @Test
     void hostCannotAskInAnotherNetworksName() {
-        assertThat(querier.sendQuestions(PROVER, PROVER, 5).get(0).join().reason()).isEqualTo(Reason.UNREACHABLE);
+        assertThat(querier.sendQuestions(PROVER, PROVER, 5).get(0).join().reason())
+                .isEqualTo(Reason.UNREACHABLE);
         assertThat(prover.receivedSubjects).doesNotContain(5);
     }
 
@@ -111,13 +113,15 @@ class EndpointTest {
             case "silent" -> prover.filter = (relay, frame) -> List.of();
             default -> prover.handler = (question, writer) -> writer.writeRefusal(question.id, Refusal.UNAVAILABLE);
         }
-        assertAnswered(querier.sendQuestions(QUERIER, PROVER, IntStream.range(0, 100).toArray()));
+        assertAnswered(
+                querier.sendQuestions(QUERIER, PROVER, IntStream.range(0, 100).toArray()));
         assertThat(standby.receivedSubjects).contains(0, 99);
     }
 
     @Test
     void budgetRefusalIsFinal() {
-        fixture.startHost(PROVER, 3, 1).handler = (question, writer) -> writer.writeRefusal(question.id, Refusal.UNAVAILABLE);
+        fixture.startHost(PROVER, 3, 1).handler =
+                (question, writer) -> writer.writeRefusal(question.id, Refusal.UNAVAILABLE);
         prover.handler = (question, writer) -> writer.writeRefusal(question.id, Refusal.BUDGET_EXCEEDED);
         assertThat(querier.fetchOutcome(PROVER, 1).reason()).isEqualTo(Reason.BUDGET_EXCEEDED);
     }
@@ -136,9 +140,11 @@ class EndpointTest {
         fixture.startHost(THIRD, 2, 3);
         querier.warmUp(THIRD);
         prover.endpoint.setHandler((question, writer) -> {});
-        List<CompletableFuture<Outcome>> outcomes = querier.sendQuestions(QUERIER, PROVER, new int[RelayedSender.WINDOW_SIZE + 1]);
+        List<CompletableFuture<Outcome>> outcomes =
+                querier.sendQuestions(QUERIER, PROVER, new int[RelayedSender.WINDOW_SIZE + 1]);
 
-        assertThat(outcomes.get(RelayedSender.WINDOW_SIZE).getNow(null).reason()).isEqualTo(Reason.OVERLOADED);
+        assertThat(outcomes.get(RelayedSender.WINDOW_SIZE).getNow(null).reason())
+                .isEqualTo(Reason.OVERLOADED);
         assertThat(querier.fetchOutcome(THIRD, 1)).isEqualTo(answered(1));
         assertThat(outcomes.get(0).join().reason()).isIn(Reason.TIMEOUT, Reason.UNREACHABLE);
     }
@@ -147,7 +153,8 @@ class EndpointTest {
     void questionBehindAFloodIsServedBeforeMostOfIt() {
         TestHost flooder = fixture.startHost(THIRD, 2, 3);
         List<byte[]> frames = new CopyOnWriteArrayList<>();
-        prover.filter = (relay, frame) -> frame[Frames.TYPE] == Frames.QUESTIONS && frames.add(frame) ? List.of() : List.of(frame);
+        prover.filter = (relay, frame) ->
+                frame[Frames.TYPE] == Frames.QUESTIONS && frames.add(frame) ? List.of() : List.of(frame);
         flooder.sendQuestions(THIRD, PROVER, new int[RelayedSender.WINDOW_SIZE]).forEach(CompletableFuture::join);
         querier.fetchOutcome(PROVER, 7);
         assertThat((int) Sha256.INT.get(frames.get(0), Frames.SOURCE_HOST)).isEqualTo(flooder.getHostIndex());
@@ -156,8 +163,12 @@ class EndpointTest {
 
         prover.injectFrames(2, frames);
 
-        Polling.waitUntil(() -> prover.eventLoop.submit(subjects::size).syncUninterruptibly().getNow() > RelayedSender.WINDOW_SIZE);
-        int position = prover.eventLoop.submit(() -> subjects.indexOf(7)).syncUninterruptibly().getNow();
+        Polling.waitUntil(() ->
+                prover.eventLoop.submit(subjects::size).syncUninterruptibly().getNow() > RelayedSender.WINDOW_SIZE);
+        int position = prover.eventLoop
+                .submit(() -> subjects.indexOf(7))
+                .syncUninterruptibly()
+                .getNow();
         assertThat(position).isBetween(0, 2 * EndpointLoop.WORK_PER_PASS);
     }
 }

@@ -38,7 +38,10 @@ class HostTransportTest {
     private Member admitMember(int asn) {
         Member member = new Member(asn, NetworkKeys.generate(), Identity.generate());
         network.log.admit(List.of(member.keys.createAdmission(asn)));
-        network.log.appendAll(List.of(Commands.addHost(network.log.getDirectory(), asn, member.keys, member.identity.getFingerprint(), null))).join();
+        network.log
+                .appendAll(List.of(Commands.addHost(
+                        network.log.getDirectory(), asn, member.keys, member.identity.getFingerprint(), null)))
+                .join();
         return member;
     }
 
@@ -61,7 +64,10 @@ class HostTransportTest {
     }
 
     private static List<Address> listConnectedRelays(HostTransport host) {
-        return host.getStatus().relays().stream().filter(RelayStatus::isConnected).map(RelayStatus::address).toList();
+        return host.getStatus().relays().stream()
+                .filter(RelayStatus::isConnected)
+                .map(RelayStatus::address)
+                .toList();
     }
 
     @Test
@@ -89,10 +95,15 @@ class HostTransportTest {
         List<Address> before = listConnectedRelays(host);
 
         Directory directory = network.log.getDirectory();
-        var removed = directory.findRelay(directory.findHostRoute(0).relayIndexes()[0]).fingerprint();
-        network.log.appendAll(List.of(Commands.removeRelay(directory, network.log.getFederationKey(), removed))).join();
+        var removed = directory
+                .findRelay(directory.findHostRoute(0).relayIndexes()[0])
+                .fingerprint();
+        network.log
+                .appendAll(List.of(Commands.removeRelay(directory, network.log.getFederationKey(), removed)))
+                .join();
 
-        Polling.waitUntil(() -> listConnectedRelays(host).size() == 2 && !listConnectedRelays(host).contains(before.get(0)));
+        Polling.waitUntil(() -> listConnectedRelays(host).size() == 2
+                && !listConnectedRelays(host).contains(before.get(0)));
         assertThat(listConnectedRelays(host)).contains(before.get(1));
     }
 

@@ -53,7 +53,8 @@ class HostileRelayTest {
     /** Makes the next question message vanish on both relays, and returns it once its question has failed. */
     private byte[] interceptQuestion(int subject) {
         List<byte[]> frames = new CopyOnWriteArrayList<>();
-        prover.filter = (relay, frame) -> frame[Frames.TYPE] == Frames.QUESTIONS && frames.add(frame) ? List.of() : List.of(frame);
+        prover.filter = (relay, frame) ->
+                frame[Frames.TYPE] == Frames.QUESTIONS && frames.add(frame) ? List.of() : List.of(frame);
         assertThat(querier.fetchOutcome(PROVER, subject).reason()).isEqualTo(Reason.UNREACHABLE);
         return frames.get(0);
     }
@@ -64,7 +65,8 @@ class HostileRelayTest {
             AtomicInteger droppedCount = new AtomicInteger();
             AtomicInteger droppingRelay = new AtomicInteger(-1);
             receiver.filter = (relay, frame) -> {
-                boolean isDropped = frame[Frames.TYPE] >= Frames.QUESTIONS && (droppingRelay.compareAndSet(-1, relay) || droppingRelay.get() == relay);
+                boolean isDropped = frame[Frames.TYPE] >= Frames.QUESTIONS
+                        && (droppingRelay.compareAndSet(-1, relay) || droppingRelay.get() == relay);
                 droppedCount.addAndGet(isDropped ? 1 : 0);
                 return isDropped ? List.of() : List.of(frame);
             };
@@ -110,7 +112,8 @@ class HostileRelayTest {
     @Test
     void replayedReplyAnswersNoLaterQuestion() {
         byte[] reply = captureMessage(querier, Frames.REPLIES, 7);
-        querier.filter = (relay, frame) -> frame[Frames.TYPE] == Frames.REPLIES ? List.of(reply, frame, frame) : List.of(frame);
+        querier.filter =
+                (relay, frame) -> frame[Frames.TYPE] == Frames.REPLIES ? List.of(reply, frame, frame) : List.of(frame);
 
         assertThat(querier.fetchOutcome(PROVER, 8)).isEqualTo(answered(8));
         Polling.waitUntil(() -> querier.endpoint.getRejectedMessageCount() >= 2);
@@ -132,7 +135,8 @@ class HostileRelayTest {
             int sent = subject;
             Polling.waitUntil(() -> prover.receivedSubjects.contains(sent));
         }
-        assertThat(outcomes.stream().map(CompletableFuture::join)).containsExactly(answered(1), answered(2), answered(3));
+        assertThat(outcomes.stream().map(CompletableFuture::join))
+                .containsExactly(answered(1), answered(2), answered(3));
     }
 
     @Test
@@ -198,7 +202,8 @@ class HostileRelayTest {
     @Test
     void relaySeesNoContentAndOneLengthForEveryOutcome() {
         int subject = 0x11223344;
-        assertThat(HexFormat.of().formatHex(captureMessage(prover, Frames.QUESTIONS, subject))).doesNotContain("11223344");
+        assertThat(HexFormat.of().formatHex(captureMessage(prover, Frames.QUESTIONS, subject)))
+                .doesNotContain("11223344");
         byte[] answer = captureMessage(querier, Frames.REPLIES, subject);
         assertThat(HexFormat.of().formatHex(answer)).doesNotContain("11223344").doesNotContain("5a5a5a5a");
 

@@ -15,7 +15,8 @@ class ReplayWindowTest {
         Set<Long> accepted = new HashSet<>();
         long highest = 0;
         for (int step = 0; step < 200_000; step++) {
-            long counter = Math.max(0, highest + (random.nextInt(500) == 0 ? random.nextInt(5_000) : random.nextInt(-1_500, 40)));
+            long counter = Math.max(
+                    0, highest + (random.nextInt(500) == 0 ? random.nextInt(5_000) : random.nextInt(-1_500, 40)));
             boolean isNew = !accepted.contains(counter);
             if (window.acceptCounter(counter)) {
                 assertThat(isNew).isTrue();

@@ -78,7 +78,10 @@ final class TransportFixture implements AutoCloseable {
         }
         Polling.waitUntil(() -> {
             host.endpoint.refreshLinks();
-            return host.endpoint.getRelayStatuses().stream().filter(RelayStatus::isConnected).count() == relayIndexes.length;
+            return host.endpoint.getRelayStatuses().stream()
+                            .filter(RelayStatus::isConnected)
+                            .count()
+                    == relayIndexes.length;
         });
         return host;
     }
@@ -114,7 +117,11 @@ final class TransportFixture implements AutoCloseable {
             transport = new Transport("test-host", 1, this::installFilter);
             eventLoop = transport.getNextEventLoop();
             endpoint = new Endpoint(
-                    transport, transport.getEventLoops(), identity, network.log::getDirectory, QueueBudget.createDefault());
+                    transport,
+                    transport.getEventLoops(),
+                    identity,
+                    network.log::getDirectory,
+                    QueueBudget.createDefault());
             endpoint.setHandler((question, writer) -> {
                 receivedSubjects.add(question.subject);
                 handler.handleQuestion(question, writer);
@@ -127,22 +134,32 @@ final class TransportFixture implements AutoCloseable {
         }
 
         private void installFilter(Address target, ChannelPipeline pipeline) {
-            int relayIndex = network.relays.stream().map(relay -> relay.getAddress()).toList().indexOf(target);
-            pipeline.channel().eventLoop().execute(() -> pipeline.addAfter(
-                    pipeline.context(LengthFieldBasedFrameDecoder.class).name(), "filter", new ChannelDuplexHandler() {
-                        @Override
-                        public void channelRead(ChannelHandlerContext context, Object message) {
-                            contexts.put(relayIndex, context);
-                            byte[] frame = ByteBufUtil.getBytes((ByteBuf) message);
-                            ((ByteBuf) message).release();
-                            filter.apply(relayIndex, frame).forEach(bytes -> context.fireChannelRead(Unpooled.copiedBuffer(bytes)));
-                        }
-                    }));
+            int relayIndex = network.relays.stream()
+                    .map(relay -> relay.getAddress())
+                    .toList()
+                    .indexOf(target);
+            pipeline.channel()
+                    .eventLoop()
+                    .execute(() -> pipeline.addAfter(
+                            pipeline.context(LengthFieldBasedFrameDecoder.class).name(),
+                            "filter",
+                            new ChannelDuplexHandler() {
+                                @Override
+                                public void channelRead(ChannelHandlerContext context, Object message) {
+                                    contexts.put(relayIndex, context);
+                                    byte[] frame = ByteBufUtil.getBytes((ByteBuf) message);
+                                    ((ByteBuf) message).release();
+                                    filter.apply(relayIndex, frame)
+                                            .forEach(bytes -> context.fireChannelRead(Unpooled.copiedBuffer(bytes)));
+                                }
+                            }));
         }
 
         /** Delivers {@code frames} in one pass of the event loop, as if the relay had sent them. */
         void injectFrames(int relayIndex, List<byte[]> frames) {
-            eventLoop.submit(() -> frames.forEach(frame -> contexts.get(relayIndex).fireChannelRead(Unpooled.copiedBuffer(frame))))
+            eventLoop
+                    .submit(() -> frames.forEach(
+                            frame -> contexts.get(relayIndex).fireChannelRead(Unpooled.copiedBuffer(frame))))
                     .syncUninterruptibly();
         }
 
@@ -160,7 +177,10 @@ final class TransportFixture implements AutoCloseable {
 
         /** Sends one question for each subject, all in one pass of the event loop. */
         List<CompletableFuture<Outcome>> sendQuestions(int querier, int prover, int... subjects) {
-            return eventLoop.submit(() -> Arrays.stream(subjects).mapToObj(subject -> sendQuestion(querier, prover, subject)).toList())
+            return eventLoop
+                    .submit(() -> Arrays.stream(subjects)
+                            .mapToObj(subject -> sendQuestion(querier, prover, subject))
+                            .toList())
                     .syncUninterruptibly()
                     .getNow();
         }
