@@ -33,6 +33,16 @@
           <include>*.jvm.options</include>
         </includes>
       </resource>
+      <resource>
+        <directory>../routers</directory>
+        <targetPath>org/hopproof/lab/bench/interfaces</targetPath>
+        <includes>
+          <include>bird-hopproof.conf</include>
+        </includes>
+      </resource>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
     </resources>
   </build>
 </project>

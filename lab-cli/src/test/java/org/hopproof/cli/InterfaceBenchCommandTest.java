@@ -13,7 +13,14 @@ class InterfaceBenchCommandTest {
     @Test
     void sendsATableThroughEachInterfaceWithNoWrongVerdict() throws IOException {
         CommandOutput output = CommandOutput.runCommand(Stream.concat(
-                        Stream.of("bench", "interfaces", "--networks=200", "--seed=1", "--hosts=2", "--json"),
+                        Stream.of(
+                                "bench",
+                                "interfaces",
+                                "--networks=200",
+                                "--seed=1",
+                                "--hosts=2",
+                                "--json",
+                                "--interface=bgp,bmp,http,mrt"),
                         JvmOptions.QUICK_START.stream().map(option -> "--jvm-option=" + option))
                 .toArray());
         assertThat(output.status()).as(output.err()).isZero();

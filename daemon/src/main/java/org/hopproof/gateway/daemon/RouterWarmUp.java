@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.hopproof.core.path.Update;
 import org.hopproof.gateway.bgp.BgpSettings;
+import org.hopproof.gateway.bgp.message.Family;
 import org.hopproof.gateway.bmp.BmpSettings;
 import org.hopproof.gateway.router.RouterListener;
 import org.hopproof.gateway.synthetic.TableEncoder;
@@ -50,8 +51,16 @@ final class RouterWarmUp implements AutoCloseable {
 
     static Tables encodeTables(NodeConfig config) {
         return new Tables(
-                config.bgp.isEmpty() ? Unpooled.EMPTY_BUFFER : createEncoder().encodeBgp(true),
-                config.bmp.isEmpty() ? Unpooled.EMPTY_BUFFER : createEncoder().encodeBmp());
+                config.bgp.isEmpty() ? Unpooled.EMPTY_BUFFER : encodeBgpSession(createEncoder()),
+                config.bmp.isEmpty()
+                        ? Unpooled.EMPTY_BUFFER
+                        : Unpooled.wrappedBuffer(createEncoder().encodeBmp().bytes()));
+    }
+
+    private static ByteBuf encodeBgpSession(TableEncoder encoder) {
+        return Unpooled.copiedBuffer(
+                TableEncoder.encodeSessionStart(encoder.createInternalOpen(Family.ALL_MASK, Family.ALL_MASK)),
+                encoder.encodeUpdates(true).bytes());
     }
 
     /** Starts the transfers, which run until they are complete or this object is closed. */
@@ -89,6 +98,10 @@ final class RouterWarmUp implements AutoCloseable {
             route.role = path.role;
             for (int position = 0; position < path.pathLength; position++) {
                 route.addAsn(path.path[position]);
+            }
+            for (int offset = 0; offset < 3 * path.communityCount; offset += 3) {
+                route.addCommunity(
+                        path.communities[offset], path.communities[offset + 1], path.communities[offset + 2]);
             }
             route.ipVersion = path.ipVersion == 6 ? 6 : 4;
             route.prefixLength = path.ipVersion == 6 ? 48 : 24;

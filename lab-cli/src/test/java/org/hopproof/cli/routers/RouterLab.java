@@ -62,14 +62,14 @@ final class RouterLab implements AutoCloseable {
     }
 
     String runHopproof(String arguments) throws IOException {
-        return runCommand(arguments + " --lab lab");
+        return runCommand(namespace, arguments + " --lab lab");
     }
 
     void revokeMember(int asn) throws IOException {
-        runCommand("federation revoke --federation lab/log-0/federation.toml " + asn);
+        runCommand(namespace, "federation revoke --federation lab/log-0/federation.toml " + asn);
     }
 
-    private String runCommand(String arguments) throws IOException {
+    static String runCommand(Namespace namespace, String arguments) throws IOException {
         return namespace.runScript("'%s/bin/java' -XX:TieredStopAtLevel=1 -XX:+UseSerialGC -cp '%s' %s %s"
                 .formatted(
                         System.getProperty("java.home"),

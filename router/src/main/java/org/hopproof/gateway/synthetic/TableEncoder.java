@@ -1,7 +1,6 @@
 package org.hopproof.gateway.synthetic;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -45,29 +44,33 @@ public record TableEncoder(int asn, int routeCount, RouteSource source) {
     private static final int MRT_MESSAGE_AS4 = 4;
     private static final int MRT_PEER_HEADER_LENGTH = 20;
 
-    /** Returns a whole iBGP session from its OPEN on. Each route's index is its path identifier. */
-    public ByteBuf encodeBgp(boolean receivesVerdicts) {
-        ByteWriter output = encodeSessionStart(Family.ALL_MASK, receivesVerdicts ? Family.ALL_MASK : 0);
-        encodeUpdates(true, (route, message) -> output.writeBytes(message));
-        return output.copyToBuffer();
-    }
-
-    /** Returns the OPEN and the KEEPALIVE of an iBGP session with these sets of ADD-PATH families. */
-    public ByteWriter encodeSessionStart(int sendFamilies, int receiveFamilies) {
-        ByteWriter output = new ByteWriter();
+    /** Returns the OPEN of an iBGP session with these sets of ADD-PATH families. */
+    public OpenMessage createInternalOpen(int sendFamilies, int receiveFamilies) {
         OpenMessage open = createOpen(asn, Role.UNSPECIFIED);
         open.addPathSendFamilies = sendFamilies;
         open.addPathReceiveFamilies = receiveFamilies;
+        return open;
+    }
+
+    /** Returns {@code open} and a KEEPALIVE. */
+    public static byte[] encodeSessionStart(OpenMessage open) {
+        ByteWriter output = new ByteWriter();
         open.write(output);
         MessageHeader.finishMessage(output, MessageHeader.startMessage(output, MessageHeader.KEEPALIVE));
-        return output;
+        return output.copyBytes();
+    }
+
+    /** Returns UPDATEs that state each route's role. With {@code hasPathIds} a route's index is its path identifier. */
+    public EncodedTable encodeUpdates(boolean hasPathIds) {
+        ByteWriter output = new ByteWriter();
+        return encodeMessages(output, true, hasPathIds, (route, message) -> output.writeBytes(message));
     }
 
     /** Returns a BMP stream with one peer for each neighbor. */
-    public ByteBuf encodeBmp() {
+    public EncodedTable encodeBmp() {
         ByteWriter output = new ByteWriter();
         Set<Integer> peerAsns = new HashSet<>();
-        encodeUpdates(false, (route, message) -> {
+        return encodeMessages(output, false, false, (route, message) -> {
             if (peerAsns.add(route.path[0])) {
                 ByteWriter peerUp = new ByteWriter().writeBytes(new byte[16 + 2 + 2]);
                 createOpen(asn, PeeringRoles.getOpposite(route.role)).write(peerUp);
@@ -76,7 +79,6 @@ public record TableEncoder(int asn, int routeCount, RouteSource source) {
             }
             writeBmpMessage(output, BmpFormat.ROUTE_MONITORING, route.path[0], message);
         });
-        return output.copyToBuffer();
     }
 
     /** The peer's ASN doubles as its address and its BGP identifier. */
@@ -89,15 +91,14 @@ public record TableEncoder(int asn, int routeCount, RouteSource source) {
     }
 
     /** Returns an MRT file of BGP4MP updates. */
-    public ByteBuf encodeMrt() {
+    public EncodedTable encodeMrt() {
         ByteWriter output = new ByteWriter();
-        encodeUpdates(false, (route, message) -> {
+        return encodeMessages(output, false, false, (route, message) -> {
             output.writeInt(0).writeShort(MrtReader.BGP4MP).writeShort(MRT_MESSAGE_AS4);
             output.writeInt(MRT_PEER_HEADER_LENGTH + message.getLength());
             output.writeInt(route.path[0]).writeInt(asn).writeShort(0).writeShort(Family.IPV4.afi);
             output.writeBytes(IPV4_NEXT_HOP).writeInt(ROUTER_ID).writeBytes(message);
         });
-        return output.copyToBuffer();
     }
 
     public byte[] encodeJsonLines() throws IOException {
@@ -113,7 +114,7 @@ public record TableEncoder(int asn, int routeCount, RouteSource source) {
         return output.toByteArray();
     }
 
-    private static OpenMessage createOpen(int senderAsn, Role senderRole) {
+    public static OpenMessage createOpen(int senderAsn, Role senderRole) {
         OpenMessage open = new OpenMessage();
         open.asn = senderAsn;
         open.role = senderRole;
@@ -124,12 +125,14 @@ public record TableEncoder(int asn, int routeCount, RouteSource source) {
         return open;
     }
 
-    /** Passes each UPDATE to {@code consumer}, with the first of its routes. */
-    private void encodeUpdates(boolean isInternal, BiConsumer<Update, ByteWriter> consumer) {
+    /** Passes each UPDATE to {@code consumer}, with the first of its routes, which writes it to {@code output}. */
+    private EncodedTable encodeMessages(
+            ByteWriter output, boolean statesRoles, boolean hasPathIds, BiConsumer<Update, ByteWriter> consumer) {
+        int[] endOffsets = new int[routeCount];
         Update first = new Update();
         Update route = new Update();
         UpdateWriter writer = new UpdateWriter(
-                MessageHeader.MAX_MESSAGE_LENGTH, isInternal, message -> consumer.accept(first, message));
+                MessageHeader.MAX_MESSAGE_LENGTH, hasPathIds, message -> consumer.accept(first, message));
         for (int index = 0; index < routeCount; index++) {
             source.readRoute(index, route);
             if (route.ipVersion != first.ipVersion
@@ -137,15 +140,24 @@ public record TableEncoder(int asn, int routeCount, RouteSource source) {
                 Family family = Family.ofIpVersion(route.ipVersion);
                 ByteWriter attributes =
                         writer.startAnnouncements(family, family == Family.IPV4 ? IPV4_NEXT_HOP : IPV6_NEXT_HOP);
-                writeAttributes(attributes, route, isInternal);
+                writeAttributes(attributes, route, statesRoles);
                 source.readRoute(index, first);
             }
             writer.addPrefix(route, index);
+            endOffsets[index] = output.getLength();
         }
         writer.finishMessage();
+        // So far each route has the offset at which its message starts, which is the end of the message before.
+        int endOffset = output.getLength();
+        for (int index = routeCount - 1; index >= 0; index--) {
+            int startOffset = endOffsets[index];
+            endOffsets[index] = endOffset;
+            endOffset = index > 0 && endOffsets[index - 1] != startOffset ? startOffset : endOffset;
+        }
+        return new EncodedTable(output.copyBytes(), endOffsets);
     }
 
-    private void writeAttributes(ByteWriter output, Update route, boolean isInternal) {
+    private void writeAttributes(ByteWriter output, Update route, boolean statesRole) {
         UpdateWriter.writeAttributeHeader(output, AttributeType.ORIGIN, 1);
         output.writeByte(0);
         UpdateWriter.writeAttributeHeader(output, AttributeType.AS_PATH, 2 + 4 * route.pathLength);
@@ -153,12 +165,18 @@ public record TableEncoder(int asn, int routeCount, RouteSource source) {
         for (int position = 0; position < route.pathLength; position++) {
             output.writeInt(route.path[position]);
         }
-        if (isInternal) {
-            UpdateWriter.writeAttributeHeader(output, AttributeType.LOCAL_PREF, 4);
-            output.writeInt(100);
-            UpdateWriter.writeAttributeHeader(output, AttributeType.LARGE_COMMUNITY, 12);
+        int communityCount = route.communityCount + (statesRole ? 1 : 0);
+        if (communityCount > 0) {
+            UpdateWriter.writeAttributeHeader(output, AttributeType.LARGE_COMMUNITY, 12 * communityCount);
+        }
+        for (int offset = 0; offset < 3 * route.communityCount; offset++) {
+            output.writeInt(route.communities[offset]);
+        }
+        if (statesRole) {
             output.writeInt(asn).writeInt(RouterCommunities.ROLE_FUNCTION);
             output.writeInt(PeeringRoles.encodeRole(route.role));
+            UpdateWriter.writeAttributeHeader(output, AttributeType.LOCAL_PREF, 4);
+            output.writeInt(100);
         }
     }
 }

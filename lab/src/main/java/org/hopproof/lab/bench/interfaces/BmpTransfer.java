@@ -1,107 +1,139 @@
 package org.hopproof.lab.bench.interfaces;
 
-import io.netty.buffer.ByteBuf;
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.net.Socket;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.hopproof.core.Labels;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Verdict;
 import org.hopproof.gateway.format.PrefixText;
 import org.hopproof.gateway.http.ApiClient;
+import org.hopproof.gateway.router.RouteVerdict;
 import org.hopproof.gateway.synthetic.TableEncoder;
 import org.hopproof.lab.cluster.Polling;
 import org.hopproof.net.Address;
 import org.hopproof.net.Json;
+import org.hopproof.node.verifier.VerifierStatistics;
 
 /**
  * Plays a monitored router. BMP returns nothing, so the leaks are checked one by one from the event stream, and the
  * valid routes by their total in the host's counters. The host must have no other traffic.
  */
 final class BmpTransfer implements Transfer {
+    private record Event(String line, long receivedNanos) {}
+
     private final Address address;
     private final ApiClient client;
     private final TableEncoder encoder;
-    private final ByteBuf stream;
-    private final Map<String, Long> startCounts;
-    private final List<String> eventLines = new ArrayList<>();
-    private Map<String, Long> endCounts = Map.of();
+    private final TableSender sender;
+    private final VerifierStatistics startCounts;
+    private final List<Event> events = new ArrayList<>();
+    private VerifierStatistics endCounts;
 
-    BmpTransfer(TableEncoder encoder, Address address, ApiClient client) throws IOException {
+    BmpTransfer(TableEncoder encoder, Address address, int routesPerSecond, ApiClient client) throws IOException {
         this.address = address;
         this.client = client;
         this.encoder = encoder;
-        stream = encoder.encodeBmp();
+        sender = new TableSender(encoder.encodeBmp(), routesPerSecond);
         startCounts = readCounts();
+        endCounts = startCounts;
     }
 
-    private Map<String, Long> readCounts() throws IOException {
-        return client.getHostStatus().statistics().verifier().verdicts();
+    private VerifierStatistics readCounts() throws IOException {
+        return client.getHostStatus().statistics().verifier();
     }
 
-    private long getCount(Verdict verdict) {
-        return endCounts.getOrDefault(Labels.format(verdict), 0L)
-                - startCounts.getOrDefault(Labels.format(verdict), 0L);
+    private long getLeakCount() {
+        return endCounts.provenLeaks() - startCounts.provenLeaks();
     }
 
-    private static long sumCounts(Map<String, Long> counts) {
-        return counts.values().stream().mapToLong(Long::longValue).sum();
+    private static long getValidCount(VerifierStatistics counts) {
+        return counts.verdicts().getOrDefault(Labels.format(Verdict.VALID), 0L);
+    }
+
+    private static long sumCounts(VerifierStatistics counts) {
+        return counts.verdicts().values().stream().mapToLong(Long::longValue).sum();
     }
 
     @Override
     public void sendTable() throws IOException {
-        BufferedReader events = client.openLines("events");
+        BufferedReader lines = client.openLines("events");
         // The thread ends with the lab, when its read fails.
         CompletableFuture.runAsync(
-                () -> events.lines().forEach(this::addEventLine), task -> new Thread(task, "event-reader").start());
+                () -> lines.lines().forEach(this::addEventLine), task -> new Thread(task, "event-reader").start());
         try (Socket socket = new Socket(address.host(), address.port())) {
-            stream.readBytes(socket.getOutputStream(), stream.readableBytes());
+            socket.setTcpNoDelay(true);
+            sender.start(socket.getOutputStream()).join();
             Polling.waitUntil("the verdicts of the BMP routes", TIMEOUT, () -> {
                 endCounts = readCounts();
                 return sumCounts(endCounts) - sumCounts(startCounts) >= encoder.routeCount();
             });
-            Polling.waitUntil("the leak events", TIMEOUT, () -> getEventCount() >= getCount(Verdict.INVALID));
+            Polling.waitUntil("the leak events", TIMEOUT, () -> getEventCount() >= getLeakCount());
         }
     }
 
     private synchronized void addEventLine(String line) {
-        eventLines.add(line);
+        events.add(new Event(line, System.nanoTime()));
     }
 
     private synchronized int getEventCount() {
-        return eventLines.size();
+        return events.size();
+    }
+
+    /** Returns when the first leak event of each prefix was received. */
+    private synchronized Map<String, Long> findLeakTimes() throws IOException {
+        Map<String, Long> nanosByPrefix = new HashMap<>();
+        for (Event event : events) {
+            JsonNode fields = Json.MAPPER.readTree(event.line());
+            if (fields.path("type").asText().equals("leak")) {
+                nanosByPrefix.putIfAbsent(fields.path("prefix").asText(), event.receivedNanos());
+            }
+        }
+        return nanosByPrefix;
     }
 
     @Override
-    public synchronized VerdictCounts checkVerdicts(byte[] expectedVerdicts) throws IOException {
-        Set<String> leakedPrefixes = new HashSet<>();
-        for (String line : eventLines) {
-            leakedPrefixes.add(Json.MAPPER.readTree(line).path("prefix").asText());
+    public Latencies getLatencies() throws IOException {
+        Map<String, Long> leakTimes = findLeakTimes();
+        LongStream.Builder latencies = LongStream.builder();
+        Update route = new Update();
+        for (int index = 0; index < encoder.routeCount(); index++) {
+            encoder.source().readRoute(index, route);
+            Long receivedNanos = leakTimes.get(PrefixText.format(route));
+            if (receivedNanos != null) {
+                latencies.add(receivedNanos - sender.getStartNanos(index));
+            }
         }
+        return Latencies.summarize(latencies.build().toArray());
+    }
+
+    @Override
+    public VerdictCounts checkVerdicts(byte[] expectedVerdicts) throws IOException {
+        Set<String> leakedPrefixes = findLeakTimes().keySet();
         long expectedValidCount = 0;
         long expectedLeakCount = 0;
         long confirmedLeakCount = 0;
         Update route = new Update();
         for (int index = 0; index < expectedVerdicts.length; index++) {
-            expectedValidCount += expectedVerdicts[index] == Verdict.VALID.ordinal() ? 1 : 0;
-            if (expectedVerdicts[index] == Verdict.INVALID.ordinal()) {
+            expectedValidCount += expectedVerdicts[index] == RouteVerdict.VALID ? 1 : 0;
+            if (expectedVerdicts[index] == RouteVerdict.LEAK) {
                 encoder.source().readRoute(index, route);
                 expectedLeakCount++;
                 confirmedLeakCount += leakedPrefixes.contains(PrefixText.format(route)) ? 1 : 0;
             }
         }
-        long validSurplus = getCount(Verdict.VALID) - expectedValidCount;
+        long validSurplus = getValidCount(endCounts) - getValidCount(startCounts) - expectedValidCount;
         return new VerdictCounts(
                 leakedPrefixes.size(),
-                Math.max(0, -validSurplus)
-                        + expectedLeakCount
-                        - Math.min(confirmedLeakCount, getCount(Verdict.INVALID)),
+                Math.max(0, -validSurplus) + expectedLeakCount - confirmedLeakCount,
                 Math.max(0, validSurplus) + leakedPrefixes.size() - confirmedLeakCount);
     }
 }

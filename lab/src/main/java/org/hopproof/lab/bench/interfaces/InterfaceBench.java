@@ -1,20 +1,24 @@
 package org.hopproof.lab.bench.interfaces;
 
-import io.netty.buffer.ByteBufUtil;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.Labels;
+import org.hopproof.core.path.Asn;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Verdict;
 import org.hopproof.gateway.bgp.BgpSettings;
 import org.hopproof.gateway.bmp.BmpSettings;
 import org.hopproof.gateway.http.ApiClient;
+import org.hopproof.gateway.router.RouteVerdict;
 import org.hopproof.gateway.synthetic.TableEncoder;
 import org.hopproof.lab.bench.ResourceMeter;
 import org.hopproof.lab.bench.ResourceUsage;
@@ -27,10 +31,11 @@ import org.hopproof.lab.topology.Shuffles;
 import org.hopproof.lab.topology.Topology;
 import org.hopproof.lab.topology.TrafficPatterns;
 import org.hopproof.lab.topology.UpdatePlan;
+import org.hopproof.lab.workload.LinkTokenSource;
 import org.hopproof.net.Address;
 
 /**
- * Times a full table through each interface of a node, from a sender that is limited only by backpressure. Each
+ * Times a full table through each interface of a node, with link tokens. Each
  * interface has a verifier of its own, whose cache is cold. Not thread-safe.
  */
 public final class InterfaceBench {
@@ -39,7 +44,9 @@ public final class InterfaceBench {
         BGP,
         BMP,
         HTTP,
-        MRT
+        MRT,
+        /** A real router in front of the BGP interface. */
+        BIRD
     }
 
     private static final String LOOPBACK = "127.0.0.1";
@@ -47,17 +54,20 @@ public final class InterfaceBench {
     private final Topology topology;
     private final long seed;
     private final boolean isShuffled;
+    private final int routesPerSecond;
     private final List<String> hopproofCommand;
     private final RoutePlanner planner;
 
     /** Network indices; an interface uses the one at its ordinal. */
     private final int[] verifiers;
 
-    /** {@code hopproofCommand} starts the command line in a new process, which reads the MRT file. */
-    public InterfaceBench(Topology topology, long seed, boolean isShuffled, List<String> hopproofCommand) {
+    /** {@code routesPerSecond} paces BGP and BMP unless it is 0. {@code hopproofCommand} starts the command line in a new process, which reads the MRT file. */
+    public InterfaceBench(
+            Topology topology, long seed, boolean isShuffled, int routesPerSecond, List<String> hopproofCommand) {
         this.topology = topology;
         this.seed = seed;
         this.isShuffled = isShuffled;
+        this.routesPerSecond = routesPerSecond;
         this.hopproofCommand = hopproofCommand;
         planner = new RoutePlanner(topology, seed, RoutePlanner.DEFAULT_LEAK_SHARE);
         verifiers = topology.getMemberIndices().clone();
@@ -69,22 +79,32 @@ public final class InterfaceBench {
 
     /** Starts a lab with {@code options}, whose host configurer is replaced, runs {@code interfaces} and stops it. */
     public InterfaceReport runInNewLab(List<Interface> interfaces, LabOptions options) throws IOException {
-        try (PortBlock ports = PortBlock.reserve(2)) {
+        try (PortBlock ports = PortBlock.reserve(4)) {
             Address bgpAddress = new Address(LOOPBACK, ports.takePort());
             Address bmpAddress = new Address(LOOPBACK, ports.takePort());
+            Address birdNodeAddress = new Address(LOOPBACK, ports.takePort());
+            Address birdAddress = new Address(LOOPBACK, ports.takePort());
             options.hostConfigurer = (host, config) -> {
-                if (IntStream.of(host.asns()).anyMatch(asn -> asn == getAsn(Interface.BGP))) {
-                    config.bgp = List.of(BgpSettings.of(getAsn(Interface.BGP), List.of(bgpAddress), List.of(LOOPBACK)));
-                }
-                if (IntStream.of(host.asns()).anyMatch(asn -> asn == getAsn(Interface.BMP))) {
+                IntPredicate isHosted = asn -> IntStream.of(host.asns()).anyMatch(hosted -> hosted == asn);
+                config.bgp = Stream.of(
+                                BgpSettings.of(getAsn(Interface.BGP), List.of(bgpAddress), List.of(LOOPBACK)),
+                                BgpSettings.of(getAsn(Interface.BIRD), List.of(birdNodeAddress), List.of(LOOPBACK)))
+                        .filter(settings -> isHosted.test((int) settings.asn()))
+                        .toList();
+                if (isHosted.test(getAsn(Interface.BMP))) {
                     config.bmp = List.of(BmpSettings.of(getAsn(Interface.BMP), List.of(bmpAddress), List.of(LOOPBACK)));
                 }
             };
             try (Lab lab = Lab.createTemporary(topology, options)) {
                 List<InterfaceReport.Row> rows = new ArrayList<>();
+                InterfaceReport.Enforcement enforcement = null;
                 for (Interface kind : interfaces.stream().distinct().toList()) {
                     options.progress.accept("Sending a table through " + kind);
-                    rows.add(measureInterface(lab, kind, kind == Interface.BGP ? bgpAddress : bmpAddress));
+                    if (kind == Interface.BIRD) {
+                        enforcement = createEnforcementBench(lab, options).run(birdAddress, birdNodeAddress);
+                    } else {
+                        rows.add(measureInterface(lab, kind, kind == Interface.BGP ? bgpAddress : bmpAddress));
+                    }
                 }
                 return new InterfaceReport(
                         InterfaceReport.FORMAT_VERSION,
@@ -93,9 +113,47 @@ public final class InterfaceBench {
                         lab.getHostCount(),
                         Runtime.getRuntime().availableProcessors(),
                         isShuffled ? "shuffled" : "grouped",
-                        rows);
+                        routesPerSecond,
+                        rows,
+                        enforcement);
             }
         }
+    }
+
+    private UpdatePlan planTable(RoutePlanner source, Interface kind) {
+        return new TrafficPatterns(source).planFullTable(verifiers[kind.ordinal()], isShuffled);
+    }
+
+    /** Returns an encoder of the first {@code routeCount} routes of {@code plan}, with their link tokens. */
+    private TableEncoder createEncoder(Lab lab, Interface kind, UpdatePlan plan, int routeCount) {
+        Long2LongOpenHashMap tokens = new Long2LongOpenHashMap();
+        LinkTokenSource source = (asn, neighborAsn) -> tokens.computeIfAbsent(
+                (long) asn << 32 | Integer.toUnsignedLong(neighborAsn),
+                (long key) -> lab.getLinkToken(asn, neighborAsn));
+        return new TableEncoder(getAsn(kind), routeCount, (index, route) -> {
+            plan.readUpdate(index, route);
+            source.attachTokens(getAsn(kind), route);
+        });
+    }
+
+    /** The changes and the timed leaks come from planners with other seeds, so most of their paths are new. */
+    private EnforcementBench createEnforcementBench(Lab lab, LabOptions options) {
+        Interface kind = Interface.BIRD;
+        UpdatePlan table = planTable(planner, kind);
+        UpdatePlan changes = planTable(new RoutePlanner(topology, seed + 1, RoutePlanner.DEFAULT_LEAK_SHARE), kind);
+        UpdatePlan candidates = planTable(new RoutePlanner(topology, seed + 2, 1), kind);
+        byte[] verdicts = computeVerdicts(candidates, kind);
+        UpdatePlan leaks = candidates.filterUpdates(index -> verdicts[index] == RouteVerdict.LEAK);
+        if (leaks.getSize() == 0) {
+            throw new BadInputException("no leak can reach " + Asn.format(getAsn(kind)) + "; choose another seed");
+        }
+        int changeCount = EnforcementBench.MAX_STEADY_SECONDS * EnforcementBench.STEADY_UPDATES_PER_SECOND;
+        return new EnforcementBench(
+                lab,
+                createEncoder(lab, kind, table, table.getSize()),
+                createEncoder(lab, kind, changes, Math.min(changeCount, changes.getSize())),
+                createEncoder(lab, kind, leaks, leaks.getSize()),
+                options.progress);
     }
 
     private int getAsn(Interface kind) {
@@ -103,14 +161,15 @@ public final class InterfaceBench {
     }
 
     private InterfaceReport.Row measureInterface(Lab lab, Interface kind, Address routerListener) throws IOException {
-        UpdatePlan table = new TrafficPatterns(planner).planFullTable(verifiers[kind.ordinal()], isShuffled);
-        TableEncoder encoder = new TableEncoder(getAsn(kind), table.getSize(), table::readUpdate);
+        UpdatePlan table = planTable(planner, kind);
+        TableEncoder encoder = createEncoder(lab, kind, table, table.getSize());
         ApiClient client = new ApiClient(lab.getRouterProfile(encoder.asn()), Transfer.TIMEOUT);
         Transfer transfer = switch (kind) {
-            case BGP -> new BgpTransfer(encoder, routerListener);
-            case BMP -> new BmpTransfer(encoder, routerListener, client);
+            case BGP -> new BgpTransfer(encoder, routerListener, routesPerSecond);
+            case BMP -> new BmpTransfer(encoder, routerListener, routesPerSecond, client);
             case HTTP -> createBatchTransfer(encoder, client);
             case MRT -> createFileTransfer(encoder, lab);
+            case BIRD -> throw new IllegalArgumentException("the interface bird is no single transfer");
         };
         ResourceMeter meter = new ResourceMeter(List.of(client), lab::getProcesses);
         meter.start();
@@ -127,6 +186,7 @@ public final class InterfaceBench {
                 Math.round(1e9 * table.getSize() / elapsedNanos),
                 usage.questionCount(),
                 usage.hostCpuMillis() / 1e3,
+                transfer.getLatencies(),
                 counts.leakCount(),
                 counts.missedCount(),
                 counts.wrongCount());
@@ -138,7 +198,8 @@ public final class InterfaceBench {
     }
 
     private Transfer createFileTransfer(TableEncoder encoder, Lab lab) throws IOException {
-        Path file = Files.write(lab.getDirectory().resolve("table.mrt"), ByteBufUtil.getBytes(encoder.encodeMrt()));
+        Path file = Files.write(
+                lab.getDirectory().resolve("table.mrt"), encoder.encodeMrt().bytes());
         List<String> command = new ArrayList<>(hopproofCommand);
         command.addAll(List.of("verify", "--lab", lab.getDirectory().toString(), "--input", file.toString()));
         command.addAll(List.of("--as", Integer.toUnsignedString(encoder.asn()), "--json"));
@@ -155,8 +216,12 @@ public final class InterfaceBench {
         for (int index = 0; index < verdicts.length; index++) {
             table.readUpdate(index, route);
             route.role = kind == Interface.MRT ? Role.UNSPECIFIED : route.role;
-            Verdict verdict = oracle.getExpectedVerdict(getAsn(kind), route);
-            verdicts[index] = (byte) verdict.ordinal();
+            if (oracle.isLeakExpected(getAsn(kind), route)) {
+                verdicts[index] = RouteVerdict.LEAK;
+            } else {
+                boolean isValid = oracle.getExpectedVerdict(getAsn(kind), route) == Verdict.VALID;
+                verdicts[index] = isValid ? RouteVerdict.VALID : RouteVerdict.UNKNOWN;
+            }
         }
         return verdicts;
     }

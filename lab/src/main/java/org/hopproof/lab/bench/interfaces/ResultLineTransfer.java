@@ -9,6 +9,7 @@ import java.io.InputStreamReader;
 import java.util.Arrays;
 import org.hopproof.core.Labels;
 import org.hopproof.core.verdict.Verdict;
+import org.hopproof.gateway.router.RouteVerdict;
 
 /** A transfer that yields one JSON result a line, in input order: an HTTP batch or {@code verify --input}. */
 final class ResultLineTransfer implements Transfer {
@@ -25,14 +26,14 @@ final class ResultLineTransfer implements Transfer {
     }
 
     private final Starter starter;
-    private final Verdict[] verdicts;
+    private final byte[] verdicts;
     private final boolean startsProcess;
     private long startupNanos;
 
     ResultLineTransfer(int routeCount, boolean startsProcess, Starter starter) {
         this.startsProcess = startsProcess;
         this.starter = starter;
-        verdicts = new Verdict[routeCount];
+        verdicts = new byte[routeCount];
     }
 
     @Override
@@ -61,10 +62,13 @@ final class ResultLineTransfer implements Transfer {
         return startupNanos;
     }
 
-    private static Verdict parseVerdict(String line) throws IOException {
+    private static byte parseVerdict(String line) throws IOException {
         for (Verdict verdict : VERDICTS) {
             if (line.startsWith(LINE_STARTS[verdict.ordinal()])) {
-                return verdict;
+                if (verdict == Verdict.VALID) {
+                    return RouteVerdict.VALID;
+                }
+                return line.contains("\"leak_proven\":true") ? RouteVerdict.LEAK : RouteVerdict.UNKNOWN;
             }
         }
         throw new IOException("a result line does not start with its verdict: " + line);

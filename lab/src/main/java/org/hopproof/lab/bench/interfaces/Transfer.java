@@ -2,6 +2,8 @@ package org.hopproof.lab.bench.interfaces;
 
 import java.io.IOException;
 import java.time.Duration;
+import org.hopproof.gateway.router.RouteVerdict;
+import org.jspecify.annotations.Nullable;
 
 /** One table on its way through one interface. Creating it encodes the table; only {@link #sendTable} is timed. */
 interface Transfer {
@@ -16,6 +18,11 @@ interface Transfer {
         return 0;
     }
 
-    /** Compares the verdicts with the oracle's, given as ordinals by route index. */
+    /** Returns null for an interface that takes a table as one request. */
+    default @Nullable Latencies getLatencies() throws IOException {
+        return null;
+    }
+
+    /** Compares the verdicts with the oracle's, given as {@link RouteVerdict} codes by route index. */
     VerdictCounts checkVerdicts(byte[] expectedVerdicts) throws IOException;
 }

@@ -1,24 +1,24 @@
 package org.hopproof.lab.bench.interfaces;
 
-import org.hopproof.core.verdict.Verdict;
+import org.hopproof.gateway.router.RouteVerdict;
 
 /**
- * How a table's verdicts compare with the oracle's.
+ * How a table's verdicts compare with the oracle's. Both are {@link RouteVerdict} codes.
  *
- * @param missedCount routes that were unknown or refused although the oracle decides them
- * @param wrongCount routes that were valid or invalid although the oracle says otherwise
+ * @param missedCount routes that were unknown or refused although the oracle finds them valid or leaked
+ * @param wrongCount routes that were valid or proven leaks although the oracle says otherwise
  */
 record VerdictCounts(long leakCount, long missedCount, long wrongCount) {
-    static VerdictCounts compareVerdicts(Verdict[] actualVerdicts, byte[] expectedVerdicts) {
+    static VerdictCounts compareVerdicts(byte[] actualVerdicts, byte[] expectedVerdicts) {
         long leakCount = 0;
         long missedCount = 0;
         long wrongCount = 0;
         for (int index = 0; index < expectedVerdicts.length; index++) {
-            Verdict actual = actualVerdicts[index];
-            leakCount += actual == Verdict.INVALID ? 1 : 0;
-            if (actual.ordinal() != expectedVerdicts[index]) {
-                wrongCount += actual.isDecided() ? 1 : 0;
-                missedCount += actual.isDecided() ? 0 : 1;
+            byte actual = actualVerdicts[index];
+            leakCount += actual == RouteVerdict.LEAK ? 1 : 0;
+            if (actual != expectedVerdicts[index]) {
+                wrongCount += actual == RouteVerdict.UNKNOWN ? 0 : 1;
+                missedCount += actual == RouteVerdict.UNKNOWN ? 1 : 0;
             }
         }
         return new VerdictCounts(leakCount, missedCount, wrongCount);

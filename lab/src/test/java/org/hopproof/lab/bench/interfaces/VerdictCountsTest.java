@@ -1,23 +1,17 @@
 package org.hopproof.lab.bench.interfaces;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.hopproof.core.verdict.Verdict.INVALID;
-import static org.hopproof.core.verdict.Verdict.REFUSED;
-import static org.hopproof.core.verdict.Verdict.UNKNOWN;
-import static org.hopproof.core.verdict.Verdict.VALID;
+import static org.hopproof.gateway.router.RouteVerdict.LEAK;
+import static org.hopproof.gateway.router.RouteVerdict.UNKNOWN;
+import static org.hopproof.gateway.router.RouteVerdict.VALID;
 
-import org.hopproof.core.verdict.Verdict;
 import org.junit.jupiter.api.Test;
 
 class VerdictCountsTest {
     @Test
     void countsADecidedDisagreementAsWrongAndAnUndecidedOneAsMissed() {
-        Verdict[] actual = {VALID, INVALID, UNKNOWN, INVALID, VALID, VALID, UNKNOWN, REFUSED};
-        Verdict[] expected = {VALID, INVALID, UNKNOWN, VALID, INVALID, UNKNOWN, VALID, INVALID};
-        byte[] ordinals = new byte[expected.length];
-        for (int index = 0; index < expected.length; index++) {
-            ordinals[index] = (byte) expected[index].ordinal();
-        }
-        assertThat(VerdictCounts.compareVerdicts(actual, ordinals)).isEqualTo(new VerdictCounts(2, 2, 3));
+        byte[] actual = {VALID, LEAK, UNKNOWN, LEAK, VALID, VALID, UNKNOWN, UNKNOWN};
+        byte[] expected = {VALID, LEAK, UNKNOWN, VALID, LEAK, UNKNOWN, VALID, LEAK};
+        assertThat(VerdictCounts.compareVerdicts(actual, expected)).isEqualTo(new VerdictCounts(2, 2, 3));
     }
 }
