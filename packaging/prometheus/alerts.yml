@@ -8,7 +8,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} does not respond"
-          description: Its routers accept routes unverified, and other members cannot prove its hops.
+          description: Without a standby, its routers accept routes unverified and other members cannot prove its hops.
 
       - alert: HopproofLogStale
         expr: hopproof_log_sync_age_seconds > 15
@@ -34,7 +34,7 @@ groups:
           description: Run "hopproof budget show" to see which queriers spent it.
 
       - alert: HopproofBudgetRefusing
-        expr: hopproof_budgets{state=~"exhausted|ledger_lost|ledger_failed"} > 0
+        expr: hopproof_budgets{state=~"exhausted|ledger_lost|ledger_failed|checkpoint_overdue"} > 0
         labels: {severity: critical}
         annotations:
           summary: "A privacy budget on {{ $labels.instance }} is in state {{ $labels.state }}"
@@ -56,3 +56,56 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} received answers that do not match their commitments"
           description: Another member's node is faulty or dishonest. The affected verdicts are Unknown.
+
+      - alert: HopproofLeak
+        expr: hopproof_leak_incidents > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The routers of {{ $labels.instance }} receive leaked routes"
+          description: Run "hopproof routes --leaks" to see the routes and who leaked them.
+
+      - alert: HopproofWebhookFailing
+        expr: increase(hopproof_webhook_failures_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} could not deliver a leak notification"
+          description: The node's log gives the cause. Run "hopproof routes --leaks" to see the current leaks.
+
+      - alert: HopproofRouterDown
+        expr: hopproof_router_sessions{state="down"} > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "A router has no session with {{ $labels.instance }}"
+          description: This node does not check its routes. "hopproof status" names the router.
+
+      - alert: HopproofRouterFlapping
+        expr: increase(hopproof_router_sessions_lost_total[15m]) > 2
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps losing router sessions"
+          description: Leaks pass while a session is down. The node's log gives the cause of each loss.
+
+      - alert: HopproofStandbyDown
+        expr: hopproof_partner_up == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach its network's other host {{ $labels.partner }}"
+          description: The network may not survive the loss of another host. Start that host, or run "hopproof standby remove".
+
+      - alert: HopproofChangeNotReplicated
+        expr: hopproof_unreplicated_networks > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "A change on {{ $labels.instance }} has not reached all of its network's hosts"
+          description: A host that lacks the change cannot answer for the network. Run "hopproof status".
+
+      - alert: HopproofRelayUnreachable
+        expr: hopproof_connected_relays < hopproof_configured_relays
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has lost a relay"
+          description: With no relay it can neither ask nor answer. "hopproof status" names the relay.

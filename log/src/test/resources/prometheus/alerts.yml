@@ -16,7 +16,7 @@ tests:
           - exp_labels: {instance: a, job: hopproof, severity: critical}
             exp_annotations:
               summary: a does not respond
-              description: Its routers accept routes unverified, and other members cannot prove its hops.
+              description: Without a standby, its routers accept routes unverified and other members cannot prove its hops.
 
   - name: HopproofLogStale
     interval: 1m
@@ -109,3 +109,110 @@ tests:
             exp_annotations:
               summary: a received answers that do not match their commitments
               description: Another member's node is faulty or dishonest. The affected verdicts are Unknown.
+
+  - name: HopproofLeak
+    interval: 1m
+    input_series:
+      - {series: 'hopproof_leak_incidents{instance="a"}', values: 0 0 1x5}
+      - {series: 'hopproof_leak_incidents{instance="b"}', values: 0x7}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: HopproofLeak, exp_alerts: []}
+      - eval_time: 2m
+        alertname: HopproofLeak
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations:
+              summary: The routers of a receive leaked routes
+              description: Run "hopproof routes --leaks" to see the routes and who leaked them.
+
+  - name: HopproofWebhookFailing
+    interval: 1m
+    input_series:
+      - {series: 'hopproof_webhook_failures_total{instance="a"}', values: 0 0 1x5}
+      - {series: 'hopproof_webhook_failures_total{instance="b"}', values: 3x7}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: HopproofWebhookFailing, exp_alerts: []}
+      - eval_time: 2m
+        alertname: HopproofWebhookFailing
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations:
+              summary: a could not deliver a leak notification
+              description: The node's log gives the cause. Run "hopproof routes --leaks" to see the current leaks.
+
+  - name: HopproofRouterDown
+    interval: 1m
+    input_series:
+      - {series: 'hopproof_router_sessions{instance="a", state="down"}', values: 0 0 1x5}
+      - {series: 'hopproof_router_sessions{instance="b", state="established"}', values: 1x7}
+    alert_rule_test:
+      - {eval_time: 2m30s, alertname: HopproofRouterDown, exp_alerts: []}
+      - eval_time: 3m
+        alertname: HopproofRouterDown
+        exp_alerts:
+          - exp_labels: {instance: a, state: down, severity: critical}
+            exp_annotations:
+              summary: A router has no session with a
+              description: This node does not check its routes. "hopproof status" names the router.
+
+  - name: HopproofRouterFlapping
+    interval: 1m
+    input_series:
+      - {series: 'hopproof_router_sessions_lost_total{instance="a"}', values: 0x15 1 2 3}
+      - {series: 'hopproof_router_sessions_lost_total{instance="b"}', values: 0x15 1 1 1}
+    alert_rule_test:
+      - {eval_time: 16m, alertname: HopproofRouterFlapping, exp_alerts: []}
+      - eval_time: 18m
+        alertname: HopproofRouterFlapping
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations:
+              summary: a keeps losing router sessions
+              description: Leaks pass while a session is down. The node's log gives the cause of each loss.
+
+  - name: HopproofStandbyDown
+    interval: 1m
+    input_series:
+      - {series: 'hopproof_partner_up{instance="a", partner="p"}', values: 1 1 0x5}
+      - {series: 'hopproof_partner_up{instance="b", partner="p"}', values: 1x7}
+    alert_rule_test:
+      - {eval_time: 2m30s, alertname: HopproofStandbyDown, exp_alerts: []}
+      - eval_time: 3m
+        alertname: HopproofStandbyDown
+        exp_alerts:
+          - exp_labels: {instance: a, partner: p, severity: critical}
+            exp_annotations:
+              summary: a cannot reach its network's other host p
+              description: The network may not survive the loss of another host. Start that host, or run "hopproof standby remove".
+
+  - name: HopproofChangeNotReplicated
+    interval: 1m
+    input_series:
+      - {series: 'hopproof_unreplicated_networks{instance="a"}', values: 0 0 1x5}
+      - {series: 'hopproof_unreplicated_networks{instance="b"}', values: 0 0 0 1 0x3}
+    alert_rule_test:
+      - {eval_time: 3m30s, alertname: HopproofChangeNotReplicated, exp_alerts: []}
+      - eval_time: 4m
+        alertname: HopproofChangeNotReplicated
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations:
+              summary: A change on a has not reached all of its network's hosts
+              description: A host that lacks the change cannot answer for the network. Run "hopproof status".
+
+  - name: HopproofRelayUnreachable
+    interval: 1m
+    input_series:
+      - {series: 'hopproof_connected_relays{instance="a"}', values: 2 2 1x5}
+      - {series: 'hopproof_connected_relays{instance="b"}', values: 1x7}
+      - {series: 'hopproof_configured_relays{instance="a"}', values: 2x7}
+      - {series: 'hopproof_configured_relays{instance="b"}', values: 1x7}
+    alert_rule_test:
+      - {eval_time: 2m30s, alertname: HopproofRelayUnreachable, exp_alerts: []}
+      - eval_time: 3m
+        alertname: HopproofRelayUnreachable
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations:
+              summary: a has lost a relay
+              description: With no relay it can neither ask nor answer. "hopproof status" names the relay.

@@ -103,6 +103,8 @@ class HttpStatusTest extends HttpTestBase {
                                 value -> expected.add(series.group(1) + "{" + series.group(2) + "=\"" + value + "\"}"));
             }
         }
+        // This host has no standby, and the series exists once for each.
+        expected.remove("\nhopproof_partner_up");
         assertThat(getText("/metrics")).contains(expected);
     }
 

@@ -48,11 +48,11 @@ class FaultBenchTest {
 
     /** A loaded machine adds late verdicts, so the report must show the cause and the size of the planted loss. */
     @Test
-    void checkerCatchesASingleRelayAndAnUnusedStandby() throws IOException {
+    void checkerCatchesAnUnusedSecondRelayAndAnUnusedStandby() throws IOException {
         FaultParameters parameters = createStandbyParameters();
         parameters.checksDeadlines = true;
 
-        HistoryReport report = runWithPlantedFaults(parameters, PlantedFault.SINGLE_RELAY, PlantedFault.UNUSED_STANDBY);
+        HistoryReport report = runWithPlantedFaults(parameters, PlantedFault.NO_RELAY_FAILOVER, PlantedFault.UNUSED_STANDBY);
 
         for (String spanName : List.of("during relay_kill", "during empty_disk")) {
             assertThat(report.examples()).anyMatch(line -> line.startsWith("PROGRESS") && line.contains(spanName));

@@ -37,12 +37,11 @@ enum PlantedFault {
             "node/budget/BudgetGroup",
             "accounts.computeIfAbsent(spec.asn(), Account::new)",
             "new Account(spec.asn())"),
-    /** A host uses one relay only. */
-    SINGLE_RELAY(
+    NO_RELAY_FAILOVER(
             "node",
-            "node/transport/RoutePublisher",
-            "relayIndexes = chooseShared(shared, published);",
-            "relayIndexes = new int[] {directory.findHostIndex(fingerprint) % shared.size()};"),
+            "node/transport/RelayLinks",
+            "return findReadyLink(0) != null || findReadyLink(1) != null;",
+            "return findReadyLink(0) != null && findReadyLink(1) != null;"),
     /** A standby has a slot in the directory, but is never asked. */
     UNUSED_STANDBY(
             "node",
