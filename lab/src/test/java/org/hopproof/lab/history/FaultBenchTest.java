@@ -52,7 +52,8 @@ class FaultBenchTest {
         FaultParameters parameters = createStandbyParameters();
         parameters.checksDeadlines = true;
 
-        HistoryReport report = runWithPlantedFaults(parameters, PlantedFault.NO_RELAY_FAILOVER, PlantedFault.UNUSED_STANDBY);
+        HistoryReport report =
+                runWithPlantedFaults(parameters, PlantedFault.NO_RELAY_FAILOVER, PlantedFault.UNUSED_STANDBY);
 
         for (String spanName : List.of("during relay_kill", "during empty_disk")) {
             assertThat(report.examples()).anyMatch(line -> line.startsWith("PROGRESS") && line.contains(spanName));
