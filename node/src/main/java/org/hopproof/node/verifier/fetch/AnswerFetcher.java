@@ -74,8 +74,7 @@ public final class AnswerFetcher implements AnswerListener {
     /** Returns the round trip to the network at {@code index}, or 0 if it cannot be asked. */
     public int getRoundTripMillis(int index) {
         Directory directory = log.getDirectory();
-        return index < directory.getSize() && directory.getHostIndex(index) >= 0
-                ? sender.getRoundTripMillis(directory, index)
+        return index < directory.getSize() ? sender.getRoundTripMillis(directory, index)
                 : 0;
     }
 
@@ -293,13 +292,12 @@ public final class AnswerFetcher implements AnswerListener {
         return Reason.NONE;
     }
 
-    /** Returns whether {@code end} has a host, and a commitment with a leaf for the other end. */
+    /** Returns whether {@code end} has a commitment with a leaf for the other end. */
     private boolean hasLeaf(LinkState link, int end) {
         Directory directory = log.getDirectory();
         int index = link.getIndex(end);
         return index < directory.getSize()
                 && directory.getEpoch(index) != 0
-                && directory.getHostIndex(index) >= 0
                 && link.getIndex(1 - end) < directory.getLeafCount(index);
     }
 
