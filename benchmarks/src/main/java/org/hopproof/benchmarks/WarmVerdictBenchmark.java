@@ -17,7 +17,6 @@ import org.hopproof.net.Environment;
 import org.hopproof.node.verifier.VerdictListener;
 import org.hopproof.node.verifier.Verifier;
 import org.hopproof.node.verifier.VerifierSession;
-import org.hopproof.node.verifier.VerifierSettings;
 import org.openjdk.jmh.annotations.Benchmark;
 import org.openjdk.jmh.annotations.BenchmarkMode;
 import org.openjdk.jmh.annotations.Measurement;
@@ -67,7 +66,7 @@ public class WarmVerdictBenchmark extends Microbenchmark implements VerdictListe
                 .planFullTable(verifierIndex, true);
         expectedVerdicts = table.computeVerdicts(new Oracle(topology));
         federation =
-                new PrivateFederation(topology.getMemberPolicies(), 0, VerifierSettings.DEFAULT, Environment.SYSTEM);
+                new PrivateFederation(topology.getMemberPolicies(), 0, Environment.SYSTEM);
         federation.getDaemon().whenReady().join();
         verifier = Objects.requireNonNull(federation.getDaemon().getHost().findNode(topology.getAsn(verifierIndex)))
                 .getVerifier();

@@ -23,7 +23,6 @@ import org.hopproof.node.budget.BudgetReport;
 import org.hopproof.node.budget.BudgetSettings;
 import org.hopproof.node.budget.BudgetState;
 import org.hopproof.node.budget.LinkTokenList;
-import org.hopproof.node.verifier.VerifierSettings;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -47,7 +46,7 @@ class BudgetCommandsTest {
         for (int asn = 1; asn <= LAST_MEMBER; asn++) {
             policies.add(new Policy(asn, new int[0], new int[0], new int[] {OWNER}));
         }
-        federation = new PrivateFederation(policies, 0, VerifierSettings.DEFAULT, Environment.SYSTEM);
+        federation = new PrivateFederation(policies, 0, Environment.SYSTEM);
         federation.getDaemon().whenReady().get(2, TimeUnit.MINUTES);
         federation.getProfiles().get(0).save(directory.resolve("operator.toml"));
     }

@@ -13,7 +13,6 @@ import org.hopproof.gateway.daemon.PrivateFederation;
 import org.hopproof.gateway.http.ApiClient;
 import org.hopproof.net.Environment;
 import org.hopproof.net.Json;
-import org.hopproof.node.verifier.VerifierSettings;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -35,7 +34,7 @@ class OperatorCommandsTest {
         for (int asn = 1; asn <= 5; asn++) {
             policies.add(new Policy(asn, new int[0], new int[0], new int[0]));
         }
-        federation = new PrivateFederation(policies, 0, VerifierSettings.DEFAULT, Environment.SYSTEM);
+        federation = new PrivateFederation(policies, 0, Environment.SYSTEM);
         federation.getDaemon().whenReady().get(2, TimeUnit.MINUTES);
         client = new ApiClient(federation.getProfiles().get(0));
         client.getProfile().save(directory.resolve("operator.toml"));

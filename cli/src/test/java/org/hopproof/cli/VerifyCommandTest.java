@@ -24,7 +24,6 @@ import org.hopproof.log.directory.Block;
 import org.hopproof.log.storage.HistoryFormat;
 import org.hopproof.net.Environment;
 import org.hopproof.node.budget.BudgetState;
-import org.hopproof.node.verifier.VerifierSettings;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -59,7 +58,7 @@ class VerifyCommandTest {
                 createPolicy(3, none, new int[] {2}, 4, 5),
                 createPolicy(4, new int[] {2, 3}, none),
                 createPolicy(5, new int[] {3}, none));
-        federation = new PrivateFederation(policies, 3, VerifierSettings.DEFAULT, Environment.SYSTEM);
+        federation = new PrivateFederation(policies, 3, Environment.SYSTEM);
         federation.getDaemon().whenReady().join();
         profile = directory.resolve("profile.toml");
         federation.getProfiles().get(4).save(profile);

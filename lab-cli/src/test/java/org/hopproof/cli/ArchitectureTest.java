@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ArchitectureTest {
@@ -44,6 +45,22 @@ class ArchitectureTest {
     @Test
     void gatewayPackagesHaveNoCycle() {
         slices().matching("org.hopproof.gateway.(**)").should().beFreeOfCycles().check(CLASSES);
+    }
+
+    @Test
+    void eachVerifierPackageDependsOnlyOnEarlierOnes() {
+        List<String> packages = Stream.of(".cache", ".fetch", ".evaluation", ".watch", "")
+                .map(name -> "org.hopproof.node.verifier" + name)
+                .toList();
+        for (int i = 1; i < packages.size(); i++) {
+            noClasses()
+                    .that()
+                    .resideInAnyPackage(packages.subList(0, i).toArray(String[]::new))
+                    .should()
+                    .dependOnClassesThat()
+                    .resideInAPackage(packages.get(i))
+                    .check(CLASSES);
+        }
     }
 
     @Test

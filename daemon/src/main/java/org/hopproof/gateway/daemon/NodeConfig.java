@@ -2,6 +2,7 @@ package org.hopproof.gateway.daemon;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -17,13 +18,13 @@ import org.hopproof.net.Address;
 import org.hopproof.net.DurableFiles;
 import org.hopproof.net.Json;
 import org.hopproof.node.budget.BudgetSettings;
-import org.hopproof.node.verifier.VerifierSettings;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A host's configuration file (TOML). It holds no secret: keys, credentials and policies are in the data directory.
  * Fields are public so that a launcher can fill them in; each starts at its default. Not thread-safe.
  */
+@JsonIgnoreProperties("verifier") // Version 0.1.0 wrote this table into every file.
 public final class NodeConfig {
     public static final int DEFAULT_PEER_PORT = 8472;
     public static final int DEFAULT_STREAM_PORT = 8473;
@@ -32,7 +33,7 @@ public final class NodeConfig {
     public static final String IDENTITY_FILE_NAME = "host.pem";
 
     private static final int FORMAT_VERSION = 1;
-    private static final int MAX_THREAD_COUNT = 1024;
+    private static final int MAX_THREAD_COUNT = 256;
 
     public int version = FORMAT_VERSION;
 
@@ -63,7 +64,6 @@ public final class NodeConfig {
     public int warmUpSeconds = 25;
 
     public BudgetSettings budget = BudgetSettings.DEFAULT;
-    public VerifierSettings verifier = VerifierSettings.DEFAULT;
     public HttpSettings http = HttpSettings.of(new Address("127.0.0.1", HttpSettings.DEFAULT_PORT));
     public LeakSettings leaks = LeakSettings.DEFAULT;
 
@@ -120,6 +120,6 @@ public final class NodeConfig {
     public int resolveThreadCount() {
         int coreCount = Runtime.getRuntime().availableProcessors();
         // A loop that shares its core with a stream thread or the collector delays every path that crosses it.
-        return threads > 0 ? threads : coreCount - coreCount / 4;
+        return threads > 0 ? threads : Math.min(MAX_THREAD_COUNT, coreCount - coreCount / 4);
     }
 }

@@ -71,8 +71,7 @@ public final class NodeDaemon implements Closeable {
                 identity,
                 new RelaySettings(config.relays, config.peerListen, config.peerAddress),
                 threadCount,
-                config.budget,
-                config.verifier);
+                config.budget);
         WarmUp warmUp = new WarmUp(config, environment);
         resources.push(warmUp);
         host = Host.start(settings, logClient, environment, warmUp::start);

@@ -16,7 +16,6 @@ import org.hopproof.net.FileTrees;
 import org.hopproof.net.Identity;
 import org.hopproof.node.store.Provisioning;
 import org.hopproof.node.store.Provisioning.ProvisionedNetwork;
-import org.hopproof.node.verifier.VerifierSettings;
 
 /**
  * A complete federation inside this process: one daemon with new keys on free loopback ports, an {@link InMemoryLog}
@@ -33,7 +32,7 @@ public final class PrivateFederation implements Closeable {
 
     /** Starts a member for each policy; see {@link NodeDaemon#whenReady}. Non-members only make the trees deeper. */
     public PrivateFederation(
-            List<Policy> policies, int nonMemberCount, VerifierSettings settings, Environment environment)
+            List<Policy> policies, int nonMemberCount, Environment environment)
             throws IOException {
         directory = Files.createTempDirectory("hopproof-private-");
         try {
@@ -48,7 +47,6 @@ public final class PrivateFederation implements Closeable {
             config.http = HttpSettings.of(ANY_PORT);
             config.threads = 2;
             config.warmUpSeconds = 0;
-            config.verifier = settings;
             daemon = NodeDaemon.start(config, Identity.generate(), log, environment);
         } catch (IOException | RuntimeException e) {
             FileTrees.delete(directory);

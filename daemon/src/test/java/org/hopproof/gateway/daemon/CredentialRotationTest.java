@@ -15,7 +15,6 @@ import org.hopproof.net.Environment;
 import org.hopproof.node.store.Access;
 import org.hopproof.node.store.NodeStore;
 import org.hopproof.node.store.SecretsRequest;
-import org.hopproof.node.verifier.VerifierSettings;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -31,7 +30,7 @@ class CredentialRotationTest {
 
     @Test
     void anOpenStreamSessionStopsWorkingWhenItsCredentialIsReplaced() throws Exception {
-        try (var federation = new PrivateFederation(POLICIES, 0, VerifierSettings.DEFAULT, Environment.SYSTEM);
+        try (var federation = new PrivateFederation(POLICIES, 0, Environment.SYSTEM);
                 var routerClient = new VerifyClient();
                 var operatorClient = new VerifyClient();
                 NodeStore store = NodeStore.open(federation.getDataDirectory())) {

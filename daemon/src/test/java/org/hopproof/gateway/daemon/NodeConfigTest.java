@@ -7,8 +7,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.hopproof.core.BadInputException;
-import org.hopproof.node.verifier.Questioning;
-import org.hopproof.node.verifier.VerifierSettings;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,12 +30,6 @@ class NodeConfigTest {
     }
 
     @Test
-    void readsTheQuestioningStrategyAsTheManualSpellsIt() throws IOException {
-        assertThat(loadText("verifier.questioning = 'both_ends'").verifier.questioning())
-                .isEqualTo(Questioning.BOTH_ENDS);
-    }
-
-    @Test
     void keepsEveryValueThroughSaveAndLoad() throws IOException {
         NodeConfig config = loadText("""
                 threads = 3
@@ -51,7 +43,6 @@ class NodeConfigTest {
                 asn = 4200000000
                 routers = ["192.0.2.1"]
                 """);
-        assertThat(config.verifier.questioning()).isEqualTo(VerifierSettings.DEFAULT.questioning());
         config.save(directory.resolve("copy.toml"));
         assertThat(NodeConfig.load(directory.resolve("copy.toml")))
                 .usingRecursiveComparison()
@@ -66,8 +57,7 @@ class NodeConfigTest {
                 "threads = -1 | threads -1",
                 "version = 2 | version 2",
                 "stream_listen = \"8473\" | is not host:port",
-                "peer_listen = \"0.0.0.0:8472\" | set peer_address",
-                "verifier.questioning = \"fast\" | fast"
+                "peer_listen = \"0.0.0.0:8472\" | set peer_address"
             })
     void namesTheFileAndTheBadValue(String text, String expectedMessage) {
         assertThatThrownBy(() -> loadText(text))

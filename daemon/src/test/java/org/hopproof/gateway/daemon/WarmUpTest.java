@@ -19,7 +19,6 @@ import org.hopproof.net.Address;
 import org.hopproof.net.Environment;
 import org.hopproof.net.Identity;
 import org.hopproof.node.store.Provisioning;
-import org.hopproof.node.verifier.VerifierSettings;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,7 +28,7 @@ class WarmUpTest {
     @Test
     void loadsItsFederationWithValidAndLeakedRoutes() throws Exception {
         try (var federation = new PrivateFederation(
-                        WarmUpTopology.createPolicies(), 0, VerifierSettings.DEFAULT, Environment.SYSTEM);
+                        WarmUpTopology.createPolicies(), 0, Environment.SYSTEM);
                 var client = new VerifyClient()) {
             federation.getDaemon().whenReady().join();
             List<ClientProfile> profiles = federation.getProfiles();

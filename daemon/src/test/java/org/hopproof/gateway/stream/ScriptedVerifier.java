@@ -99,16 +99,6 @@ final class ScriptedVerifier implements Verifier {
     }
 
     @Override
-    public void addLeakListener(LeakListener listener) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public void removeLeakListener(LeakListener listener) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
     public CompletableFuture<Preview> previewPolicy(Policy proposed, int maxChangeCount) {
         throw new UnsupportedOperationException();
     }

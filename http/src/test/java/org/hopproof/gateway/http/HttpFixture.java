@@ -41,7 +41,6 @@ import org.hopproof.node.store.Provisioning.ProvisionedNetwork;
 import org.hopproof.node.transport.RelaySettings;
 import org.hopproof.node.verifier.Verifier;
 import org.hopproof.node.verifier.VerifierSession;
-import org.hopproof.node.verifier.VerifierSettings;
 
 /**
  * A real host with its HTTP server, on an in-memory log. AS64501 and AS64502 are peers. AS64500 is a customer of
@@ -100,7 +99,7 @@ final class HttpFixture implements AutoCloseable {
         };
         host = Host.start(
                 new HostSettings(
-                        directory, identity, RelaySettings.LOOPBACK, 1, OPEN_PEERINGS, VerifierSettings.DEFAULT),
+                        directory, identity, RelaySettings.LOOPBACK, 1, OPEN_PEERINGS),
                 log,
                 new Environment(clock, Transport.Interceptor.NONE));
         leaks = LeakTracker.start(LeakSettings.DEFAULT, host, directory);

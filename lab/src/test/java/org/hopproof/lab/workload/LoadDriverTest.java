@@ -35,7 +35,6 @@ import org.hopproof.node.budget.BudgetSettings;
 import org.hopproof.node.budget.BudgetState;
 import org.hopproof.node.host.Host;
 import org.hopproof.node.verifier.Verifier;
-import org.hopproof.node.verifier.VerifierSettings;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -88,7 +87,7 @@ class LoadDriverTest {
             policies.add(new Policy(asn, new int[] {4}, NONE, NONE));
         }
         policies.add(new Policy(4, NONE, NONE, new int[] {1, 2, 3}));
-        federation = new PrivateFederation(policies, 0, VerifierSettings.DEFAULT, Environment.SYSTEM);
+        federation = new PrivateFederation(policies, 0, Environment.SYSTEM);
         daemon = federation.getDaemon();
         daemon.whenReady().join();
     }

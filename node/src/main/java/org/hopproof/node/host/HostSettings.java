@@ -4,7 +4,6 @@ import java.nio.file.Path;
 import org.hopproof.net.Identity;
 import org.hopproof.node.budget.BudgetSettings;
 import org.hopproof.node.transport.RelaySettings;
-import org.hopproof.node.verifier.VerifierSettings;
 
 /**
  * What a host needs to start.
@@ -16,5 +15,4 @@ public record HostSettings(
         Identity identity,
         RelaySettings relays,
         int threadCount,
-        BudgetSettings budget,
-        VerifierSettings verifier) {}
+        BudgetSettings budget) {}

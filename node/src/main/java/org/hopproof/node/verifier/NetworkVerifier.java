@@ -12,9 +12,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import org.hopproof.core.path.Role;
-import org.hopproof.core.path.Update;
 import org.hopproof.core.policy.Policy;
-import org.hopproof.core.verdict.Result;
 import org.hopproof.node.prover.CommittedPolicy;
 import org.hopproof.node.verifier.cache.AnswerCache;
 import org.hopproof.node.verifier.evaluation.OwnPolicy;
@@ -31,7 +29,6 @@ public final class NetworkVerifier implements Verifier, WatchedTable {
 
     final OwnPolicy ownPolicy;
     final List<Listener> leakListeners = new CopyOnWriteArrayList<>();
-    private final List<LeakListener> oldLeakListeners = new CopyOnWriteArrayList<>();
     private final int asn;
     private final VerifierGroup group;
 
@@ -75,20 +72,6 @@ public final class NetworkVerifier implements Verifier, WatchedTable {
     @Override
     public synchronized boolean isCold() {
         return cache == null || cache.getWriteCount() == 0;
-    }
-
-    @Override
-    public void addLeakListener(LeakListener listener) {
-        oldLeakListeners.add(listener);
-    }
-
-    @Override
-    public void removeLeakListener(LeakListener listener) {
-        oldLeakListeners.remove(listener);
-    }
-
-    void reportLeak(Update route, Result result) {
-        oldLeakListeners.forEach(listener -> listener.onLeak(route, result));
     }
 
     @Override

@@ -30,7 +30,6 @@ final class Session extends RequestSource implements VerifierSession, RouteTable
     private @Nullable RouteTable table;
     private boolean isInBatch;
     private long arrivalMillis;
-    private int timeLimitMillis = TIME_LIMIT_MILLIS;
     private boolean isFlushPending;
     private boolean isClosed;
 
@@ -69,11 +68,6 @@ final class Session extends RequestSource implements VerifierSession, RouteTable
             table = new RouteTable(ownPolicy, querier, loop.watcher, this);
         }
         table.announceRoute(routeId, update, arrivalMillis);
-    }
-
-    @Override
-    public void setTimeLimit(int millis) {
-        timeLimitMillis = millis;
     }
 
     @Override
@@ -127,7 +121,6 @@ final class Session extends RequestSource implements VerifierSession, RouteTable
         loop.counters.leakingRouteCount += isNew ? 1 : 0;
         WatchedTable.Leak leak = new WatchedTable.Leak(id, clientName, routeId, route, result);
         verifier.leakListeners.forEach(leakListener -> runGuarded(() -> leakListener.onLeakStart(leak)));
-        verifier.reportLeak(route, result);
     }
 
     @Override
@@ -146,7 +139,7 @@ final class Session extends RequestSource implements VerifierSession, RouteTable
     private void recordArrival() {
         if (!isInBatch) {
             loop.log.refresh();
-            arrivalMillis = loop.log.getNowMillis() - (TIME_LIMIT_MILLIS - timeLimitMillis);
+            arrivalMillis = loop.log.getNowMillis();
         }
     }
 

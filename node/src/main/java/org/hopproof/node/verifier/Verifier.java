@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.policy.Policy;
-import org.hopproof.core.verdict.Result;
 import org.hopproof.core.verdict.Verdict;
 
 /** One network's verifier. It has a partition on each event loop with a session, and they share its answers. Thread-safe. */
@@ -15,12 +14,6 @@ public interface Verifier {
 
     /** The outcome of a dry run: the number of routes that would change, and the first of them. */
     record Preview(long watchedRouteCount, long changedRouteCount, List<RouteChange> changes) {}
-
-    /** Receives Invalid verdicts of every session, on the event loop. Both arguments are reused after the call. */
-    @FunctionalInterface
-    interface LeakListener {
-        void onLeak(Update route, Result result);
-    }
 
     /** Returns the home event loop, which a caller with a single session should use. */
     EventLoop getEventLoop();
@@ -42,10 +35,6 @@ public interface Verifier {
     default VerifierClient createClient(String name) {
         return (eventLoop, listener) -> openSession(listener);
     }
-
-    void addLeakListener(LeakListener listener);
-
-    void removeLeakListener(LeakListener listener);
 
     /** Evaluates the watched routes as if {@code proposed} were this network's committed policy. */
     CompletableFuture<Preview> previewPolicy(Policy proposed, int maxChangeCount);

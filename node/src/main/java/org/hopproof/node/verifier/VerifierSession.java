@@ -22,15 +22,9 @@ public interface VerifierSession {
     void announce(long routeId, Update update);
 
     /**
-     * Sets the time left for the following updates, for a caller in whose queue they have waited. With 0 they ask no
-     * question: one that needs an answer is refused as overloaded, as is a route with a path that the session does not
-     * watch yet. A watched route's verdict follows as a change.
-     */
-    default void setTimeLimit(int millis) {}
-
-    /**
      * Starts a batch of calls for updates that were read at {@code arrivalNanos} on the monotonic clock. Their deadline
      * counts from then, and the time and the log are read once for all. {@link #endBatch} must follow in the same task.
+     * An update that has waited too long is refused as overloaded; a watched route's verdict then follows as a change.
      */
     default void beginBatch(long arrivalNanos) {}
 

@@ -22,7 +22,6 @@ import org.hopproof.core.verdict.Verdict;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.node.transport.AnswerWriter;
 import org.hopproof.node.transport.Refusal;
-import org.hopproof.node.verifier.Questioning;
 import org.hopproof.node.verifier.Verifier;
 import org.hopproof.node.verifier.WatchedTable;
 import org.junit.jupiter.api.AfterEach;
@@ -50,7 +49,6 @@ class HostTest {
     void startFederation(@TempDir Path directory) throws Exception {
         federation = new TestFederation(
                 directory,
-                Questioning.CUSTOMER_FIRST,
                 List.of(
                         List.of(
                                 new Policy(VERIFIER, listAsns(EAST), NONE, NONE),

@@ -18,7 +18,6 @@ import org.hopproof.core.verdict.Answer;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.core.verdict.VerdictRules;
-import org.hopproof.node.verifier.Questioning;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -38,7 +37,7 @@ class RandomPoliciesTest {
                 .mapToObj(this::drawPolicy)
                 .toList();
         try (TestFederation federation = new TestFederation(
-                directory, Questioning.ADAPTIVE, List.of(initial.subList(0, 7), initial.subList(7, NETWORK_COUNT)))) {
+                directory, List.of(initial.subList(0, 7), initial.subList(7, NETWORK_COUNT)))) {
             TestRouter router = new TestRouter(federation, VERIFIER);
             Map<Long, Route> routes = new HashMap<>();
             Set<Reason> seenReasons = EnumSet.noneOf(Reason.class);

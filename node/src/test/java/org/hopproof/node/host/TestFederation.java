@@ -24,8 +24,6 @@ import org.hopproof.node.store.Provisioning;
 import org.hopproof.node.transport.HostTransport;
 import org.hopproof.node.transport.QuestionHandler;
 import org.hopproof.node.transport.RelaySettings;
-import org.hopproof.node.verifier.Questioning;
-import org.hopproof.node.verifier.VerifierSettings;
 
 /** Hosts in this process, with real sockets and stores, on a log without replication. */
 final class TestFederation implements AutoCloseable {
@@ -49,7 +47,7 @@ final class TestFederation implements AutoCloseable {
             Transport.Interceptor.NONE);
 
     /** Starts one host for each list of policies. A neighbor with no policy is listed and runs no node. */
-    TestFederation(Path directory, Questioning questioning, List<List<Policy>> policiesByHost) throws Exception {
+    TestFederation(Path directory, List<List<Policy>> policiesByHost) throws Exception {
         policiesByHost.stream().flatMap(List::stream).forEach(policy -> {
             log.listAsns(policy.asn());
             log.listAsns(policy.getNeighbors());
@@ -64,8 +62,7 @@ final class TestFederation implements AutoCloseable {
                     Identity.generate(),
                     RelaySettings.LOOPBACK,
                     2,
-                    BudgetSettings.DEFAULT,
-                    new VerifierSettings(questioning, false)));
+                    BudgetSettings.DEFAULT));
         }
         for (HostSettings hostSettings : settings) {
             hosts.add(Host.start(hostSettings, log, environment));

@@ -79,9 +79,6 @@ public final class ManualVerifier implements Verifier {
         }
 
         @Override
-        public void setTimeLimit(int millis) {}
-
-        @Override
         public void withdraw(long routeId) {
             routes.remove(routeId);
             reportedVerdicts.remove(routeId);
@@ -138,16 +135,6 @@ public final class ManualVerifier implements Verifier {
         Session session = new Session(listener);
         sessions.add(session);
         return session;
-    }
-
-    @Override
-    public void addLeakListener(LeakListener listener) {
-        throw new AssertionError("routers do not listen for leaks");
-    }
-
-    @Override
-    public void removeLeakListener(LeakListener listener) {
-        throw new AssertionError("routers do not listen for leaks");
     }
 
     @Override
