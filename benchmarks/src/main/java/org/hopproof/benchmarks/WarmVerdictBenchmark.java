@@ -65,8 +65,7 @@ public class WarmVerdictBenchmark extends Microbenchmark implements VerdictListe
         table = new TrafficPatterns(new RoutePlanner(topology, 1, RoutePlanner.DEFAULT_LEAK_SHARE))
                 .planFullTable(verifierIndex, true);
         expectedVerdicts = table.computeVerdicts(new Oracle(topology));
-        federation =
-                new PrivateFederation(topology.getMemberPolicies(), 0, Environment.SYSTEM);
+        federation = new PrivateFederation(topology.getMemberPolicies(), 0, Environment.SYSTEM);
         federation.getDaemon().whenReady().join();
         verifier = Objects.requireNonNull(federation.getDaemon().getHost().findNode(topology.getAsn(verifierIndex)))
                 .getVerifier();

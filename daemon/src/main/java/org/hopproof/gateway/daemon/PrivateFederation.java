@@ -31,9 +31,7 @@ public final class PrivateFederation implements Closeable {
     private final NodeDaemon daemon;
 
     /** Starts a member for each policy; see {@link NodeDaemon#whenReady}. Non-members only make the trees deeper. */
-    public PrivateFederation(
-            List<Policy> policies, int nonMemberCount, Environment environment)
-            throws IOException {
+    public PrivateFederation(List<Policy> policies, int nonMemberCount, Environment environment) throws IOException {
         directory = Files.createTempDirectory("hopproof-private-");
         try {
             networks = Provisioning.provisionHost(directory, policies);

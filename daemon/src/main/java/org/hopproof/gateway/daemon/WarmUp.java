@@ -99,8 +99,8 @@ final class WarmUp implements AutoCloseable {
 
     private long runRound(RouterWarmUp.Tables tables, long endNanos)
             throws IOException, ExecutionException, InterruptedException {
-        try (PrivateFederation federation = new PrivateFederation(
-                WarmUpTopology.createPolicies(), NON_MEMBER_COUNT, environment)) {
+        try (PrivateFederation federation =
+                new PrivateFederation(WarmUpTopology.createPolicies(), NON_MEMBER_COUNT, environment)) {
             Host host = federation.getDaemon().getHost();
             host.whenReady().get(endNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
             sendHttpRequests(new ApiClient(federation.getProfiles().get(0)));

@@ -27,8 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 class WarmUpTest {
     @Test
     void loadsItsFederationWithValidAndLeakedRoutes() throws Exception {
-        try (var federation = new PrivateFederation(
-                        WarmUpTopology.createPolicies(), 0, Environment.SYSTEM);
+        try (var federation = new PrivateFederation(WarmUpTopology.createPolicies(), 0, Environment.SYSTEM);
                 var client = new VerifyClient()) {
             federation.getDaemon().whenReady().join();
             List<ClientProfile> profiles = federation.getProfiles();

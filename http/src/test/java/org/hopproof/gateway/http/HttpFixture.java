@@ -98,8 +98,7 @@ final class HttpFixture implements AutoCloseable {
             }
         };
         host = Host.start(
-                new HostSettings(
-                        directory, identity, RelaySettings.LOOPBACK, 1, OPEN_PEERINGS),
+                new HostSettings(directory, identity, RelaySettings.LOOPBACK, 1, OPEN_PEERINGS),
                 log,
                 new Environment(clock, Transport.Interceptor.NONE));
         leaks = LeakTracker.start(LeakSettings.DEFAULT, host, directory);

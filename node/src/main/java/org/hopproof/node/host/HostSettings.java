@@ -11,8 +11,4 @@ import org.hopproof.node.transport.RelaySettings;
  * @param threadCount the number of event loops
  */
 public record HostSettings(
-        Path dataDirectory,
-        Identity identity,
-        RelaySettings relays,
-        int threadCount,
-        BudgetSettings budget) {}
+        Path dataDirectory, Identity identity, RelaySettings relays, int threadCount, BudgetSettings budget) {}

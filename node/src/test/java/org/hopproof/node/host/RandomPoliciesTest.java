@@ -36,8 +36,8 @@ class RandomPoliciesTest {
         List<Policy> initial = IntStream.rangeClosed(1, NETWORK_COUNT)
                 .mapToObj(this::drawPolicy)
                 .toList();
-        try (TestFederation federation = new TestFederation(
-                directory, List.of(initial.subList(0, 7), initial.subList(7, NETWORK_COUNT)))) {
+        try (TestFederation federation =
+                new TestFederation(directory, List.of(initial.subList(0, 7), initial.subList(7, NETWORK_COUNT)))) {
             TestRouter router = new TestRouter(federation, VERIFIER);
             Map<Long, Route> routes = new HashMap<>();
             Set<Reason> seenReasons = EnumSet.noneOf(Reason.class);

@@ -58,11 +58,7 @@ final class TestFederation implements AutoCloseable {
                     .map(Provisioning.ProvisionedNetwork::admission)
                     .toList());
             settings.add(new HostSettings(
-                    dataDirectory,
-                    Identity.generate(),
-                    RelaySettings.LOOPBACK,
-                    2,
-                    BudgetSettings.DEFAULT));
+                    dataDirectory, Identity.generate(), RelaySettings.LOOPBACK, 2, BudgetSettings.DEFAULT));
         }
         for (HostSettings hostSettings : settings) {
             hosts.add(Host.start(hostSettings, log, environment));

@@ -74,8 +74,7 @@ public final class AnswerFetcher implements AnswerListener {
     /** Returns the round trip to the network at {@code index}, or 0 if it cannot be asked. */
     public int getRoundTripMillis(int index) {
         Directory directory = log.getDirectory();
-        return index < directory.getSize() ? sender.getRoundTripMillis(directory, index)
-                : 0;
+        return index < directory.getSize() ? sender.getRoundTripMillis(directory, index) : 0;
     }
 
     /**
