@@ -150,13 +150,13 @@ final class EndpointLoop {
         boolean isQuestions = frame.getByte(Frames.TYPE) == Frames.QUESTIONS;
         MessageCodec codec = buffers.codec;
         int length = MessageCodec.REJECTED;
-        if (peer != null && codec.loadFrame(frame)) {
+        if (peer != null && MessageCodec.isComplete(frame)) {
             Session outbound = peer.findOutbound();
-            if (isQuestions && codec.getKeyHint() == peer.keyHint) {
+            if (isQuestions && MessageCodec.getKeyHint(frame) == peer.keyHint) {
                 work += peer.findInbound() == null ? WORK_PER_DERIVATION : 0;
-                length = peer.openQuestions(codec, frame.getUnsignedShort(Frames.SOURCE_SLOT));
+                length = peer.openQuestions(codec, frame);
             } else if (!isQuestions && outbound != null) {
-                length = codec.openReplies(outbound, slot);
+                length = codec.openReplies(outbound, slot, frame);
             }
         }
         if (peer == null || length == MessageCodec.REJECTED) {

@@ -3,11 +3,15 @@ package org.hopproof.node.transport;
 import static org.hopproof.core.crypto.Sha256.INT;
 import static org.hopproof.core.crypto.Sha256.LONG;
 
+import java.security.Provider;
+import java.nio.ByteBuffer;
+import org.conscrypt.Conscrypt;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.security.GeneralSecurityException;
 import java.util.Arrays;
-import javax.crypto.AEADBadTagException;
+import javax.crypto.BadPaddingException;
 import javax.crypto.Cipher;
 import javax.crypto.SecretKey;
 import javax.crypto.spec.GCMParameterSpec;
@@ -29,29 +33,32 @@ final class MessageCodec {
     private static final int QUESTION_CIPHERTEXT = ENCAPSULATION + Session.ENCAPSULATION_LENGTH;
     static final int MAX_PLAINTEXT_LENGTH = Frames.MAX_LENGTH - QUESTION_CIPHERTEXT - TAG_LENGTH;
 
+    /** BoringSSL. The JDK's GCM is a hundred times slower until its callers are compiled, and so on first traffic. */
+    private static final Provider PROVIDER = Conscrypt.newProvider();
+
     /** The content of the last message that was opened. */
     final byte[] plaintext = new byte[Frames.MAX_LENGTH];
 
-    private final Cipher encryptor = createCipher();
-    private final Cipher decryptor = createCipher();
+    private final Cipher cipher = createCipher();
     private final byte[] nonce = new byte[Integer.BYTES + Long.BYTES];
-    private final byte[] input = new byte[Frames.MAX_LENGTH];
-    private final byte[] output = new byte[Frames.MAX_LENGTH];
-    private final ByteBuf outputFrame = Unpooled.wrappedBuffer(output);
-    private int inputLength;
+
+    // Direct, because the native code would copy a whole array for each call.
+    private final ByteBuffer directPlaintext = ByteBuffer.allocateDirect(Frames.MAX_LENGTH);
+    private final ByteBuffer directCiphertext = ByteBuffer.allocateDirect(Frames.MAX_LENGTH);
+    private final ByteBuffer output = ByteBuffer.allocateDirect(Frames.MAX_LENGTH);
+    private final ByteBuf outputFrame = Unpooled.wrappedBuffer(output.duplicate());
 
     private static Cipher createCipher() {
         try {
-            return Cipher.getInstance("AES/GCM/NoPadding");
+            return Cipher.getInstance("AES/GCM/NoPadding", PROVIDER);
         } catch (GeneralSecurityException e) {
-            throw new IllegalStateException("the JDK has no AES-GCM", e);
+            throw new IllegalStateException("the provider " + PROVIDER + " has no AES-GCM", e);
         }
     }
 
     /** Returns a frame that is valid until the next is sealed. The caller sets its target. */
     ByteBuf sealQuestions(Session session, int keyHint, int ownSlot, byte[] content, int length) {
-        INT.set(output, KEY_HINT, keyHint);
-        System.arraycopy(session.encapsulation, 0, output, ENCAPSULATION, Session.ENCAPSULATION_LENGTH);
+        outputFrame.setInt(KEY_HINT, keyHint).setBytes(ENCAPSULATION, session.encapsulation);
         return sealMessage(session, session.questionKey, ownSlot, content, length, QUESTION_CIPHERTEXT);
     }
 
@@ -61,54 +68,55 @@ final class MessageCodec {
 
     private ByteBuf sealMessage(Session session, SecretKey key, int slot, byte[] content, int length, int offset) {
         long counter = session.getCounters(slot).sent().getAndIncrement();
-        LONG.set(output, COUNTER, counter);
         try {
-            encryptor.init(Cipher.ENCRYPT_MODE, key, createParameters(slot, counter));
-            return outputFrame.setIndex(0, offset + encryptor.doFinal(content, 0, length, output, offset));
+            cipher.init(Cipher.ENCRYPT_MODE, key, createParameters(slot, counter));
+            cipher.doFinal(directPlaintext.clear().put(content, 0, length).flip(), output.clear().position(offset));
+            return outputFrame.setLong(COUNTER, counter).setIndex(0, offset + length + TAG_LENGTH);
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("cannot encrypt a message of " + length + " bytes", e);
         }
     }
 
-    /** Copies {@code frame} for the calls below. Returns false if it is too short for its type. */
-    boolean loadFrame(ByteBuf frame) {
-        inputLength = frame.readableBytes();
-        frame.getBytes(0, input, 0, inputLength);
-        return inputLength
-                >= (input[Frames.TYPE] == Frames.QUESTIONS ? QUESTION_CIPHERTEXT : REPLY_CIPHERTEXT) + TAG_LENGTH;
+    /** Returns whether {@code frame} is long enough for its type. The methods below require that. */
+    static boolean isComplete(ByteBuf frame) {
+        boolean isQuestions = frame.getByte(Frames.TYPE) == Frames.QUESTIONS;
+        return frame.readableBytes() >= (isQuestions ? QUESTION_CIPHERTEXT : REPLY_CIPHERTEXT) + TAG_LENGTH;
     }
 
-    int getKeyHint() {
-        return (int) INT.get(input, KEY_HINT);
+    static int getKeyHint(ByteBuf frame) {
+        return frame.getInt(KEY_HINT);
     }
 
-    byte[] copyEncapsulation() {
-        return Arrays.copyOfRange(input, ENCAPSULATION, QUESTION_CIPHERTEXT);
+    static byte[] copyEncapsulation(ByteBuf frame) {
+        return ByteBufUtil.getBytes(frame, ENCAPSULATION, Session.ENCAPSULATION_LENGTH);
     }
 
     /** Returns the length of the {@link #plaintext}, or {@link #REJECTED} for a forged or repeated message. */
-    int openQuestions(Session session, int querierSlot) {
-        return openMessage(session, session.questionKey, querierSlot, QUESTION_CIPHERTEXT);
+    int openQuestions(Session session, ByteBuf frame) {
+        int querierSlot = frame.getUnsignedShort(Frames.SOURCE_SLOT);
+        return querierSlot < Frames.MAX_SLOT_COUNT
+                ? openMessage(session, session.questionKey, querierSlot, frame, QUESTION_CIPHERTEXT)
+                : REJECTED;
     }
 
-    int openReplies(Session session, int ownSlot) {
-        return openMessage(session, session.replyKey, ownSlot, REPLY_CIPHERTEXT);
+    int openReplies(Session session, int ownSlot, ByteBuf frame) {
+        return openMessage(session, session.replyKey, ownSlot, frame, REPLY_CIPHERTEXT);
     }
 
-    private int openMessage(Session session, SecretKey key, int slot, int offset) {
-        long counter = (long) LONG.get(input, COUNTER);
+    private int openMessage(Session session, SecretKey key, int slot, ByteBuf frame, int offset) {
+        long counter = frame.getLong(COUNTER);
+        int ciphertextLength = frame.readableBytes() - offset;
+        ByteBuffer ciphertext = frame.nioBuffer(offset, ciphertextLength);
         try {
-            decryptor.init(Cipher.DECRYPT_MODE, key, createParameters(slot, counter));
-            int length = decryptor.doFinal(input, offset, inputLength - offset, plaintext, 0);
-            return slot < Frames.MAX_SLOT_COUNT
-                            && session.getCounters(slot).received().acceptCounter(counter)
-                    ? length
-                    : REJECTED;
-        } catch (AEADBadTagException forged) {
+            cipher.init(Cipher.DECRYPT_MODE, key, createParameters(slot, counter));
+            cipher.doFinal(ciphertext.isDirect() ? ciphertext : directCiphertext.clear().put(ciphertext).flip(), directPlaintext.clear());
+        } catch (BadPaddingException forged) {
             return REJECTED;
         } catch (GeneralSecurityException e) {
-            throw new IllegalStateException("cannot decrypt a message of " + inputLength + " bytes", e);
+            throw new IllegalStateException("cannot decrypt a message of " + ciphertextLength + " bytes", e);
         }
+        directPlaintext.get(0, plaintext, 0, ciphertextLength - TAG_LENGTH);
+        return session.getCounters(slot).received().acceptCounter(counter) ? ciphertextLength - TAG_LENGTH : REJECTED;
     }
 
     private GCMParameterSpec createParameters(int slot, long counter) {

@@ -2,6 +2,7 @@ package org.hopproof.node.transport;
 
 import static org.hopproof.core.crypto.Sha256.INT;
 
+import io.netty.buffer.ByteBuf;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.hopproof.log.directory.HostRoute;
@@ -89,23 +90,23 @@ final class Peer {
         return inbound;
     }
 
-    /** Opens the codec's message, which holds questions, under the inbound session or the one that it establishes. */
-    int openQuestions(MessageCodec codec, int querierSlot) {
+    /** Opens {@code frame}, which holds questions, under the inbound session or the one that it establishes. */
+    int openQuestions(MessageCodec codec, ByteBuf frame) {
         Session session = inbound;
         if (session == null) {
             synchronized (this) {
                 session = inbound;
                 if (session == null) {
-                    return establishInbound(codec, querierSlot);
+                    return establishInbound(codec, frame);
                 }
             }
         }
-        return codec.openQuestions(session, querierSlot);
+        return codec.openQuestions(session, frame);
     }
 
-    private int establishInbound(MessageCodec codec, int querierSlot) {
-        Session candidate = ownKeys.acceptSession(ownIndex, hostIndex, route.messageKey(), codec.copyEncapsulation());
-        int length = candidate == null ? MessageCodec.REJECTED : codec.openQuestions(candidate, querierSlot);
+    private int establishInbound(MessageCodec codec, ByteBuf frame) {
+        Session candidate = ownKeys.acceptSession(ownIndex, hostIndex, route.messageKey(), MessageCodec.copyEncapsulation(frame));
+        int length = candidate == null ? MessageCodec.REJECTED : codec.openQuestions(candidate, frame);
         if (length != MessageCodec.REJECTED) {
             inbound = candidate;
         }
