@@ -3,18 +3,17 @@ package org.hopproof.node.transport;
 import static org.hopproof.core.crypto.Sha256.INT;
 import static org.hopproof.core.crypto.Sha256.LONG;
 
-import java.security.Provider;
-import java.nio.ByteBuffer;
-import org.conscrypt.Conscrypt;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
-import java.util.Arrays;
+import java.security.Provider;
 import javax.crypto.BadPaddingException;
 import javax.crypto.Cipher;
 import javax.crypto.SecretKey;
 import javax.crypto.spec.GCMParameterSpec;
+import org.conscrypt.Conscrypt;
 import org.hopproof.relay.link.Frames;
 
 /**
@@ -70,7 +69,9 @@ final class MessageCodec {
         long counter = session.getCounters(slot).sent().getAndIncrement();
         try {
             cipher.init(Cipher.ENCRYPT_MODE, key, createParameters(slot, counter));
-            cipher.doFinal(directPlaintext.clear().put(content, 0, length).flip(), output.clear().position(offset));
+            cipher.doFinal(
+                    directPlaintext.clear().put(content, 0, length).flip(),
+                    output.clear().position(offset));
             return outputFrame.setLong(COUNTER, counter).setIndex(0, offset + length + TAG_LENGTH);
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("cannot encrypt a message of " + length + " bytes", e);
@@ -109,7 +110,11 @@ final class MessageCodec {
         ByteBuffer ciphertext = frame.nioBuffer(offset, ciphertextLength);
         try {
             cipher.init(Cipher.DECRYPT_MODE, key, createParameters(slot, counter));
-            cipher.doFinal(ciphertext.isDirect() ? ciphertext : directCiphertext.clear().put(ciphertext).flip(), directPlaintext.clear());
+            cipher.doFinal(
+                    ciphertext.isDirect()
+                            ? ciphertext
+                            : directCiphertext.clear().put(ciphertext).flip(),
+                    directPlaintext.clear());
         } catch (BadPaddingException forged) {
             return REJECTED;
         } catch (GeneralSecurityException e) {

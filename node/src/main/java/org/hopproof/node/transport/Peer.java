@@ -105,7 +105,8 @@ final class Peer {
     }
 
     private int establishInbound(MessageCodec codec, ByteBuf frame) {
-        Session candidate = ownKeys.acceptSession(ownIndex, hostIndex, route.messageKey(), MessageCodec.copyEncapsulation(frame));
+        Session candidate =
+                ownKeys.acceptSession(ownIndex, hostIndex, route.messageKey(), MessageCodec.copyEncapsulation(frame));
         int length = candidate == null ? MessageCodec.REJECTED : codec.openQuestions(candidate, frame);
         if (length != MessageCodec.REJECTED) {
             inbound = candidate;
