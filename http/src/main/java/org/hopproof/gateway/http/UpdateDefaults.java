@@ -1,5 +1,7 @@
 package org.hopproof.gateway.http;
 
+import org.hopproof.gateway.input.PastedText;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.Labels;
 import org.hopproof.core.path.Asn;
@@ -18,16 +20,22 @@ record UpdateDefaults(int verifierAsn, Role role, boolean withEvidence) {
                 query.getFlag("evidence"));
     }
 
+    /** Reads a JSON update without decoding it to a string, or else any other form of one route. */
     Update parseUpdate(byte[] bytes, int offset, int length) {
         UpdateLine line = new UpdateLine();
-        UpdateJson.parseLine(bytes, offset, length, line);
+        Update update = line.update;
+        try {
+            UpdateJson.parseLine(bytes, offset, length, line);
+        } catch (BadInputException notAnUpdate) {
+            update = PastedText.parseRoute(new String(bytes, offset, length, UTF_8));
+        }
         if (line.verifier != 0 && line.verifier != verifierAsn) {
             throw new BadInputException(
                     "verifier is " + Asn.format(line.verifier) + ", but the request is to " + Asn.format(verifierAsn));
         }
-        if (line.update.role == Role.UNSPECIFIED) {
-            line.update.role = role;
+        if (update.role == Role.UNSPECIFIED) {
+            update.role = role;
         }
-        return line.update;
+        return update;
     }
 }

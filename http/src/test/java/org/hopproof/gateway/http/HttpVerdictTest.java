@@ -72,6 +72,15 @@ class HttpVerdictTest extends HttpTestBase {
     }
 
     @Test
+    void readsRouterLinesAndTypedPathsInABatch() throws Exception {
+        fixture.awaitVerdict(LEAKED_PATH);
+        String lines = "BGP.as_path: " + LEAKED_PATH.replace(',', ' ') + "\n" + LEAKED_PATH + " i\n";
+        assertThat(sendBatch("", lines))
+                .extracting(result -> result.path("verdict").asText())
+                .containsExactly("invalid", "invalid");
+    }
+
+    @Test
     void refusesABadLineAloneAndKeepsTheOrder() throws Exception {
         fixture.awaitVerdict(VALID_PATH);
         fixture.awaitVerdict(LEAKED_PATH);
