@@ -1,7 +1,7 @@
 package org.hopproof.gateway.http;
 
-import org.hopproof.gateway.input.PastedText;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.Labels;
 import org.hopproof.core.path.Asn;
@@ -9,6 +9,7 @@ import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.gateway.format.UpdateJson;
 import org.hopproof.gateway.format.UpdateLine;
+import org.hopproof.gateway.input.PastedText;
 
 /** What a verification request says about all of its updates: the network, a default role, and whether to prove. */
 record UpdateDefaults(int verifierAsn, Role role, boolean withEvidence) {
