@@ -160,6 +160,28 @@ class VerifyCommandTest {
     }
 
     @Test
+    void requiresTheFirstAsToBeThePeerUnlessThatIsARouteServer() throws IOException {
+        Path input = writeFile("BGP4MP|1|A|198.51.100.1|9|192.0.2.0/24|3 4|IGP\nBGP4MP|1|W|198.51.100.1|9|10.0.0.0/8\n");
+        CommandOutput refused = runVerify("--input", input);
+        assertThat(refused.out()).contains("192.0.2.0/24 3 4: refused", "the neighbor is AS9");
+        assertThat(refused.err()).contains("skipped withdrawals: 1");
+        assertThat(runVerify("--input", input, "--route-server", "9").out()).contains("[role: route_server]");
+        assertThat(runVerify("--input", input, "--role", "observer").out()).contains("[role: observer]");
+    }
+
+    @Test
+    void auditDoesNotConfirmALeakThatOnlyPublicRecordsProve() throws IOException {
+        String evidence = """
+                {"version": 2, "verdict": "unknown", "reason": "no_commitment", "ramp_check": "invalid", \
+                "leak_proven": true, "neighbor_role": "observer", "as_path": [9, 8, 7], "hops": [\
+                {"from": 7, "to": 8, "type": "unproven", "aspa_citations": [{"asn": 7, "answer": "not_provider"}]}, \
+                {"from": 8, "to": 9, "type": "unproven", "aspa_citations": [{"asn": 9, "answer": "not_provider"}]}]}
+                """;
+        assertThat(runAudit(evidence).out()).contains("0 results confirmed", "1 with public ASPA records", "0 failed");
+        assertThat(runAudit(evidence.replaceFirst("not_provider", "provider")).out()).contains("1 failed");
+    }
+
+    @Test
     void keepsTheOrderOfALargeFile() throws IOException {
         Path input = writeFile((VALID_PATH + "\n" + LEAKED_PATH + "\n").repeat(20_000));
         List<String> lines = runVerify("--input", input)
