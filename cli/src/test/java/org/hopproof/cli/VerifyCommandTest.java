@@ -161,7 +161,8 @@ class VerifyCommandTest {
 
     @Test
     void requiresTheFirstAsToBeThePeerUnlessThatIsARouteServer() throws IOException {
-        Path input = writeFile("BGP4MP|1|A|198.51.100.1|9|192.0.2.0/24|3 4|IGP\nBGP4MP|1|W|198.51.100.1|9|10.0.0.0/8\n");
+        Path input =
+                writeFile("BGP4MP|1|A|198.51.100.1|9|192.0.2.0/24|3 4|IGP\nBGP4MP|1|W|198.51.100.1|9|10.0.0.0/8\n");
         CommandOutput refused = runVerify("--input", input);
         assertThat(refused.out()).contains("192.0.2.0/24 3 4: refused", "the neighbor is AS9");
         assertThat(refused.err()).contains("skipped withdrawals: 1");
@@ -178,7 +179,8 @@ class VerifyCommandTest {
                 {"from": 8, "to": 9, "type": "unproven", "aspa_citations": [{"asn": 9, "answer": "not_provider"}]}]}
                 """;
         assertThat(runAudit(evidence).out()).contains("0 results confirmed", "1 with public ASPA records", "0 failed");
-        assertThat(runAudit(evidence.replaceFirst("not_provider", "provider")).out()).contains("1 failed");
+        assertThat(runAudit(evidence.replaceFirst("not_provider", "provider")).out())
+                .contains("1 failed");
     }
 
     @Test
