@@ -1,5 +1,6 @@
 package org.hopproof.gateway.http;
 
+import org.hopproof.node.verifier.VerifierClient;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -20,9 +21,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a group of update lines into result lines. Parsing and formatting cost several times what a cached verdict
- * does, so they run on worker threads and the verifier's event loop only verifies. Thread-safe.
+ * does, so they run on worker threads and the verifier's event loop only verifies. All groups are one client's,
+ * so they share its limit on questions without a link token. Thread-safe.
  */
-record BatchPipeline(Verifier verifier, UpdateDefaults defaults, Executor workers, ByteBufAllocator allocator) {
+record BatchPipeline(Verifier verifier, VerifierClient client, UpdateDefaults defaults, Executor workers, ByteBufAllocator allocator) {
     private static final int TYPICAL_RESULT_LENGTH = 640;
     private static final int MAX_HOP_COUNT = 256;
 
@@ -56,7 +58,7 @@ record BatchPipeline(Verifier verifier, UpdateDefaults defaults, Executor worker
     CompletableFuture<ByteBuf> processGroup(LineGroup group) {
         Result[] results = new Result[group.ends().length];
         return CompletableFuture.supplyAsync(() -> parseLines(group, results), workers)
-                .thenCompose(updates -> Verification.verifyAll(verifier, updates, results, defaults.withEvidence()))
+                .thenCompose(updates -> Verification.verifyAll(verifier, client, updates, results, defaults.withEvidence()))
                 .thenApplyAsync(ignored -> formatResults(results), workers);
     }
 

@@ -1,5 +1,6 @@
 package org.hopproof.gateway.http;
 
+import org.hopproof.node.verifier.VerifierClient;
 import java.util.concurrent.CompletableFuture;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Result;
@@ -25,15 +26,14 @@ final class Verification implements VerdictListener {
      * both arrays belong to the verifier's event loop until the future completes.
      */
     static CompletableFuture<Void> verifyAll(
-            Verifier verifier, @Nullable Update[] updates, Result[] results, boolean withEvidence) {
+            Verifier verifier, VerifierClient client, @Nullable Update[] updates, Result[] results, boolean withEvidence) {
         Verification verification = new Verification(results);
         return CompletableFuture.supplyAsync(
-                        () -> verification.submitUpdates(verifier, updates, withEvidence), verifier.getEventLoop())
+                        () -> verification.submitUpdates(client.openSession(verifier.getEventLoop(), verification), updates, withEvidence), verifier.getEventLoop())
                 .thenCompose(session -> verification.completion.thenRunAsync(session::close, verifier.getEventLoop()));
     }
 
-    private VerifierSession submitUpdates(Verifier verifier, @Nullable Update[] updates, boolean withEvidence) {
-        VerifierSession session = verifier.openSession(this);
+    private VerifierSession submitUpdates(VerifierSession session, @Nullable Update[] updates, boolean withEvidence) {
         for (int index = 0; index < updates.length; index++) {
             Update update = updates[index];
             if (update != null) {

@@ -68,10 +68,10 @@ final class IncidentTable {
     }
 
     /** Returns the incident that a route on {@code path} belongs to, which may be a new one. */
-    Incident selectIncident(int verifier, LeakedPath path, Prefix prefix) {
-        Incident.Link link = new Incident.Link(verifier, path.getLeaker(), path.getReceiver());
+    Incident selectIncident(Incident.Link pathLink, LeakedPath path, Prefix prefix) {
+        Incident.Link link = pathLink;
         if (unclosedIncidents.size() >= MAX_UNCLOSED_COUNT && !unclosedIncidents.containsKey(link)) {
-            link = new Incident.Link(verifier, 0, 0);
+            link = new Incident.Link(link.verifier(), 0, 0);
         }
         Incident incident = unclosedIncidents.get(link);
         if (incident == null) {

@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
-import org.hopproof.node.verifier.WatchedTable.Leak;
 
 /**
  * One network's leaking routes, by session and by incident. Confined to the tracker's thread, except that any thread
@@ -23,9 +22,11 @@ final class LeakIndex {
 
     private static final class SharedPath {
         final LeakedPath path;
+        final Incident.Link link;
         int routeCount;
 
-        SharedPath(LeakedPath path) {
+        SharedPath(LeakedPath path, int verifier) {
+            link = path.findLink(verifier);
             this.path = path;
         }
     }
@@ -50,20 +51,19 @@ final class LeakIndex {
     }
 
     /** Adds a leak, or replaces the report of the same route. */
-    void addLeak(Leak leak, long nowMillis) {
-        Session session = sessions.computeIfAbsent(leak.sessionId(), ignored -> new Session());
-        SharedPath shared = paths.computeIfAbsent(new LeakedPath(leak.route(), leak.result()), SharedPath::new);
+    void addLeak(RouteKey key, LeakedPath path, String clientName, long nowMillis) {
+        Session session = sessions.computeIfAbsent(key.sessionId(), ignored -> new Session());
+        SharedPath shared = paths.computeIfAbsent(path, added -> new SharedPath(added, verifier));
         usedBytes.addAndGet(LeakedRoute.BYTES + (shared.routeCount++ == 0 ? shared.path.estimateBytes() : 0));
-        RouteKey key = new RouteKey(Prefix.of(leak.route()), leak.sessionId(), leak.routeId());
-        Incident incident = incidents.selectIncident(verifier, shared.path, key.prefix());
-        LeakedRoute previous = session.routes.get(leak.routeId());
+        Incident incident = incidents.selectIncident(shared.link, shared.path, key.prefix());
+        LeakedRoute previous = session.routes.get(key.routeId());
         boolean isSameLeak = previous != null
                 && previous.incidentId() == incident.id
                 && previous.key().equals(key);
-        removeRoute(session, leak.routeId(), nowMillis, !isSameLeak);
+        removeRoute(session, key.routeId(), nowMillis, !isSameLeak);
         long sinceMillis = isSameLeak ? Objects.requireNonNull(previous).sinceMillis() : nowMillis;
-        LeakedRoute route = new LeakedRoute(key, shared.path, incident.id, leak.clientName(), sinceMillis);
-        session.routes.put(leak.routeId(), route);
+        LeakedRoute route = new LeakedRoute(key, shared.path, incident.id, clientName, sinceMillis);
+        session.routes.put(key.routeId(), route);
         routeCount++;
         openIncidentCount += incident.isOpen() ? 0 : 1;
         incident.addRoute(route);

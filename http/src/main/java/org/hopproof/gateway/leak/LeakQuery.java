@@ -25,7 +25,8 @@ public record LeakQuery(
                 && (prefix == null || incident.hasRouteWithin(prefix));
     }
 
-    boolean matchesPath(LeakedPath path) {
-        return (leaker == 0 || path.getLeaker() == leaker) && (neighbor == 0 || path.getNeighbor() == neighbor);
+    /** {@code incident} must match. */
+    boolean matchesPath(Incident incident, LeakedPath path) {
+        return (leaker == 0 || incident.link.leaker() == leaker || path.findLeaker() == leaker) && (neighbor == 0 || path.getNeighbor() == neighbor);
     }
 }

@@ -38,11 +38,8 @@ public final class LeakTracker implements AutoCloseable {
     private static final int POLL_MILLIS = 50;
     private static final int SAVE_MILLIS = 1000;
 
-    /** A query waits for at most this many changes, which take some 20 ms. */
+    /** A query waits for at most this many changes. */
     private static final int MAX_SLICE_CHANGE_COUNT = 16_384;
-
-    /** A queued leak holds its own {@code Update}. */
-    private static final int QUEUED_ROUTE_BYTES = 400;
 
     /**
      * @param maxBytes the memory of the queue and the indexes, past which a new leak is only counted
@@ -52,13 +49,10 @@ public final class LeakTracker implements AutoCloseable {
         static final Limits DEFAULT = new Limits(Runtime.getRuntime().maxMemory() / 5, Duration.ofSeconds(1));
     }
 
-    /** A start has {@code leak} only if it was within the memory limit. */
-    private record Change(
-            LeakIndex index,
-            long sessionId,
-            long routeId,
-            boolean isStart,
-            @Nullable Leak leak) {}
+    private interface Change {
+        /** Returns the index that has changed. */
+        LeakIndex applyAt(long nowMillis);
+    }
 
     private final ScheduledExecutorService executor =
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("leak-tracker", true));
@@ -119,21 +113,35 @@ public final class LeakTracker implements AutoCloseable {
 
         @Override
         public void onLeakStart(Leak leak) {
-            boolean isWithinLimit = usedBytes.get() < maxBytes;
-            if (isWithinLimit) {
-                usedBytes.addAndGet(estimateQueuedBytes(leak));
+            long sessionId = leak.sessionId();
+            long routeId = leak.routeId();
+            if (usedBytes.get() >= maxBytes) {
+                changes.add(nowMillis -> {
+                    index.addUnindexedLeak(sessionId, routeId, nowMillis);
+                    return index;
+                });
+                return;
             }
-            changes.add(new Change(index, leak.sessionId(), leak.routeId(), true, isWithinLimit ? leak : null));
+            // The queue holds compact copies, so that a backlog gives the collector little to move.
+            RouteKey key = new RouteKey(Prefix.of(leak.route()), sessionId, routeId);
+            LeakedPath path = new LeakedPath(leak.route(), leak.result());
+            String clientName = leak.clientName();
+            int queuedBytes = LeakedRoute.BYTES + path.estimateBytes();
+            usedBytes.addAndGet(queuedBytes);
+            changes.add(nowMillis -> {
+                usedBytes.addAndGet(-queuedBytes);
+                index.addLeak(key, path, clientName, nowMillis);
+                return index;
+            });
         }
 
         @Override
         public void onLeakEnd(long sessionId, long routeId) {
-            changes.add(new Change(index, sessionId, routeId, false, null));
+            changes.add(nowMillis -> {
+                index.removeLeak(sessionId, routeId, nowMillis);
+                return index;
+            });
         }
-    }
-
-    private static int estimateQueuedBytes(Leak leak) {
-        return QUEUED_ROUTE_BYTES + LeakedPath.estimateBytes(leak.result());
     }
 
     private void restoreHistory(Path dataDirectory) {
@@ -160,17 +168,7 @@ public final class LeakTracker implements AutoCloseable {
         long nowMillis = clock.getWallMillis();
         Set<LeakIndex> changedIndexes = new HashSet<>();
         for (int count = 0; count < MAX_SLICE_CHANGE_COUNT && !changes.isEmpty(); count++) {
-            Change change = changes.remove();
-            changedIndexes.add(change.index());
-            Leak leak = change.leak();
-            if (leak != null) {
-                usedBytes.addAndGet(-estimateQueuedBytes(leak));
-                change.index().addLeak(leak, nowMillis);
-            } else if (change.isStart()) {
-                change.index().addUnindexedLeak(change.sessionId(), change.routeId(), nowMillis);
-            } else {
-                change.index().removeLeak(change.sessionId(), change.routeId(), nowMillis);
-            }
+            changedIndexes.add(changes.remove().applyAt(nowMillis));
         }
         changedIndexes.forEach(LeakIndex::publishCounts);
         startedIncidentCount = incidents.getLastId() - lastRestoredId;

@@ -24,24 +24,21 @@ final class LeakedPath {
     private final int[] asPath;
     private final Result result;
 
-    /** The index of the leak that is nearest to the origin. */
-    private final int leakHop;
-
     /** Keeps {@code result}, which must not be modified afterwards. */
     LeakedPath(Update route, Result result) {
         role = route.role;
         asPath = Arrays.copyOf(route.path, route.pathLength);
         this.result = result;
-        int[] leakHops = VerdictRules.findLeakHops(result, role);
-        leakHop = leakHops.length == 0 ? result.hopCount - 1 : leakHops[0];
     }
 
-    static int estimateBytes(Result result) {
-        return FIXED_BYTES + BYTES_PER_HOP * result.hopCount;
+    /** Returns the index of the leak that is nearest to the origin. */
+    private int findLeakHop() {
+        int[] leakHops = VerdictRules.findLeakHops(result, role);
+        return leakHops.length == 0 ? result.hopCount - 1 : leakHops[0];
     }
 
     int estimateBytes() {
-        return estimateBytes(result);
+        return FIXED_BYTES + BYTES_PER_HOP * result.hopCount;
     }
 
     int getHopCount() {
@@ -52,17 +49,19 @@ final class LeakedPath {
         return asPath[0];
     }
 
-    int getLeaker() {
-        return result.asns[leakHop];
+    /** Returns the leaker and the network to which it announced the route. */
+    Incident.Link findLink(int verifier) {
+        int leakHop = findLeakHop();
+        return new Incident.Link(verifier, result.asns[leakHop], result.asns[leakHop + 1]);
     }
 
-    /** Returns the network to which the leaker announced the route. */
-    int getReceiver() {
-        return result.asns[leakHop + 1];
+    int findLeaker() {
+        return result.asns[findLeakHop()];
     }
 
-    /** Returns false if the answers leave open that a network before {@link #getLeaker} leaked the route instead. */
+    /** Returns false if the answers leave open that a network before {@link #findLeaker} leaked the route instead. */
     boolean isLeakerCertain() {
+        int leakHop = findLeakHop();
         return leakHop > 0
                 && (isProvenNotUp(leakHop - 1)
                         || result.getReceiverAnswer(leakHop - 1) == Answer.PROVIDER
@@ -83,6 +82,7 @@ final class LeakedPath {
     List<JsonNode> createEvidence() {
         JsonNode hops = JsonValues.buildObject(generator -> ResultJson.writeFields(generator, result))
                 .path("hops");
+        int leakHop = findLeakHop();
         int entryHop = leakHop - 1;
         while (entryHop >= 0 && !isProvenNotUp(entryHop)) {
             entryHop--;

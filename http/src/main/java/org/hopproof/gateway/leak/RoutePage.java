@@ -71,7 +71,7 @@ public final class RoutePage extends JsonSerializable.Base {
             if (prefix != null && !prefix.contains(route.key().prefix())) {
                 return;
             }
-            if (query.matchesPath(route.path())) {
+            if (query.matchesPath(incident, route.path())) {
                 if (routes.size() == query.limit() || hopCount >= MAX_HOP_COUNT) {
                     next = new Position(incident.id, route.key());
                     return;

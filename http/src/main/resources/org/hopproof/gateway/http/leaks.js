@@ -117,13 +117,13 @@ function renderLeaks(incidents, routes) {
 
 export async function refreshLeaks() {
   const requestNumber = ++requestCount;
-  /** @param {string} path @param {Pager} pager @param {number} limit */
-  const requestPage = (path, pager, limit) =>
-    session && requestNetwork(session, `${path}?${createParameters({ ...filter, cursor: pager.cursors.at(-1), limit })}`);
+  /** @param {string} path @param {Pager} pager @param {Record<string, number | null>} fields */
+  const requestPage = (path, pager, fields) =>
+    session && requestNetwork(session, `${path}?${createParameters({ ...filter, ...fields, cursor: pager.cursors.at(-1) })}`);
   try {
     const [incidentPage, routePage] = await Promise.all([
-      requestPage("incidents", incidentPager, INCIDENT_PAGE_SIZE),
-      requestPage("leaks", routePager, ROUTE_PAGE_SIZE),
+      requestPage("incidents", incidentPager, { limit: INCIDENT_PAGE_SIZE }),
+      requestPage("leaks", routePager, { limit: ROUTE_PAGE_SIZE, state: null }),
     ]);
     if (requestNumber === requestCount && session !== null) {
       setText(getElement("leaks-error"), "");
@@ -163,5 +163,5 @@ export function resetLeaks(newSession) {
 getElement("filter-form").addEventListener("reset", () => setFilter({}));
 getElement("filter-form").addEventListener("submit", (event) => {
   event.preventDefault();
-  setFilter(Object.fromEntries(["leaker", "neighbor", "prefix"].map((name) => [name, getInput(`filter-${name}`).value.trim()])));
+  setFilter(Object.fromEntries(["leaker", "neighbor", "prefix", "state"].map((name) => [name, getInput(`filter-${name}`).value.trim()])));
 });

@@ -1,0 +1,498 @@
+package org.hopproof.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.hopproof.cli.CommandOutput.runCommand;
+import static org.hopproof.gateway.Polling.waitUntil;
+import static org.hopproof.gateway.bgp.message.TestMessages.PREFIX;
+import static org.hopproof.gateway.bgp.message.TestMessages.decodeHex;
+import static org.hopproof.gateway.bgp.message.TestMessages.encodeInts;
+import static org.hopproof.gateway.bgp.message.TestMessages.encodePath;
+import static org.hopproof.gateway.bgp.message.TestMessages.encodeUpdate;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.hopproof.core.path.Role;
+import org.hopproof.core.policy.Policy;
+import org.hopproof.gateway.aspa.AspaSettings;
+import org.hopproof.gateway.bmp.BmpSettings;
+import org.hopproof.gateway.client.ClientProfile;
+import org.hopproof.gateway.http.ApiClient;
+import org.hopproof.lab.cluster.Lab;
+import org.hopproof.lab.cluster.LabOptions;
+import org.hopproof.lab.topology.Topology;
+import org.hopproof.net.Address;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.WindowType;
+import org.openqa.selenium.logging.LogType;
+
+/**
+ * Drives the page of a real lab, and leaves screenshots in {@code target}. AS64505 leaks from AS64501 to AS64502, and
+ * AS64506 from AS64502 to AS64503; the last two are the verifier's providers. The tests that stop processes run last.
+ */
+@Timeout(300)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class PageTest {
+    private static final int VERIFIER = 64510;
+    private static final int[] LEAKED_PATH = {64502, 64505, 64501, 64500};
+    private static final int[] TWICE_LEAKED_PATH = {64503, 64506, 64502, 64505, 64501, 64500};
+    private static final int[] STUBS = IntStream.range(64520, 64532).toArray();
+    private static final int[] NON_MEMBERS = IntStream.range(65000, 65200).toArray();
+    private static final int[] NONE = {};
+    private static final int LATE = Order.DEFAULT + 1;
+    private static final String ROUTE_ROWS = "#routes tbody tr";
+
+    @TempDir
+    private static Path directory;
+
+    private static Browser browser;
+    private static Lab lab;
+    private static int bmpPort;
+
+    @BeforeAll
+    static void startLab() throws IOException {
+        browser = new Browser();
+        List<Policy> members = new ArrayList<>(List.of(
+                new Policy(64500, new int[] {64501}, NONE, NONE),
+                new Policy(64501, NONE, NONE, new int[] {64500, 64505}),
+                new Policy(64502, NONE, NONE, new int[] {64505, 64506, VERIFIER}),
+                new Policy(
+                        64503,
+                        NONE,
+                        NONE,
+                        IntStream.concat(IntStream.of(64506, VERIFIER), IntStream.of(STUBS))
+                                .toArray()),
+                new Policy(64505, new int[] {64501, 64502}, NONE, NONE),
+                new Policy(64506, new int[] {64502, 64503}, NONE, NONE),
+                new Policy(VERIFIER, new int[] {64502, 64503}, NONE, NONE)));
+        IntStream.of(STUBS).forEach(asn -> members.add(new Policy(asn, new int[] {64503}, NONE, NONE)));
+        List<Policy> nonMembers = IntStream.of(NON_MEMBERS)
+                .mapToObj(asn -> new Policy(asn, NONE, NONE, NONE))
+                .toList();
+        try (ServerSocket probe = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            bmpPort = probe.getLocalPort();
+        }
+        writeAspaFile();
+        LabOptions options = LabOptions.createLightweight();
+        options.replicaCount = 1;
+        options.hostConfigurer = (host, config) -> {
+            config.aspa = AspaSettings.of(directory.resolve("rpki.json").toString());
+            if (IntStream.of(host.asns()).anyMatch(asn -> asn == VERIFIER)) {
+                config.bmp = List.of(
+                        BmpSettings.of(VERIFIER, List.of(new Address("127.0.0.1", bmpPort)), List.of("127.0.0.1")));
+            }
+        };
+        lab = Lab.createTemporary(new Topology(members, nonMembers), options);
+    }
+
+    private static void writeAspaFile() throws IOException {
+        Files.writeString(
+                directory.resolve("rpki.json"),
+                "{\"aspas\": [{\"customer\": 70001, \"providers\": [0]}, {\"customer\": 70003, \"providers\": [0]}]}");
+    }
+
+    @AfterAll
+    static void stopLab() throws IOException {
+        if (browser != null) {
+            browser.close();
+        }
+        if (lab != null) {
+            lab.close();
+        }
+    }
+
+    /** A new tab has no credential. */
+    @BeforeEach
+    void replaceTab() {
+        String oldTab = browser.driver.getWindowHandle();
+        String newTab = browser.driver.switchTo().newWindow(WindowType.TAB).getWindowHandle();
+        browser.driver.switchTo().window(oldTab).close();
+        browser.driver.switchTo().window(newTab);
+        browser.setViewport(1200, 1195);
+    }
+
+    private static String getUrl(int asn) {
+        return "http://" + lab.getProfile(asn).httpAddress() + "/";
+    }
+
+    private static void submitSignIn(String network, String credential) throws Exception {
+        browser.awaitText("#sign-in", "Sign in");
+        browser.pasteText("#network", network);
+        browser.pasteText("#credential", credential);
+        browser.clickElement("#sign-in");
+    }
+
+    private static void signIn(ClientProfile profile) throws Exception {
+        browser.driver.get(getUrl(profile.asn()));
+        submitSignIn("AS" + profile.asn(), profile.credential());
+        browser.awaitText("#log-status", "State");
+    }
+
+    private static void submitPath(String text) {
+        browser.pasteText("#path", text);
+        browser.clickElement("#verify");
+    }
+
+    private static StreamRouter connectRouter() {
+        return new StreamRouter(lab.getRouterProfile(VERIFIER));
+    }
+
+    private static Socket announceOverBmp(int... path) throws IOException {
+        String body = "0000" + encodeInts(0, 0, 0, 0, 0, path[0], path[0], 1, 0, 0)
+                + encodeUpdate("", encodePath(path), PREFIX);
+        Socket socket = new Socket(InetAddress.getLoopbackAddress(), bmpPort);
+        socket.getOutputStream().write(decodeHex("03%08x00".formatted(6 + decodeHex(body).length) + body));
+        return socket;
+    }
+
+    /** Asks {@code target} about strangers until the querier, or all queriers together, reach their limit. */
+    private static void probeNetwork(int querier, int target, int firstIndex, int endIndex) throws IOException {
+        for (int stranger : Arrays.copyOfRange(NON_MEMBERS, firstIndex, endIndex)) {
+            JsonNode result = new ApiClient(lab.getProfile(querier))
+                    .get("verify?role=observer&path=" + stranger + "," + target, JsonNode.class);
+            if (result.path("reason").asText().equals("budget_exceeded")) {
+                return;
+            }
+        }
+    }
+
+    @Test
+    @Order(1)
+    void showsALeakOfABmpRouterAndSharesItWithoutTheCredential() throws Exception {
+        signIn(lab.getProfile(VERIFIER));
+        browser.awaitText("#router-status", "down");
+        browser.awaitText("#alerts", "127.0.0.1");
+        try (Socket bmp = announceOverBmp(LEAKED_PATH);
+                StreamRouter router = connectRouter()) {
+            browser.awaitText(ROUTE_ROWS, "192.0.2.0/24");
+            router.announceRoutes(0, 3, Role.PROVIDER, 64503, 64506, 64502);
+            browser.awaitText("#leak-counts", "2 open, 4 routes");
+            browser.awaitText("#router-status", bmp.getLocalAddress().getHostAddress() + "up, 1 route");
+            browser.awaitText("#relay-status", "connected");
+            browser.awaitCount("#alerts li", 0);
+            browser.awaitCount(ROUTE_ROWS, 4);
+            browser.clickElement(ROUTE_ROWS + ":last-child a");
+            browser.awaitText("#verdict.invalid", "route leak");
+            assertThat(browser.awaitText(".hop.leak", "leak: up to a provider"))
+                    .contains("AS64502 is my provider", "AS64505, epoch 1");
+            browser.saveScreenshot("page.png");
+            browser.clickElement("#incidents li:last-child summary");
+            browser.awaitText(".evidence p", "AS64502, epoch 1: AS64505 is not my provider");
+        }
+        assertThat(browser.driver.manage().logs().get(LogType.BROWSER).getAll())
+                .noneMatch(entry -> entry.getMessage().contains(getUrl(VERIFIER)));
+
+        Object link = browser.driver.executeScript("return document.getElementById('share-link').href");
+        assertThat(link).isEqualTo(getUrl(VERIFIER) + "#as=64510&path=64502+64505+64501+64500");
+        replaceTab();
+        browser.driver.get(link.toString().replace("http:", "https:"));
+        submitSignIn("64510", lab.getRouterProfile(VERIFIER).credential());
+        browser.awaitText(".leaker", "AS64505");
+        browser.awaitText("#budget-status", "needs the operator credential");
+        browser.awaitText("#log-status", "in sync");
+    }
+
+    @Test
+    void warnsOfARoutersNeighborThatThePolicyLacks() throws Exception {
+        signIn(lab.getProfile(VERIFIER));
+        Socket bmp = announceOverBmp(64501, 64500);
+        try (bmp) {
+            browser.awaitText("#alerts", "The policy lacks 1 of the routers' neighbors (AS64501)");
+            assertThat(new ApiClient(lab.getProfile(VERIFIER))
+                            .getHostStatus()
+                            .routers()
+                            .unlistedNeighborCount())
+                    .isEqualTo(1);
+            assertThat(new ApiClient(lab.getRouterProfile(VERIFIER))
+                            .getNetworkStatus()
+                            .warnings())
+                    .isEmpty();
+        }
+        browser.awaitText("#alerts", "has no BMP session");
+    }
+
+    @Test
+    void listsExactlyTheRoutesThatLeakNowWhateverIsLookedUp() throws Exception {
+        signIn(lab.getProfile(VERIFIER));
+        try (StreamRouter router = connectRouter()) {
+            router.announceRoutes(0, 25, Role.PROVIDER, LEAKED_PATH);
+            browser.awaitCount(ROUTE_ROWS, 25);
+            router.withdrawRoutes(0, 25);
+            router.announceRoutes(0, 25, Role.PROVIDER, LEAKED_PATH);
+            submitPath("64503 64506 64502");
+            for (int count = 0; count < 10; count++) {
+                browser.awaitText(".leaker", "AS64506");
+                browser.driver.navigate().refresh();
+            }
+            browser.awaitText("#leak-counts", "1 open, 25 routes");
+            browser.awaitCount(ROUTE_ROWS, 25);
+
+            submitPath("64502 64505 64501 64500");
+            browser.awaitText("#verdict", "invalid");
+            runCommand("policy", "add", "--providers", 64505, "--lab", lab.getDirectory(), "--as", 64501);
+            browser.awaitCount(ROUTE_ROWS, 0);
+            browser.awaitText("#verdict.valid", "valid");
+            browser.awaitText("#leak-counts", "0 open, 0 routes");
+        } finally {
+            runCommand("policy", "remove", "--providers", 64505, "--lab", lab.getDirectory(), "--as", 64501);
+        }
+    }
+
+    @Test
+    void pagesAndFiltersTheRoutesAndKeepsTheFocus() throws Exception {
+        signIn(lab.getProfile(VERIFIER));
+        try (StreamRouter router = connectRouter()) {
+            router.announceRoutes(1, 61, Role.PROVIDER, LEAKED_PATH);
+            browser.awaitCount(ROUTE_ROWS, 50);
+            browser.driver.executeScript("document.querySelector('#routes a').focus()");
+            router.announceRoutes(0, 1, Role.PROVIDER, LEAKED_PATH);
+            browser.awaitText(ROUTE_ROWS, "10.0.0.0/24");
+            assertThat(browser.readTexts("tr:focus-within"))
+                    .singleElement()
+                    .asString()
+                    .startsWith("10.0.1.0/24");
+
+            browser.clickElement("#route-pages .next");
+            browser.awaitCount(ROUTE_ROWS, 11);
+            browser.pasteText("#filter-prefix", "10.0.8.0/22");
+            browser.clickElement("#apply-filter");
+            browser.awaitCount(ROUTE_ROWS, 4);
+            browser.pasteText("#filter-state", "ended");
+            browser.clickElement("#apply-filter");
+            browser.awaitText("#no-incidents", "No incident");
+            browser.pasteText("#filter-leaker", "<b>x</b>");
+            browser.clickElement("#apply-filter");
+            browser.awaitText("#leaks-error", "'<b>x</b>' is not an ASN");
+        }
+    }
+
+    @Test
+    void bringsTheLeakerOfATappedRouteIntoViewOnAPhoneAndMarksBothLeaks() throws Exception {
+        browser.setViewport(390, 700);
+        signIn(lab.getProfile(VERIFIER));
+        try (StreamRouter router = connectRouter()) {
+            router.announceRoutes(0, 30, Role.PROVIDER, TWICE_LEAKED_PATH);
+            browser.awaitText(ROUTE_ROWS + ":nth-child(30)", "64503 64506");
+            browser.saveScreenshot("page-phone-list.png");
+            browser.clickElement(ROUTE_ROWS + ":last-child a");
+            browser.awaitCount(".leaker", 2);
+            assertThat(browser.readTexts(".leaker .name")).containsExactly("AS64505", "AS64506");
+            waitUntil(
+                    () -> browser.isInViewport(".leaker") && browser.isInViewport("#verdict"), isVisible -> isVisible);
+            assertThat(browser.driver.executeScript("return document.documentElement.scrollWidth"))
+                    .isEqualTo(390L);
+            browser.saveScreenshot("page-phone.png");
+        }
+    }
+
+    @Test
+    void acceptsInputAsPeoplePasteItOrNamesTheCause() throws Exception {
+        String credential = lab.getProfile(VERIFIER).credential();
+        browser.driver.get(getUrl(VERIFIER));
+        submitSignIn("   ", credential);
+        browser.awaitText("#sign-in-error", "Enter the network's AS number");
+        submitSignIn("AS0", credential);
+        browser.awaitText("#sign-in-error", "AS0 is reserved");
+        submitSignIn("64510", "wrong");
+        browser.awaitText("#sign-in-error", "not valid for AS64510");
+        submitSignIn("64510", "hp1_\u00e9\u20ac 1");
+        browser.awaitText("#sign-in-error", "one word");
+        submitSignIn(" as64510 ", "credential: \u201c" + credential + "\u201d ");
+        browser.awaitText("#session-name", "AS64510, operator");
+        browser.driver.get(getUrl(VERIFIER) + "#as=AS64510&path=64502");
+        browser.awaitText("#verdict.valid", "valid");
+
+        List<String> pastes = List.of(
+                "64502 64505 64501" + " 64500".repeat(1500),
+                "\tBGP.as_path: 64502 64505 64501 64500",
+                "    AS path: 64502 64505 64501 64500 I, validation-state: unverified",
+                "*> 192.0.2.0/24     198.51.100.1             0    100      0 64502 64505 64501 64500 i");
+        for (String text : pastes) {
+            submitPath(text);
+            browser.awaitText(".leaker", "AS64505");
+        }
+        Map<String, String> causes =
+                Map.of("64502 0", "AS0, which is reserved", "64502 <b>", "'<b", " ", "Enter an AS path");
+        for (Map.Entry<String, String> cause : causes.entrySet()) {
+            submitPath(cause.getKey());
+            browser.awaitText("#verify-error, #explanation", cause.getValue());
+        }
+    }
+
+    @Test
+    void warnsThatAWrongPathSpendsABudget() throws Exception {
+        signIn(lab.getProfile(VERIFIER));
+        browser.awaitText("#verify-panel .hint", "spends the privacy budgets");
+        for (int count = 1; count <= 2; count++) {
+            submitPath("64503 " + STUBS[0] + " " + STUBS[count]);
+            browser.awaitText("#budget-warning", "unconfirmed links in this tab: " + count);
+        }
+        submitPath("64503 " + STUBS[3]);
+        browser.awaitText("#verdict.valid", "valid");
+        assertThat(browser.readTexts("#budget-warning")).isEmpty();
+    }
+
+    @Test
+    void namesAProbingMemberAndBlocksIt() throws Exception {
+        int target = STUBS[4];
+        signIn(lab.getProfile(target));
+        probeNetwork(STUBS[5], target, 0, 70);
+        browser.awaitText("#queriers", "AS" + STUBS[5] + " (at its limit) guessed AS65");
+        browser.awaitText("#budget-status .unknown", "being probed");
+        browser.awaitText("#alerts", "AS" + STUBS[5] + " reached the limit");
+        browser.clickElement("#queriers button");
+        browser.driver.switchTo().alert().accept();
+        browser.awaitText("#queriers", "(blocked)");
+        assertThat(new ApiClient(lab.getProfile(target))
+                        .get("budget", JsonNode.class)
+                        .path("blocked_queriers"))
+                .hasToString("[" + STUBS[5] + "]");
+        browser.clickElement("#queriers button");
+        browser.awaitText("#queriers", "(at its limit)");
+
+        probeNetwork(STUBS[6], target, 70, 135);
+        probeNetwork(STUBS[7], target, 135, 200);
+        browser.awaitText("#budget-status .invalid", "exhausted");
+        browser.awaitText("#alerts .invalid", "hopproof budget reset");
+        browser.saveScreenshot("page-probed.png");
+    }
+
+    @Test
+    void showsALeakThatPublicRecordsProveUntilTheyAreMissing() throws Exception {
+        signIn(lab.getProfile(VERIFIER));
+        browser.awaitText("#aspa-status", "current");
+        submitPath("64502 70003 70002 70001");
+        browser.awaitText("#verdict.invalid", "leak proven (unknown");
+        browser.awaitText(".hop.leak", "AS70003, public ASPA");
+        Files.delete(directory.resolve("rpki.json"));
+        try {
+            browser.awaitText("#alerts", "ASPA records are missing");
+            browser.awaitText("#verdict.unknown", "unknown");
+        } finally {
+            writeAspaFile();
+        }
+    }
+
+    @Test
+    void showsABusyStateWhileTheNodeIsPaused() throws Exception {
+        signIn(lab.getProfile(VERIFIER));
+        lab.pause(lab.getHostName(VERIFIER));
+        try {
+            submitPath("64502");
+            assertThat(browser.readTexts("#verify-busy")).containsExactly("Verifying\u2026");
+        } finally {
+            lab.resume(lab.getHostName(VERIFIER));
+        }
+        browser.awaitText("#verdict.valid", "valid");
+        assertThat(browser.readTexts("#verify-busy")).isEmpty();
+    }
+
+    @Test
+    void asksForTheNewCredentialAfterARotation() throws Exception {
+        int asn = STUBS[8];
+        signIn(lab.getRouterProfile(asn));
+        Path config = lab.getDataDirectory(lab.getHostName(asn)).resolveSibling("node.toml");
+        CommandOutput output = runCommand(
+                "rotate",
+                "credential",
+                "router",
+                "--config",
+                config,
+                "--as",
+                asn,
+                "--output",
+                directory.resolve("router.toml"));
+        assertThat(output.status()).as(output.err()).isZero();
+        browser.awaitText("#sign-in-error", "no longer valid");
+        assertThat(browser.readTexts("#dashboard")).isEmpty();
+        submitSignIn(
+                "AS" + asn, ClientProfile.load(directory.resolve("router.toml")).credential());
+        browser.awaitText("#session-name", "router");
+    }
+
+    @Test
+    void warnsOfADeadStandbyAndADeadRelay() throws Exception {
+        LabOptions options = LabOptions.createLightweight();
+        options.replicaCount = 1;
+        options.standbyCount = 1;
+        Topology topology = new Topology(List.of(new Policy(1, NONE, NONE, NONE), new Policy(2, NONE, NONE, NONE)));
+        try (Lab replicated = Lab.createTemporary(topology, options)) {
+            browser.driver.get("http://" + replicated.getProfile(1).httpAddress());
+            submitSignIn("1", replicated.getProfile(1).credential());
+            browser.awaitText("#network-status", "standby, current");
+            replicated.kill(replicated.getHostNames(1).get(1));
+            replicated.kill("relay-0");
+            browser.awaitText("#network-status .invalid", "standby, unreachable");
+            browser.awaitText("#relay-status .invalid", "down");
+            assertThat(browser.awaitText("#alerts", "The partner host at")).contains("The relay at");
+        }
+    }
+
+    @Test
+    @Order(LATE)
+    void warnsOfADeadHostAndNamesTheNetworkThatDidNotAnswer() throws Exception {
+        int remoteAsn = IntStream.of(STUBS)
+                .skip(9)
+                .filter(asn -> !lab.getHostName(asn).equals(lab.getHostName(VERIFIER)))
+                .findFirst()
+                .orElseThrow();
+        signIn(lab.getProfile(VERIFIER));
+        lab.kill(lab.getHostName(remoteAsn));
+        browser.awaitText("#alerts", "members are unreachable");
+        submitPath("64503 " + remoteAsn);
+        assertThat(browser.awaitText("#advice", "AS" + remoteAsn)).contains("No answer from", "ask the operators");
+        browser.awaitText("#result-time", "Verified at");
+        browser.saveScreenshot("page-unreachable.png");
+        lab.startProcess(lab.getHostName(remoteAsn));
+        browser.awaitText("#verdict.valid", "valid");
+    }
+
+    @Test
+    @Order(LATE + 1)
+    void reportsALostLedgerAndThenALogWithoutAQuorum() throws Exception {
+        int asn = STUBS[0];
+        String host = lab.getHostName(asn);
+        probeNetwork(STUBS[1], asn, 0, 70);
+        signIn(lab.getProfile(asn));
+        lab.kill(host);
+        browser.awaitText("#alerts", "The node cannot be reached");
+        try (Stream<Path> files = Files.walk(lab.getDataDirectory(host))) {
+            for (Path file : files.filter(path -> path.getFileName().toString().startsWith("ledger."))
+                    .toList()) {
+                Files.delete(file);
+            }
+        }
+        lab.startProcess(host);
+        browser.awaitText("#budget-status .invalid", "ledger lost");
+        browser.awaitText("#alerts .invalid", "hopproof budget reset");
+        CommandOutput status = runCommand("status", "--lab", lab.getDirectory(), "--as", asn);
+        assertThat(status.status()).isEqualTo(1);
+        assertThat(status.out()).contains("hopproof budget reset");
+
+        lab.kill(lab.awaitLogLeader());
+        lab.kill(host);
+        lab.startProcess(host);
+        browser.awaitText("#log-status .invalid", "no sync");
+        browser.awaitText("#alerts .invalid", "No sync with the log");
+        assertThat(browser.readTexts("#network-status .valid, #budget-status .valid"))
+                .isEmpty();
+    }
+}
