@@ -73,12 +73,14 @@ public class LeakIndexBenchmark {
         federation = new PrivateFederation(policies, 0, VerifierSettings.DEFAULT, Environment.SYSTEM);
         federation.getDaemon().whenReady().join();
         client = new ApiClient(federation.getProfiles().get(0));
-        verifier = Objects.requireNonNull(federation.getDaemon().getHost().findNode(9)).getVerifier();
+        verifier = Objects.requireNonNull(federation.getDaemon().getHost().findNode(9))
+                .getVerifier();
         // The first two tables compile the code.
         for (int round = 0; round < 3; round++) {
             VerifierSession harmless = announceTable(round, "not leaking", Update.of(Role.PROVIDER, 2, 3, 0), 0);
             closeSession(harmless);
-            VerifierSession leaking = announceTable(round, "leaking", Update.of(Role.PROVIDER, 2, 3, 1, 0), ROUTE_COUNT);
+            VerifierSession leaking =
+                    announceTable(round, "leaking", Update.of(Role.PROVIDER, 2, 3, 1, 0), ROUTE_COUNT);
             if (round < 2) {
                 closeSession(leaking);
             } else {

@@ -1,6 +1,5 @@
 package org.hopproof.gateway.http;
 
-import org.hopproof.node.verifier.VerifierClient;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -17,6 +16,7 @@ import org.hopproof.gateway.format.JsonLines;
 import org.hopproof.gateway.format.ResultJson;
 import org.hopproof.gateway.http.LineSplitter.LineGroup;
 import org.hopproof.node.verifier.Verifier;
+import org.hopproof.node.verifier.VerifierClient;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +24,12 @@ import org.jspecify.annotations.Nullable;
  * does, so they run on worker threads and the verifier's event loop only verifies. All groups are one client's,
  * so they share its limit on questions without a link token. Thread-safe.
  */
-record BatchPipeline(Verifier verifier, VerifierClient client, UpdateDefaults defaults, Executor workers, ByteBufAllocator allocator) {
+record BatchPipeline(
+        Verifier verifier,
+        VerifierClient client,
+        UpdateDefaults defaults,
+        Executor workers,
+        ByteBufAllocator allocator) {
     private static final int TYPICAL_RESULT_LENGTH = 640;
     private static final int MAX_HOP_COUNT = 256;
 
@@ -58,7 +63,8 @@ record BatchPipeline(Verifier verifier, VerifierClient client, UpdateDefaults de
     CompletableFuture<ByteBuf> processGroup(LineGroup group) {
         Result[] results = new Result[group.ends().length];
         return CompletableFuture.supplyAsync(() -> parseLines(group, results), workers)
-                .thenCompose(updates -> Verification.verifyAll(verifier, client, updates, results, defaults.withEvidence()))
+                .thenCompose(
+                        updates -> Verification.verifyAll(verifier, client, updates, results, defaults.withEvidence()))
                 .thenApplyAsync(ignored -> formatResults(results), workers);
     }
 

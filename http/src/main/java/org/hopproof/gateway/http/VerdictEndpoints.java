@@ -69,7 +69,12 @@ final class VerdictEndpoints {
 
     private CompletableFuture<JsonNode> verifyUpdate(Node node, Update update, boolean withEvidence) {
         Result[] results = new Result[1];
-        return Verification.verifyAll(node.getVerifier(), node.getVerifier().createClient("HTTP lookup"), new Update[] {update}, results, withEvidence)
+        return Verification.verifyAll(
+                        node.getVerifier(),
+                        node.getVerifier().createClient("HTTP lookup"),
+                        new Update[] {update},
+                        results,
+                        withEvidence)
                 .thenApplyAsync(ignored -> explainResult(results[0], update.role), workers);
     }
 
@@ -89,7 +94,7 @@ final class VerdictEndpoints {
         query.checkNames("role", "evidence");
         BatchPipeline pipeline = new BatchPipeline(
                 node.getVerifier(),
- node.getVerifier().createClient("HTTP batch"),
+                node.getVerifier().createClient("HTTP batch"),
                 UpdateDefaults.read(node.getAsn(), query),
                 workers,
                 connection.getChannel().alloc());

@@ -1,11 +1,11 @@
 package org.hopproof.gateway.http;
 
-import org.hopproof.node.verifier.VerifierClient;
 import java.util.concurrent.CompletableFuture;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.node.verifier.VerdictListener;
 import org.hopproof.node.verifier.Verifier;
+import org.hopproof.node.verifier.VerifierClient;
 import org.hopproof.node.verifier.VerifierSession;
 import org.jspecify.annotations.Nullable;
 
@@ -26,10 +26,16 @@ final class Verification implements VerdictListener {
      * both arrays belong to the verifier's event loop until the future completes.
      */
     static CompletableFuture<Void> verifyAll(
-            Verifier verifier, VerifierClient client, @Nullable Update[] updates, Result[] results, boolean withEvidence) {
+            Verifier verifier,
+            VerifierClient client,
+            @Nullable Update[] updates,
+            Result[] results,
+            boolean withEvidence) {
         Verification verification = new Verification(results);
         return CompletableFuture.supplyAsync(
-                        () -> verification.submitUpdates(client.openSession(verifier.getEventLoop(), verification), updates, withEvidence), verifier.getEventLoop())
+                        () -> verification.submitUpdates(
+                                client.openSession(verifier.getEventLoop(), verification), updates, withEvidence),
+                        verifier.getEventLoop())
                 .thenCompose(session -> verification.completion.thenRunAsync(session::close, verifier.getEventLoop()));
     }
 

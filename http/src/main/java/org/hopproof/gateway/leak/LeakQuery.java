@@ -27,6 +27,7 @@ public record LeakQuery(
 
     /** {@code incident} must match. */
     boolean matchesPath(Incident incident, LeakedPath path) {
-        return (leaker == 0 || incident.link.leaker() == leaker || path.findLeaker() == leaker) && (neighbor == 0 || path.getNeighbor() == neighbor);
+        return (leaker == 0 || incident.link.leaker() == leaker || path.findLeaker() == leaker)
+                && (neighbor == 0 || path.getNeighbor() == neighbor);
     }
 }
