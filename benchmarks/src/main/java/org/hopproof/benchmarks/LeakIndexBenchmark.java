@@ -1,5 +1,6 @@
 package org.hopproof.benchmarks;
 
+import java.util.concurrent.locks.LockSupport;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -17,7 +18,6 @@ import org.hopproof.gateway.http.NetworkStatus;
 import org.hopproof.net.Environment;
 import org.hopproof.node.verifier.Verifier;
 import org.hopproof.node.verifier.VerifierSession;
-import org.hopproof.node.verifier.VerifierSettings;
 import org.openjdk.jmh.annotations.Benchmark;
 import org.openjdk.jmh.annotations.BenchmarkMode;
 import org.openjdk.jmh.annotations.Fork;
@@ -61,16 +61,19 @@ public class LeakIndexBenchmark {
     @SuppressWarnings("NullAway.Init")
     private ApiClient client;
 
+    /** The longest time that a task of about 1 ms took on the verifier's loop. It shows the collector's pauses. */
+    private long maxDelayNanos;
+
     /** AS3 leaks from its provider AS1 to its provider AS2, which is a provider of AS4 and of the verifier AS9. */
     @Setup(Level.Trial)
-    public void startNode() throws IOException, InterruptedException {
+    public void startNode() throws IOException {
         List<Policy> policies = List.of(
                 new Policy(9, new int[] {2, 4}, NONE, NONE),
                 new Policy(1, NONE, NONE, new int[] {3}),
                 new Policy(2, NONE, NONE, new int[] {3, 4, 9}),
                 new Policy(3, new int[] {1, 2}, NONE, NONE),
                 new Policy(4, new int[] {2}, NONE, new int[] {9}));
-        federation = new PrivateFederation(policies, 0, VerifierSettings.DEFAULT, Environment.SYSTEM);
+        federation = new PrivateFederation(policies, 0, Environment.SYSTEM);
         federation.getDaemon().whenReady().join();
         client = new ApiClient(federation.getProfiles().get(0));
         verifier = Objects.requireNonNull(federation.getDaemon().getHost().findNode(9))
@@ -94,10 +97,11 @@ public class LeakIndexBenchmark {
 
     /** Sets the last ASN of {@code route} to each origin in turn. The origins are not listed, so no question is asked. */
     private VerifierSession announceTable(int round, String name, Update route, int expectedLeakCount)
-            throws IOException, InterruptedException {
+            throws IOException {
         VerifierSession session = callOnEventLoop(() -> verifier.openSession((requestId, result) -> {}));
         long startCpuNanos = callOnEventLoop(ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime);
         long startNanos = System.nanoTime();
+        maxDelayNanos = 0;
         route.ipVersion = 4;
         route.prefixLength = 24;
         for (int batchStart = 0; batchStart < ROUTE_COUNT; batchStart += BATCH_ROUTE_COUNT) {
@@ -117,24 +121,26 @@ public class LeakIndexBenchmark {
         awaitLeakCount(expectedLeakCount);
         if (round == 2) {
             System.out.printf(
-                    "%n%s: verifier thread %d ns a route, announced in %d ms, listed after %d ms%n",
+                    "%n%s: verifier thread %d ns a route, announced in %d ms, listed after %d ms, longest task %d ms%n",
                     name,
                     cpuNanos / ROUTE_COUNT,
                     TimeUnit.NANOSECONDS.toMillis(announcedNanos - startNanos),
-                    TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+                    TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos), TimeUnit.NANOSECONDS.toMillis(maxDelayNanos));
         }
         return session;
     }
 
-    private void closeSession(VerifierSession session) throws IOException, InterruptedException {
+    private void closeSession(VerifierSession session) throws IOException {
         runOnEventLoop(session::close);
         awaitLeakCount(0);
     }
 
-    private void awaitLeakCount(int expectedCount) throws IOException, InterruptedException {
+    private void awaitLeakCount(int expectedCount) throws IOException {
         NetworkStatus status = client.getNetworkStatus();
         while (status.leakCount() != expectedCount) {
-            Thread.sleep(20);
+            for (int count = 0; count < 20; count++) {
+                runOnEventLoop(() -> LockSupport.parkNanos(1_000_000));
+            }
             status = client.getNetworkStatus();
         }
         if (status.unindexedLeakCount() > 0) {
@@ -147,7 +153,9 @@ public class LeakIndexBenchmark {
     }
 
     private void runOnEventLoop(Runnable task) {
+        long startNanos = System.nanoTime();
         CompletableFuture.runAsync(task, verifier.getEventLoop()).join();
+        maxDelayNanos = Math.max(maxDelayNanos, System.nanoTime() - startNanos);
     }
 
     @Benchmark
