@@ -1,6 +1,5 @@
 package org.hopproof.benchmarks;
 
-import java.util.concurrent.locks.LockSupport;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
@@ -125,7 +125,8 @@ public class LeakIndexBenchmark {
                     name,
                     cpuNanos / ROUTE_COUNT,
                     TimeUnit.NANOSECONDS.toMillis(announcedNanos - startNanos),
-                    TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos), TimeUnit.NANOSECONDS.toMillis(maxDelayNanos));
+                    TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
+                    TimeUnit.NANOSECONDS.toMillis(maxDelayNanos));
         }
         return session;
     }
