@@ -13,7 +13,9 @@ import org.hopproof.lab.topology.Topology;
 import org.hopproof.lab.topology.TopologyGenerator;
 import org.hopproof.lab.topology.TrafficPatterns;
 import org.hopproof.lab.topology.UpdatePlan;
+import org.hopproof.lab.workload.LinkTokenSource;
 import org.hopproof.net.Environment;
+import org.hopproof.node.host.Host;
 import org.hopproof.node.verifier.VerdictListener;
 import org.hopproof.node.verifier.Verifier;
 import org.hopproof.node.verifier.VerifierSession;
@@ -31,7 +33,7 @@ import org.openjdk.jmh.annotations.Warmup;
 /**
  * Paths per second on one core, for a real verifier that has cached the answers of its full table. The table is
  * shuffled. The time includes filling each {@link Update} and comparing each verdict with the oracle's; a verdict that
- * differs, or that is not given from the cache, fails the benchmark.
+ * differs, or that is not given from the cache, fails the benchmark. Only the pass that fills the cache has link tokens.
  */
 @BenchmarkMode(Mode.Throughput)
 @OutputTimeUnit(TimeUnit.SECONDS)
@@ -40,7 +42,10 @@ import org.openjdk.jmh.annotations.Warmup;
 @SuppressWarnings("NullAway.Init") // JMH calls setUp first.
 public class WarmVerdictBenchmark extends Microbenchmark implements VerdictListener {
     private static final int BATCH_SIZE = 65_536;
-    private static final int LOADING_BATCH_SIZE = 256;
+
+    /** The updates of one read from a socket. */
+    private static final int READ_BATCH_SIZE = 256;
+
     private static final int MAX_LOADING_PASSES = 5;
 
     @Param("40000")
@@ -75,27 +80,38 @@ public class WarmVerdictBenchmark extends Microbenchmark implements VerdictListe
 
     /** Verifies the table in small batches, and again if a pause made a question time out. */
     private void loadAnswers() {
+        Host host = federation.getDaemon().getHost();
+        LinkTokenSource tokens = (asn, neighbor) ->
+                Objects.requireNonNull(host.findNode(asn)).getBudget().findLinkToken(neighbor);
         VerifierSession loadingSession = verifier.openSession((requestId, result) -> {
             onVerdict(requestId, result);
             loadedResults.release();
         });
         for (int pass = 0; pass < MAX_LOADING_PASSES && correctCount < table.getSize(); pass++) {
             correctCount = 0;
-            for (int start = 0; start < table.getSize(); start += LOADING_BATCH_SIZE) {
-                int count = Math.min(LOADING_BATCH_SIZE, table.getSize() - start);
-                verifier.getEventLoop().execute(() -> verifyPaths(loadingSession, count));
+            for (int start = 0; start < table.getSize(); start += READ_BATCH_SIZE) {
+                int count = Math.min(READ_BATCH_SIZE, table.getSize() - start);
+                verifier.getEventLoop().execute(() -> verifyPaths(loadingSession, count, tokens));
                 loadedResults.acquireUninterruptibly(count);
             }
         }
     }
 
     /** Returns the number of correct verdicts that were given during the calls. */
-    private long verifyPaths(VerifierSession target, int count) {
+    @SuppressWarnings("ReferenceEquality")
+    private long verifyPaths(VerifierSession target, int count, LinkTokenSource tokens) {
         long initialCount = correctCount;
-        for (int step = 0; step < count; step++) {
-            table.readUpdate(nextIndex, update);
-            target.verify(nextIndex, update, false);
-            nextIndex = nextIndex + 1 == table.getSize() ? 0 : nextIndex + 1;
+        for (int start = 0; start < count; start += READ_BATCH_SIZE) {
+            target.beginBatch(System.nanoTime());
+            for (int step = start; step < Math.min(count, start + READ_BATCH_SIZE); step++) {
+                table.readUpdate(nextIndex, update);
+                if (tokens != LinkTokenSource.NONE) {
+                    tokens.attachTokens(table.getVerifier(nextIndex), update);
+                }
+                target.verify(nextIndex, update, false);
+                nextIndex = nextIndex + 1 == table.getSize() ? 0 : nextIndex + 1;
+            }
+            target.endBatch();
         }
         return correctCount - initialCount;
     }
@@ -111,7 +127,7 @@ public class WarmVerdictBenchmark extends Microbenchmark implements VerdictListe
     @OperationsPerInvocation(BATCH_SIZE)
     public void verifyCachedPaths() {
         long count = verifier.getEventLoop()
-                .submit(() -> verifyPaths(session, BATCH_SIZE))
+                .submit(() -> verifyPaths(session, BATCH_SIZE, LinkTokenSource.NONE))
                 .syncUninterruptibly()
                 .getNow();
         if (count != BATCH_SIZE) {

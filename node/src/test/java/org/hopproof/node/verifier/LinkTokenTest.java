@@ -137,6 +137,18 @@ class LinkTokenTest extends SimulationTestBase {
     }
 
     @Test
+    void pathsThroughNonMembersThatCannotBeProvenLeaksLeaveTheReserve() {
+        for (int i = 0; i < STRANGER_COUNT; i++) {
+            federation.revokeMember(FIRST_STRANGER + i);
+            router.announceRoute(2L * i, createPath(WEST, FIRST_STRANGER + i, NON_MEMBER));
+            router.announceRoute(2L * i + 1, createPath(NON_MEMBER, FIRST_STRANGER + i, WEST));
+        }
+
+        assertThat(router.verifyUpdate(createPath(EAST, NON_MEMBER, WEST)).leakProven)
+                .isTrue();
+    }
+
+    @Test
     void burstOfHonestRoutesWithoutTokensIsNotLimited() {
         for (int i = 0; i < STRANGER_COUNT; i++) {
             federation.commitPolicy(new Policy(FIRST_STRANGER + i, listAsns(WEST), NONE, NONE));

@@ -193,7 +193,8 @@ final class SimulatedFederation implements Clock {
 
         @Override
         public int getRoundTripMillis(Directory directory, int proverIndex) {
-            return provers.get(directory.getAsn(proverIndex)).roundTripMillis;
+            SimulatedProver prover = provers.get(directory.getAsn(proverIndex));
+            return prover == null ? 0 : prover.roundTripMillis;
         }
 
         @Override

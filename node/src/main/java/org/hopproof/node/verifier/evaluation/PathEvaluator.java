@@ -110,6 +110,20 @@ final class PathEvaluator {
         }
     }
 
+    /** Returns whether the end at {@code endIndex} says, or may yet say, that the other end is not its provider. */
+    boolean mayEndRamp(NormalizedPath path, int endIndex) {
+        int hop = endIndex >> 1;
+        int side = endIndex & 1;
+        Answer answer = side == 0 ? result.getSenderAnswer(hop) : result.getReceiverAnswer(hop);
+        if (answer != Answer.NONE) {
+            return answer != Answer.PROVIDER;
+        }
+        int asn = path.asns[hop + side];
+        int index = log.getDirectory().findIndex(asn);
+        return (index >= 0 && log.getDirectory().getEpoch(index) != 0)
+                || findAspaAnswer(aspaSupplier.get(), asn, path.asns[hop + 1 - side]) == Answer.NOT_PROVIDER;
+    }
+
     private static byte[] computeHopCodes() {
         Result hop = new Result();
         byte[] codes = new byte[16];

@@ -47,6 +47,7 @@ final class QuestionPlanner {
     /** Fetches what the gap lacks, and returns the cause of the answers that stay missing. */
     Reason fetchGap(PathRequest request) {
         planNumber++;
+        request.isLeakSuspected = false;
         isCauseFromUnprovenHop = false;
         if (missingCause != Reason.NONE) {
             missingCause = Reason.NONE;
@@ -54,17 +55,14 @@ final class QuestionPlanner {
         int gapLength = evaluator.gapEnd - evaluator.gapStart;
         boolean isApexOnly = evaluator.isDownstream && gapLength == 1;
         if (request.round == 0 && request.mayWait) {
-            request.isLeakSuspected = false;
             fetchFirstRound(request);
             // After a failure nothing is gained by waiting for the guesses.
             if (request.isBlocked || (request.awaitedAnswerCount > 0 && missingCause == Reason.NONE)) {
                 return missingCause;
             }
         }
-        request.isLeakSuspected = !isApexOnly && request.awaitedAnswerCount == 0;
-        if (request.isLeakSuspected) {
-            // A question that the subject limit refused in the first round may now take its reserve.
-            planNumber++;
+        if (!isApexOnly && request.awaitedAnswerCount == 0) {
+            fetchLeakWitnesses(request);
         }
         for (int endIndex = 2 * evaluator.gapStart; endIndex < 2 * evaluator.gapEnd; endIndex++) {
             fetchIfMissing(request, endIndex);
@@ -116,6 +114,31 @@ final class QuestionPlanner {
                 }
             }
         }
+    }
+
+    /**
+     * Asks, with the reserve of the subject limit, the ends that could prove a leak together: a sender that ends the
+     * up-ramp and, in the downstream procedure, a later receiver that ends the down-ramp.
+     */
+    private void fetchLeakWitnesses(PathRequest request) {
+        int firstHop = evaluator.gapStart;
+        while (firstHop < evaluator.gapEnd && !evaluator.mayEndRamp(request.path, 2 * firstHop)) {
+            firstHop++;
+        }
+        int lastHop = evaluator.gapEnd - (evaluator.isDownstream ? 1 : 0);
+        while (evaluator.isDownstream && lastHop > firstHop && !evaluator.mayEndRamp(request.path, 2 * lastHop + 1)) {
+            lastHop--;
+        }
+        // The limit may have refused one of them in the first round.
+        planNumber++;
+        request.isLeakSuspected = true;
+        for (int hop = firstHop; hop < lastHop; hop++) {
+            fetchIfMissing(request, 2 * hop);
+            if (evaluator.isDownstream) {
+                fetchIfMissing(request, 2 * hop + 3);
+            }
+        }
+        request.isLeakSuspected = false;
     }
 
     /** Asks both ends again if their claims were never tried together, or were withheld and this route has new tokens. */
