@@ -55,13 +55,13 @@ class FaultBenchTest {
         HistoryReport report =
                 runWithPlantedFaults(parameters, PlantedFault.NO_RELAY_FAILOVER, PlantedFault.UNUSED_STANDBY);
 
+        assertThat(report.violations()).containsKey(Promise.PROGRESS);
         for (String spanName : List.of("during relay_kill", "during empty_disk")) {
-            assertThat(report.examples()).anyMatch(line -> line.startsWith("PROGRESS") && line.contains(spanName));
             assertThat(report.spans())
                     .filteredOn(span -> span.name().startsWith(spanName))
                     .singleElement()
                     .satisfies(span -> assertThat(span.misses().getOrDefault("unreachable", 0L))
-                            .isGreaterThan(span.requiredCount() / 200));
+                            .isGreaterThan(span.requiredCount() / 50));
         }
     }
 
