@@ -57,7 +57,7 @@ class DifferentialTest {
     @Test
     void routesAsIfTheLeaksWereNeverAnnounced(@TempDir Path directory) throws Exception {
         RouterLab lab = addResource(new RouterLab(directory, "--hosts 2"));
-        String hostName = lab.findHostName(64510);
+        String hostName = lab.findHostNames(64510).get(0);
         for (RouterKind kind : RouterKind.values()) {
             networks.put(kind, addResource(new BorderNetwork(directory, kind, lab, false)));
             references.put(kind, addResource(new BorderNetwork(directory, kind, lab, true)));

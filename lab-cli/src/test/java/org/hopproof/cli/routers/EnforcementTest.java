@@ -19,13 +19,17 @@ import org.hopproof.lab.cluster.Polling;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Runs the shipped configurations on BIRD and FRR at once, and checks the kernels' routes and what the neighbors receive.
  * The routes of AS64500 are valid from peers and the provider, and leaks from customers. Those of AS64520 are all valid.
  */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class EnforcementTest {
     private static final String LEAK = "64502 64501 64500";
     private static final String ABSENT = "absent";
@@ -43,8 +47,8 @@ class EnforcementTest {
 
     @BeforeAll
     static void startNetworks() throws Exception {
-        lab = new RouterLab(directory, "--hosts 2");
-        hostName = lab.findHostName(64510);
+        lab = new RouterLab(directory, "--hosts 2 --standbys 1");
+        hostName = lab.findHostNames(64510).get(0);
         for (RouterKind kind : RouterKind.values()) {
             NETWORKS.add(new BorderNetwork(directory, kind, lab, false));
         }
@@ -360,6 +364,39 @@ class EnforcementTest {
                             tokens.get(PEER.asn).get(0),
                             tokens.get(CUSTOMER.asn).get(1));
         }
+    }
+
+    /** Runs last, because the routers keep their second session. */
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void aStandbyKeepsALeakRejectedWhenTheHostFails() throws IOException {
+        List<String> prefixes = createPrefixes();
+        announce(prefixes, 0, CUSTOMER, LEAK);
+        announce(prefixes, 0, PEER, "64501 64500");
+        expectRoute(prefixes, PEER, "64501 64500");
+        sendAnnouncements();
+        waitForNodeRoutes(prefixes);
+        String standbyName = lab.findHostNames(64510).get(1);
+        lab.addStandbyListener(standbyName);
+        for (BorderNetwork network : NETWORKS) {
+            network.kind.connectStandby(network.routers.get(0));
+        }
+        waitForExpectedState();
+
+        lab.runHopproof("lab kill " + hostName);
+        for (BorderNetwork network : NETWORKS) {
+            network.routers.get(0).waitForOutput(network.kind.getNodeSessionQuery(), "Idle|Active|Connect");
+        }
+        List<String> laterPrefixes = createPrefixes();
+        announce(laterPrefixes, 0, CUSTOMER, LEAK);
+        announce(laterPrefixes, 0, PEER, "64501 64500");
+        expectRoute(laterPrefixes, PEER, "64501 64500");
+        checkRoutes();
+
+        lab.runHopproof("lab kill " + standbyName);
+        expected.clear();
+        expectRoute(laterPrefixes, CUSTOMER, LEAK);
+        waitForExpectedState();
     }
 
     @Test

@@ -87,7 +87,7 @@ final class Namespace implements AutoCloseable {
         try {
             Polling.waitUntil("'" + pattern + "' from: " + script, TIMEOUT, () -> {
                 output[0] = runScript("(" + script + ") || true");
-                return output[0].matches("(?s).*?" + pattern + ".*");
+                return output[0].matches("(?s).*?(?:" + pattern + ").*");
             });
         } catch (IOException e) {
             throw new IOException(e.getMessage() + "\nLast output:\n" + output[0] + runScript("tail -n 20 *.log"), e);

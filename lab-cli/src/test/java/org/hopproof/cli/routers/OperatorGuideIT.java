@@ -41,6 +41,10 @@ class OperatorGuideIT {
                     """.formatted(
                             directory, System.getProperty("java.home"), String.join(" ", JvmOptions.QUICK_START)));
         }
+        assertThat(Files.readString(directory.resolve("as64510.log")))
+                .as("the warm-up's sessions are not logged")
+                .containsOnlyOnce("established;")
+                .doesNotContain("VM warning");
         List<String> expectedBlocks = findBlocks(guide, "output");
         assertThat(expectedBlocks).anyMatch(block -> block.contains("unreachable"));
         assertThat(output)

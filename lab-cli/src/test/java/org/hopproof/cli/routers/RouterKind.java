@@ -59,6 +59,13 @@ enum RouterKind {
         String getNodeSessionQuery() {
             return "birdc -s router.ctl show protocols hopproof";
         }
+
+        @Override
+        void connectStandby(Namespace router) throws IOException {
+            router.runScript("echo 'protocol bgp hopproof_standby from hopproof_node { neighbor " + RouterLab.STANDBY_ADDRESS
+                    + " port 1792 as HOPPROOF_ASN; }' >>bird.conf; birdc -s router.ctl configure");
+            router.waitForOutput("birdc -s router.ctl show route protocol hopproof_standby", "unreachable");
+        }
     },
 
     FRR {
@@ -126,6 +133,13 @@ enum RouterKind {
         String getNodeSessionQuery() {
             return "vtysh -c 'show bgp neighbors " + RouterLab.NODE_ADDRESS + "' | grep 'BGP state'";
         }
+
+        @Override
+        void connectStandby(Namespace router) throws IOException {
+            router.runScript("vtysh -c configure -c 'router bgp' -c 'neighbor %1$s peer-group HOPPROOF' -c 'neighbor %1$s port 1792'"
+                    .formatted(RouterLab.STANDBY_ADDRESS));
+            router.waitForOutput(getNodeRouteQuery().replace(RouterLab.NODE_ADDRESS, RouterLab.STANDBY_ADDRESS), "32766");
+        }
     };
 
     private static final List<Neighbor> LINK_LOCAL_NEIGHBORS =
@@ -140,6 +154,9 @@ enum RouterKind {
 
     /** Returns a script whose output has "Established" while the session with the node is. */
     abstract String getNodeSessionQuery();
+
+    /** Adds a session with the standby, and returns once it has delivered a rejection. */
+    abstract void connectStandby(Namespace router) throws IOException;
 
     /** Returns the process ids. FRR's daemons switch to the user frr, so they get a directory that this user can reach. */
     static List<String> startFrr(Namespace router, String bgpConfig, String staticConfig) throws IOException {

@@ -14,6 +14,9 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.hopproof.cli.Main;
+import org.hopproof.gateway.bgp.BgpSettings;
+import org.hopproof.gateway.daemon.NodeConfig;
+import org.hopproof.net.Address;
 import org.hopproof.lab.cluster.JvmOptions;
 import org.hopproof.net.Json;
 import org.hopproof.node.budget.LinkTokenList;
@@ -21,6 +24,7 @@ import org.hopproof.node.budget.LinkTokenList;
 /** A lab in a namespace of its own, whose AS64510 accepts routers on loopback and over management links. */
 final class RouterLab implements AutoCloseable {
     static final String NODE_ADDRESS = "192.0.2.2";
+    static final String STANDBY_ADDRESS = "192.0.2.3";
     private static final int FIRST_ROUTER = 10;
     private static final int MAX_ROUTER_COUNT = 8;
 
@@ -38,9 +42,7 @@ final class RouterLab implements AutoCloseable {
         namespace.runScript("ip address add " + NODE_ADDRESS + "/32 dev lo");
         runHopproof("lab up --policies policies.jsonl --log-replicas 1 --host-setting warm_up_seconds=0 " + options
                 + " --router-as 64510 --bgp-listen 0.0.0.0:1790 --bgp-listen 127.0.0.1:1791 --router 127.0.0.1"
-                + IntStream.range(FIRST_ROUTER, FIRST_ROUTER + MAX_ROUTER_COUNT)
-                        .mapToObj(number -> " --router 192.0.2." + number)
-                        .collect(Collectors.joining())
+                + " --router " + String.join(" --router ", listRouterAddresses())
                 + " --jvm-option=" + String.join(" --jvm-option=", JvmOptions.QUICK_START));
         for (String format : new String[] {"bird", "frr"}) {
             runHopproof("tokens export --as 64510 --format " + format + " --output " + getTokenFile(format));
@@ -90,11 +92,26 @@ final class RouterLab implements AutoCloseable {
                                 .toList()));
     }
 
-    String findHostName(int asn) throws IOException {
-        return Json.MAPPER
-                .readTree(runHopproof("lab status --json --as " + asn))
-                .at("/processes/0/name")
-                .asText();
+    /** Returns the network's first host and then its standbys. */
+    List<String> findHostNames(int asn) throws IOException {
+        return Json.MAPPER.readTree(runHopproof("lab status --json --as " + asn)).findValuesAsText("name");
+    }
+
+    /** Restarts a standby of AS64510 with a BGP listener on {@link #STANDBY_ADDRESS}, port 1792. */
+    void addStandbyListener(String hostName) throws IOException {
+        Path file = directory.resolve("lab").resolve(hostName).resolve("node.toml");
+        NodeConfig config = NodeConfig.load(file);
+        config.bgp = List.of(BgpSettings.of(64510, List.of(new Address(STANDBY_ADDRESS, 1792)), listRouterAddresses()));
+        Files.delete(file);
+        config.save(file);
+        namespace.runScript("ip address add " + STANDBY_ADDRESS + "/32 dev lo");
+        runHopproof("lab restart " + hostName);
+    }
+
+    private static List<String> listRouterAddresses() {
+        return IntStream.range(FIRST_ROUTER, FIRST_ROUTER + MAX_ROUTER_COUNT)
+                .mapToObj(number -> "192.0.2." + number)
+                .toList();
     }
 
     /** Gives {@code router} a link to the node, and returns its address there. */

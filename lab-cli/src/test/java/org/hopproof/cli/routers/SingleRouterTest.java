@@ -101,7 +101,7 @@ class SingleRouterTest {
         for (int leaker : List.of(64530, 64532, 64533)) {
             waitForUndecidedLeak(leaker);
         }
-        String silentHost = lab.findHostName(64531);
+        String silentHost = lab.findHostNames(64531).get(0);
         lab.runHopproof("lab pause " + silentHost);
         try {
             waitForUndecidedLeak(64531);

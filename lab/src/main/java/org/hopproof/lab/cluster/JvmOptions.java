@@ -50,6 +50,9 @@ public final class JvmOptions {
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(readOptions("compiler.jvm.options"));
         command.addAll(readOptions("daemon.jvm.options"));
+        if (Runtime.version().feature() < 20) {
+            command.addAll(readOptions("java17.jvm.options"));
+        }
         command.addAll(List.of(
                 "-Xmx" + heapBytes / MIB + "m",
                 "-XX:ActiveProcessorCount=" + coreCount,
