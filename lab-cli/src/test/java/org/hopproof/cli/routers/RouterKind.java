@@ -62,8 +62,9 @@ enum RouterKind {
 
         @Override
         void connectStandby(Namespace router) throws IOException {
-            router.runScript("echo 'protocol bgp hopproof_standby from hopproof_node { neighbor " + RouterLab.STANDBY_ADDRESS
-                    + " port 1792 as HOPPROOF_ASN; }' >>bird.conf; birdc -s router.ctl configure");
+            router.runScript(
+                    "echo 'protocol bgp hopproof_standby from hopproof_node { neighbor " + RouterLab.STANDBY_ADDRESS
+                            + " port 1792 as HOPPROOF_ASN; }' >>bird.conf; birdc -s router.ctl configure");
             router.waitForOutput("birdc -s router.ctl show route protocol hopproof_standby", "unreachable");
         }
     },
@@ -136,9 +137,11 @@ enum RouterKind {
 
         @Override
         void connectStandby(Namespace router) throws IOException {
-            router.runScript("vtysh -c configure -c 'router bgp' -c 'neighbor %1$s peer-group HOPPROOF' -c 'neighbor %1$s port 1792'"
-                    .formatted(RouterLab.STANDBY_ADDRESS));
-            router.waitForOutput(getNodeRouteQuery().replace(RouterLab.NODE_ADDRESS, RouterLab.STANDBY_ADDRESS), "32766");
+            router.runScript(
+                    "vtysh -c configure -c 'router bgp' -c 'neighbor %1$s peer-group HOPPROOF' -c 'neighbor %1$s port 1792'"
+                            .formatted(RouterLab.STANDBY_ADDRESS));
+            router.waitForOutput(
+                    getNodeRouteQuery().replace(RouterLab.NODE_ADDRESS, RouterLab.STANDBY_ADDRESS), "32766");
         }
     };
 

@@ -16,8 +16,8 @@ import java.util.stream.Stream;
 import org.hopproof.cli.Main;
 import org.hopproof.gateway.bgp.BgpSettings;
 import org.hopproof.gateway.daemon.NodeConfig;
-import org.hopproof.net.Address;
 import org.hopproof.lab.cluster.JvmOptions;
+import org.hopproof.net.Address;
 import org.hopproof.net.Json;
 import org.hopproof.node.budget.LinkTokenList;
 
@@ -94,7 +94,9 @@ final class RouterLab implements AutoCloseable {
 
     /** Returns the network's first host and then its standbys. */
     List<String> findHostNames(int asn) throws IOException {
-        return Json.MAPPER.readTree(runHopproof("lab status --json --as " + asn)).findValuesAsText("name");
+        return Json.MAPPER
+                .readTree(runHopproof("lab status --json --as " + asn))
+                .findValuesAsText("name");
     }
 
     /** Restarts a standby of AS64510 with a BGP listener on {@link #STANDBY_ADDRESS}, port 1792. */
