@@ -46,7 +46,7 @@ final class LabProvers implements Provers {
                 .flatMap(suspicion -> Stream.of(suspicion, suspicion.reverse()))
                 .map(this::createQuestion)
                 .toList();
-        List<Reply> replies = testbed.client.askAll(questions, QuestionClient.DEFAULT_WINDOW);
+        List<Reply> replies = testbed.client.sendQuestions(questions, QuestionClient.DEFAULT_WINDOW);
         Map<Integer, Set<Integer>> newCharges =
                 questions.stream().map(question -> question.prover).distinct().toList().parallelStream()
                         .collect(Collectors.toMap(prover -> prover, this::readNewCharges));
@@ -62,7 +62,7 @@ final class LabProvers implements Provers {
     boolean provesPeeringWithToken(Suspicion link) {
         Question question = createQuestion(link);
         question.linkTokens[1] = testbed.lab.getLinkToken(link.prover(), link.subject());
-        List<Reply> replies = testbed.client.askAll(List.of(question, createQuestion(link.reverse())), 2);
+        List<Reply> replies = testbed.client.sendQuestions(List.of(question, createQuestion(link.reverse())), 2);
         return opensAnyClaim(replies.get(0), replies.get(1));
     }
 

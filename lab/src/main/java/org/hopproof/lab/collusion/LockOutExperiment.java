@@ -67,6 +67,6 @@ final class LockOutExperiment {
         List<Question> questions = IntStream.of(provers)
                 .mapToObj(prover -> testbed.client.createQuestion(querier, prover, subject))
                 .toList();
-        return testbed.client.askAll(questions, QuestionClient.DEFAULT_WINDOW);
+        return testbed.client.sendQuestions(questions, QuestionClient.DEFAULT_WINDOW);
     }
 }

@@ -22,16 +22,13 @@ import org.hopproof.node.transport.QuestionSender;
  * thread at a time may call it.
  */
 final class QuestionClient implements AutoCloseable {
-    /** Stays below the number of answers that a prover's event loop holds back for the ledger. */
-    static final int MAX_WINDOW = 8_192;
-
     static final int DEFAULT_WINDOW = 1_024;
 
     private static final long RETRY_DELAY_MILLIS = 20;
     private static final long TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(5);
 
     /** {@code bytes} holds the peer fields and the opening, and is empty if the budget refused the question. */
-    record Reply(Question question, byte[] bytes, long latencyNanos) {
+    record Reply(Question question, byte[] bytes) {
         boolean isAnswered() {
             return bytes.length > 0;
         }
@@ -43,12 +40,9 @@ final class QuestionClient implements AutoCloseable {
     private volatile Directory directory;
     private volatile Batch batch = new Batch(List.of(), 1);
 
-    QuestionClient(Lab lab) throws IOException {
-        endpoint = MemberEndpoint.join(
-                lab,
-                lab.getHosts().stream()
-                        .flatMapToInt(host -> IntStream.of(host.asns()))
-                        .toArray());
+    /** Becomes a further host of each of {@code queriers}, which halves the share of the budget at their own hosts. */
+    QuestionClient(Lab lab, int[] queriers) throws IOException {
+        endpoint = MemberEndpoint.join(lab, queriers);
         eventLoop = endpoint.getEventLoop();
         directory = endpoint.getMirror().getView().directory();
         AnswerListener listener = new AnswerListener() {
@@ -63,10 +57,6 @@ final class QuestionClient implements AutoCloseable {
             }
         };
         sender = endpoint.createSender(listener);
-    }
-
-    Directory getDirectory() {
-        return directory;
     }
 
     void syncDirectory() {
@@ -88,10 +78,10 @@ final class QuestionClient implements AutoCloseable {
      * Sends the questions in order, at most {@code window} at a time, and returns their replies in the same order. A
      * question that fails for any reason but the budget is sent again.
      */
-    List<Reply> askAll(List<Question> questions, int window) {
+    List<Reply> sendQuestions(List<Question> questions, int window) {
         Batch started = new Batch(questions, window);
         batch = started;
-        eventLoop.execute(started::sendQuestions);
+        eventLoop.execute(started::fillWindow);
         return started.result.join();
     }
 
@@ -108,7 +98,6 @@ final class QuestionClient implements AutoCloseable {
         final List<Question> questions;
         final int window;
         final Reply[] replies;
-        final long[] sendNanos;
         int outstandingCount;
         boolean isSendScheduled;
 
@@ -116,16 +105,14 @@ final class QuestionClient implements AutoCloseable {
             this.questions = questions;
             this.window = window;
             replies = new Reply[questions.size()];
-            sendNanos = new long[questions.size()];
             IntStream.range(0, questions.size()).forEach(unsent::enqueue);
         }
 
-        void sendQuestions() {
+        void fillWindow() {
             isSendScheduled = false;
             while (!unsent.isEmpty() && outstandingCount < window) {
                 int tag = unsent.firstInt();
                 Question question = questions.get(tag);
-                sendNanos[tag] = System.nanoTime();
                 Reason reason = sender.sendQuestion(directory, directory.findIndex(question.prover), question, tag);
                 if (reason != Reason.NONE) {
                     scheduleRetry(reason);
@@ -140,7 +127,7 @@ final class QuestionClient implements AutoCloseable {
         }
 
         void addReply(int tag, byte[] bytes) {
-            replies[tag] = new Reply(questions.get(tag), bytes, System.nanoTime() - sendNanos[tag]);
+            replies[tag] = new Reply(questions.get(tag), bytes);
             outstandingCount--;
             scheduleSend(0);
         }
@@ -167,7 +154,7 @@ final class QuestionClient implements AutoCloseable {
         void scheduleSend(long delayMillis) {
             if (!isSendScheduled) {
                 isSendScheduled = true;
-                eventLoop.schedule(this::sendQuestions, delayMillis, TimeUnit.MILLISECONDS);
+                eventLoop.schedule(this::fillWindow, delayMillis, TimeUnit.MILLISECONDS);
             }
         }
     }

@@ -56,8 +56,9 @@ final class Testbed implements AutoCloseable {
                 .orElseThrow();
         members = shuffle(IntStream.of(largestProviders).filter(asn -> asn != hub.asn()));
         maxColluderCount = topology.getSize() - Math.max(MIN_HONEST_COUNT, topology.getSize() / 6);
-        census = new RouteCensus(planner.getGraph(), Arrays.copyOf(members, maxColluderCount));
-        client = new QuestionClient(lab);
+        int[] colluders = Arrays.copyOf(members, maxColluderCount);
+        census = new RouteCensus(planner.getGraph(), colluders);
+        client = new QuestionClient(lab, colluders);
     }
 
     Policy getPolicy(int asn) {

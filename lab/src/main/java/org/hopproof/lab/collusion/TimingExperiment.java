@@ -36,7 +36,7 @@ final class TimingExperiment {
         BudgetSettings unlimited = new BudgetSettings(BudgetSettings.MAX_LIMIT, BudgetSettings.MAX_LIMIT, 0, null);
         testbed.createOperatorClient(testbed.hub.asn())
                 .send(HttpMethod.PUT, "budget/settings", unlimited, BudgetReport.class);
-        testbed.client.askAll(
+        testbed.client.sendQuestions(
                 IntStream.range(0, SAMPLE_COUNT)
                         .mapToObj(index -> createQuestion(nonNeighbors, index))
                         .toList(),
@@ -66,7 +66,7 @@ final class TimingExperiment {
             Question question =
                     index < SAMPLE_COUNT ? neighborQuestions.apply(index) : createQuestion(nonNeighbors, index);
             long startNanos = System.nanoTime();
-            testbed.client.askAll(Collections.nCopies(BURST_SIZE, question), BURST_SIZE);
+            testbed.client.sendQuestions(Collections.nCopies(BURST_SIZE, question), BURST_SIZE);
             burstNanos[index] = System.nanoTime() - startNanos;
         }
         long[] neighbor = Arrays.stream(burstNanos, 0, SAMPLE_COUNT).sorted().toArray();
