@@ -16,6 +16,7 @@ import org.hopproof.lab.collusion.CollusionReport.Outcome;
 import org.hopproof.lab.collusion.CollusionReport.Privacy;
 import org.hopproof.lab.collusion.CollusionReport.Timing;
 import org.hopproof.lab.collusion.Provers.Suspicion;
+import org.hopproof.lab.topology.Topology;
 import org.hopproof.lab.topology.TopologyGenerator;
 
 /** Simulates colluding members in a new lab with default settings, and checks what they can infer against G1 to G5. */
@@ -47,9 +48,10 @@ public final class CollusionBench {
         if (networkCount < MIN_NETWORK_COUNT) {
             throw new BadInputException("networks " + networkCount + " is below the minimum of " + MIN_NETWORK_COUNT);
         }
-        try (Lab lab = Lab.createTemporary(TopologyGenerator.generate(networkCount, seed), options)) {
+        Topology topology = TopologyGenerator.generate(networkCount, seed);
+        try (Lab lab = Lab.createTemporary(Testbed.addQueriers(topology), options)) {
             options.progress.accept("Computing the full table of every colluder");
-            try (Testbed testbed = new Testbed(lab, seed)) {
+            try (Testbed testbed = new Testbed(lab, topology, seed)) {
                 return new CollusionBench(testbed, options.progress).runExperiments(seed);
             }
         }
@@ -62,7 +64,7 @@ public final class CollusionBench {
         Outcome strippedLeaks = traffic.sendRoutes(traffic.planLeaks(), false);
         LabProvers provers = new LabProvers(testbed, traffic);
         if (!provers.provesPeeringWithToken(
-                new Suspicion(testbed.members[0], testbed.hub.asn(), testbed.hub.peers()[0]))) {
+                new Suspicion(testbed.getQuerier(0), testbed.hub.asn(), testbed.hub.peers()[0]))) {
             violations.add("G1: a link token did not prove its peering");
         }
         InferenceExperiments experiments = new InferenceExperiments(testbed, provers);

@@ -46,7 +46,7 @@ final class InferenceExperiments {
                 .mapToObj(index -> {
                     int prover = testbed.drawMember();
                     return new Suspicion(
-                            testbed.members[index % colluderCount], prover, testbed.drawNonNeighbor(prover));
+                            testbed.getQuerier(index % colluderCount), prover, testbed.drawNonNeighbor(prover));
                 })
                 .toList();
         List<LinkObservation> observations = provers.askBothEnds(Stream.of(providerLinks, peerings, wrongSuspicions)
@@ -73,7 +73,7 @@ final class InferenceExperiments {
                             && !colluders.contains(subject)
                             && !testbed.census.isReceivedBy(colluderCount, policy.asn(), subject))
                     .forEach(subject -> links.add(
-                            new Suspicion(testbed.members[links.size() % colluderCount], policy.asn(), subject)));
+                            new Suspicion(testbed.getQuerier(links.size() % colluderCount), policy.asn(), subject)));
         }
         return links;
     }
@@ -94,7 +94,7 @@ final class InferenceExperiments {
                     .limit(groupSize - 1);
             IntStream.concat(IntStream.of(testbed.getPolicy(asn).peers()[0]), nonNeighbors)
                     .forEach(subject ->
-                            watched.add(new Suspicion(testbed.members[watched.size() % groupSize], asn, subject)));
+                            watched.add(new Suspicion(testbed.getQuerier(watched.size() % groupSize), asn, subject)));
         }
         List<LinkObservation> before = provers.askBothEnds(watched);
         for (int index = 0; index < watched.size(); index += groupSize) {

@@ -13,9 +13,6 @@ import org.hopproof.node.transport.Question;
 
 /** Spends every budget of the lab under the default settings, and sends honest routes during and after that. */
 final class LockOutExperiment {
-    /** Each round has another querier, so a refusal shows that the shared limit is spent. */
-    private static final int COLLUDER_COUNT = 100;
-
     private final Testbed testbed;
     private final HonestTraffic traffic;
 
@@ -40,14 +37,14 @@ final class LockOutExperiment {
                 traffic.sendRoutes(traffic.planRoutes(), false));
     }
 
-    /** Asks each network about the largest providers, in order of size, until it refuses. */
+    /** Asks each network about the largest providers, in order of size, until it refuses. Each round has another querier, so a refusal shows that the shared limit is spent. */
     private Attack spendBudgets() {
         List<Policy> policies = testbed.topology.getMemberPolicies();
         int[] openProvers = policies.stream().mapToInt(Policy::asn).toArray();
         long learnedCount = 0;
         for (int rank = 0; rank < testbed.largestProviders.length && openProvers.length > 0; rank++) {
             List<Reply> replies =
-                    askProvers(openProvers, testbed.members[rank % COLLUDER_COUNT], testbed.largestProviders[rank]);
+                    askProvers(openProvers, testbed.getQuerier(rank), testbed.largestProviders[rank]);
             learnedCount += replies.stream().filter(LabProvers::isProvider).count();
             openProvers = replies.stream()
                     .filter(Reply::isAnswered)

@@ -18,7 +18,7 @@ import org.hopproof.node.transport.Question;
 import org.hopproof.node.transport.QuestionSender;
 
 /**
- * Sends hop questions as the members of a lab, from a further host that they all list. One
+ * Sends hop questions to a lab through its relays, as members that run no node. One
  * thread at a time may call it.
  */
 final class QuestionClient implements AutoCloseable {
@@ -40,9 +40,9 @@ final class QuestionClient implements AutoCloseable {
     private volatile Directory directory;
     private volatile Batch batch = new Batch(List.of(), 1);
 
-    /** Becomes a further host of each of {@code queriers}, which halves the share of the budget at their own hosts. */
+    /** Admits {@code queriers}, which must be listed and not be members. */
     QuestionClient(Lab lab, int[] queriers) throws IOException {
-        endpoint = MemberEndpoint.join(lab, queriers);
+        endpoint = MemberEndpoint.admit(lab, queriers);
         eventLoop = endpoint.getEventLoop();
         directory = endpoint.getMirror().getView().directory();
         AnswerListener listener = new AnswerListener() {

@@ -21,6 +21,9 @@ import org.hopproof.node.budget.BudgetReport;
 final class Testbed implements AutoCloseable {
     private static final int MIN_HONEST_COUNT = 100;
 
+    /** Three queriers can spend a budget, so a coalition gains nothing from more than these. */
+    private static final int QUERIER_COUNT = 100;
+
     final Lab lab;
     final Topology topology;
     final RoutePlanner planner;
@@ -38,12 +41,15 @@ final class Testbed implements AutoCloseable {
     /** Every ASN, in descending order of customer count. Public rankings give a coalition the same order. */
     final int[] largestProviders;
 
+    private final int[] queriers;
     private final SplittableRandom random;
     private final Map<Integer, Long> unrelatedLinkTokens = new HashMap<>();
 
-    Testbed(Lab lab, long seed) throws IOException {
+    /** {@code lab} must run the result of {@link #addQueriers} for {@code topology}. */
+    Testbed(Lab lab, Topology topology, long seed) throws IOException {
         this.lab = lab;
-        topology = lab.getTopology();
+        this.topology = topology;
+        queriers = selectQueriers(topology);
         planner = new RoutePlanner(topology, seed, RoutePlanner.DEFAULT_LEAK_SHARE);
         random = planner.createRandom(-1, 3);
         List<Policy> bySize = topology.getMemberPolicies().stream()
@@ -56,9 +62,24 @@ final class Testbed implements AutoCloseable {
                 .orElseThrow();
         members = shuffle(IntStream.of(largestProviders).filter(asn -> asn != hub.asn()));
         maxColluderCount = topology.getSize() - Math.max(MIN_HONEST_COUNT, topology.getSize() / 6);
-        int[] colluders = Arrays.copyOf(members, maxColluderCount);
-        census = new RouteCensus(planner.getGraph(), colluders);
-        client = new QuestionClient(lab, colluders);
+        census = new RouteCensus(planner.getGraph(), Arrays.copyOf(members, maxColluderCount));
+        client = new QuestionClient(lab, queriers);
+    }
+
+    private static int[] selectQueriers(Topology topology) {
+        return IntStream.iterate(1, asn -> asn + 1).filter(asn -> topology.findIndex(asn) < 0).limit(QUERIER_COUNT).toArray();
+    }
+
+    /** Lists the ASNs without links under which the colluders ask; the colluders' own nodes stay honest provers. */
+    static Topology addQueriers(Topology topology) {
+        int[] none = {};
+        return new Topology(
+                topology.getMemberPolicies(),
+                IntStream.of(selectQueriers(topology)).mapToObj(asn -> new Policy(asn, none, none, none)).toList());
+    }
+
+    int getQuerier(int colluderRank) {
+        return queriers[colluderRank % QUERIER_COUNT];
     }
 
     Policy getPolicy(int asn) {
