@@ -20,6 +20,10 @@ the empty commits all tried to hide the charge, and the refusal showed it anyway
 Once the charge may be public, the secret limits, the barrier for free answers, its start delay and the pool of held
 answers all go. `bench collusion` gives the coalition the operator's own list of charges.
 
+Wrong guess: free questions need no lock. On a real lab a burst got 27 wrong guesses answered for its first charge, and 54
+for eight, because every event loop answered its own run of free questions while one was charging. The count of charges
+was exact, so no test saw it. Questions without a token now pass one lock for each network.
+
 ## One timing
 
 Free questions are unlimited, so a querier can add up any difference. A customer's stored opening took 20 ns and any other

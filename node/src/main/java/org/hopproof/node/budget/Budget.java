@@ -51,7 +51,7 @@ public final class Budget {
     }
 
     /**
-     * Decides a question into {@code admission}. It takes no lock unless the question is charged or a {@code
+     * Decides a question into {@code admission}. It takes no lock unless the question lacks a token or a {@code
      * disclosure_limit} is set.
      *
      * @param policy the policy of the commitment that will answer

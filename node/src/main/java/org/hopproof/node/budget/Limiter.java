@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Applies this host's share of one network's limits to its {@link Account}. Thread-safe. Every change happens under this
- * object's lock, so check and charge are one step; a free question reads only volatile fields.
+ * object's lock, so check and charge are one step; a refusal reads only volatile fields.
  *
  * <p>A charge is pending until the log holds a checkpoint that covers it. Its answer waits for that, and so do all other
  * questions without a token once an eighth of the share, or one charge, is pending. That is the most that a restart on
@@ -49,7 +49,7 @@ final class Limiter {
     private volatile int[] neighbors = NO_SUBJECTS;
 
     /** Neighbors and the account's free subjects, sorted, without the pending ones. */
-    private volatile int[] freeSubjects = NO_SUBJECTS;
+    private int[] freeSubjects = NO_SUBJECTS;
 
     /** The refusal of every question without a token, or null. */
     private volatile @Nullable Refusal sharedRefusal;
@@ -84,11 +84,16 @@ final class Limiter {
 
     /** Refuses, postpones or charges a question without a token, or leaves {@code admission} as it is if it is free. */
     void chargeQuestion(int querier, int subject, long subjectHash, Admission admission) {
-        // One branch on the combined masks: a neighbor and a free non-neighbor run the same instructions.
-        int chargeMask =
-                BudgetState.getChargeableMask(subjectHash) & ~ConstantTime.getContainsMask(freeSubjects, subject);
-        if (checkOpen(querier, admission) && chargeMask != 0) {
-            chargeGuess(querier, subject, admission);
+        if (!checkOpen(querier, admission)) {
+            return;
+        }
+        // Free questions take the lock too. Otherwise each event loop would answer its own run of them beside a charge.
+        synchronized (this) {
+            // One branch on the combined masks: a neighbor and a free non-neighbor run the same instructions.
+            int chargeMask = BudgetState.getChargeableMask(subjectHash) & ~ConstantTime.getContainsMask(freeSubjects, subject);
+            if (checkOpen(querier, admission) && chargeMask != 0) {
+                chargeGuess(querier, subject, admission);
+            }
         }
     }
 
@@ -107,10 +112,7 @@ final class Limiter {
         return admission.isAdmitted();
     }
 
-    private synchronized void chargeGuess(int querier, int subject, Admission admission) {
-        if (!checkOpen(querier, admission)) {
-            return;
-        }
+    private void chargeGuess(int querier, int subject, Admission admission) {
         if (!account.freeSubjects.contains(subject)) {
             long nowMillis = ledger.getTimeMillis();
             // The buckets come first, so that a torn commit cannot leave a subject free but uncharged.

@@ -2,6 +2,7 @@ package org.hopproof.node.budget;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.hopproof.node.Polling.waitUntil;
 import static org.hopproof.node.budget.BudgetFixture.CHARGEABLE;
 import static org.hopproof.node.budget.BudgetFixture.CHARGEABLE_CUSTOMER;
 import static org.hopproof.node.budget.BudgetFixture.CHARGE_LIMIT;
@@ -75,6 +76,21 @@ class BudgetTest extends BudgetTestBase {
                         index -> CompletableFuture.supplyAsync(fixture::spendBudget, task -> new Thread(task).start()))
                 .toList();
         assertThat(counts.stream().mapToInt(CompletableFuture::join).sum()).isEqualTo(64);
+    }
+
+    @Test
+    void freeQuestionWaitsForAChargeInProgress() throws Exception {
+        fixture.start(BudgetSettings.DEFAULT);
+        fixture.isLogAvailable = false;
+        Admission free = new Admission();
+        Thread querier = new Thread(() -> fixture.budget.admit(BudgetFixture.createQuestion(QUERIER, FREE_NON_NEIGHBOR), BudgetFixture.POLICY, false, free));
+        synchronized (fixture.budget.getLimiter()) {
+            querier.start();
+            waitUntil(() -> querier.getState() == Thread.State.BLOCKED || !querier.isAlive());
+            fixture.budget.admit(BudgetFixture.createQuestion(QUERIER, CHARGEABLE[0]), BudgetFixture.POLICY, false, new Admission());
+        }
+        querier.join();
+        assertThat(free.isAdmitted()).isFalse();
     }
 
     @Test
