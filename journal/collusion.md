@@ -35,3 +35,26 @@ wrong guesses.
 Making links public through real verifiers would take 1,200 full tables for each trial. The benchmark instead computes
 every member's table, and sends a link's question from as many members as have the link. Colluders use the keys of the
 lab's hosts, so 10,000 of them share four connections to a target.
+
+## Second benchmark: inference, not proofs
+
+The benchmark above counted a link as learned only when the coalition held its proof, so it passed while one querier could
+list a network's neighbors from refusals. Its tables were in docs/threat-model.md up to release 0.1.0.
+
+| Option for the score | Decision |
+|---|---|
+| Code each known attack, and count its right and wrong claims | Rejected: it finds only the attacks that were thought of, as before |
+| **Group pairs by everything observed, and compare each group's frequency among links and among other pairs** | Chosen. It is the guarantee itself, and the best strategy on those observations |
+
+The coalition is given more than it could get: the exact list of hidden links as suspicions, and the operators' own lists
+of charges in place of a clock that the lab cannot advance by a refill. Three seeds at 12,000 networks gave odds factors of
+1.76 to 1.81, against 16/9 in theory, and no peering proven or inferred. The control lost every one.
+
+The control is a model in the lab, since the old behavior is no setting. It has no timing; the timing control is a question
+with a token, which takes the stored opening. Single questions are lost in the relays' batching, so a sample is a burst.
+
+The colluders ask under 100 ASNs that have no links. Adding the lab's endpoint as a further host of real members failed:
+their committers unbind a host that they do not list, and it would have halved their shares.
+
+Removed: the strategies against three targets, which the exact list subsumes; the `hard_cap` and per-querier settings; and
+the customer cone experiment, whose result is in customer-cone.md.
