@@ -54,11 +54,6 @@ public final class MemberEndpoint implements AutoCloseable {
                         .map(entry -> new HostTransport.Signer(entry.getKey(), entry.getValue())));
     }
 
-    /** Becomes a further host of each of {@code asns}, and returns once it reaches the lab's running hosts. */
-    public static MemberEndpoint join(Lab lab, int[] asns) throws IOException {
-        return bindNetworks(lab, deriveKeys(lab, asns));
-    }
-
     /**
      * Admits {@code asns}, which the lab lists as non-members, and becomes their only host. They commit nothing. Returns
      * once it reaches the lab's running hosts.

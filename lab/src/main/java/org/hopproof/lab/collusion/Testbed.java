@@ -21,7 +21,7 @@ import org.hopproof.node.budget.BudgetReport;
 final class Testbed implements AutoCloseable {
     private static final int MIN_HONEST_COUNT = 100;
 
-    /** Three queriers can spend a budget, so a coalition gains nothing from more than these. */
+    /** Two queriers can spend a budget, so a coalition gains nothing from more than these. */
     private static final int QUERIER_COUNT = 100;
 
     final Lab lab;
