@@ -63,8 +63,8 @@ public final class CollusionBench {
         Outcome baseline = traffic.sendRoutes(traffic.planRoutes(), true);
         Outcome strippedLeaks = traffic.sendRoutes(traffic.planLeaks(), false);
         LabProvers provers = new LabProvers(testbed, traffic);
-        if (!provers.provesPeeringWithToken(
-                new Suspicion(testbed.getQuerier(0), testbed.hub.asn(), testbed.hub.peers()[0]))) {
+        if (!provers.provesPeeringWithToken(new Suspicion(
+                testbed.getQuerier(0), testbed.hub.asn(), testbed.hub.peers()[0]))) {
             violations.add("G1: a link token did not prove its peering");
         }
         InferenceExperiments experiments = new InferenceExperiments(testbed, provers);

@@ -67,7 +67,10 @@ final class Testbed implements AutoCloseable {
     }
 
     private static int[] selectQueriers(Topology topology) {
-        return IntStream.iterate(1, asn -> asn + 1).filter(asn -> topology.findIndex(asn) < 0).limit(QUERIER_COUNT).toArray();
+        return IntStream.iterate(1, asn -> asn + 1)
+                .filter(asn -> topology.findIndex(asn) < 0)
+                .limit(QUERIER_COUNT)
+                .toArray();
     }
 
     /** Lists the ASNs without links under which the colluders ask; the colluders' own nodes stay honest provers. */
@@ -75,7 +78,9 @@ final class Testbed implements AutoCloseable {
         int[] none = {};
         return new Topology(
                 topology.getMemberPolicies(),
-                IntStream.of(selectQueriers(topology)).mapToObj(asn -> new Policy(asn, none, none, none)).toList());
+                IntStream.of(selectQueriers(topology))
+                        .mapToObj(asn -> new Policy(asn, none, none, none))
+                        .toList());
     }
 
     int getQuerier(int colluderRank) {

@@ -56,7 +56,8 @@ final class TimingExperiment {
     }
 
     private Question createQuestion(int[] subjects, int index) {
-        return testbed.client.createQuestion(testbed.getQuerier(0), testbed.hub.asn(), subjects[index % subjects.length]);
+        return testbed.client.createQuestion(
+                testbed.getQuerier(0), testbed.hub.asn(), subjects[index % subjects.length]);
     }
 
     /** Sends the bursts of both kinds in random order, so that other load on the machine favors neither. */

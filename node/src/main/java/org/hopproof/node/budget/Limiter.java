@@ -90,7 +90,8 @@ final class Limiter {
         // Free questions take the lock too. Otherwise each event loop would answer its own run of them beside a charge.
         synchronized (this) {
             // One branch on the combined masks: a neighbor and a free non-neighbor run the same instructions.
-            int chargeMask = BudgetState.getChargeableMask(subjectHash) & ~ConstantTime.getContainsMask(freeSubjects, subject);
+            int chargeMask =
+                    BudgetState.getChargeableMask(subjectHash) & ~ConstantTime.getContainsMask(freeSubjects, subject);
             if (checkOpen(querier, admission) && chargeMask != 0) {
                 chargeGuess(querier, subject, admission);
             }

@@ -83,11 +83,13 @@ class BudgetTest extends BudgetTestBase {
         fixture.start(BudgetSettings.DEFAULT);
         fixture.isLogAvailable = false;
         Admission free = new Admission();
-        Thread querier = new Thread(() -> fixture.budget.admit(BudgetFixture.createQuestion(QUERIER, FREE_NON_NEIGHBOR), BudgetFixture.POLICY, false, free));
+        Thread querier = new Thread(() -> fixture.budget.admit(
+                BudgetFixture.createQuestion(QUERIER, FREE_NON_NEIGHBOR), BudgetFixture.POLICY, false, free));
         synchronized (fixture.budget.getLimiter()) {
             querier.start();
             waitUntil(() -> querier.getState() == Thread.State.BLOCKED || !querier.isAlive());
-            fixture.budget.admit(BudgetFixture.createQuestion(QUERIER, CHARGEABLE[0]), BudgetFixture.POLICY, false, new Admission());
+            fixture.budget.admit(
+                    BudgetFixture.createQuestion(QUERIER, CHARGEABLE[0]), BudgetFixture.POLICY, false, new Admission());
         }
         querier.join();
         assertThat(free.isAdmitted()).isFalse();

@@ -40,7 +40,9 @@ class ProverBudgetTest extends ProverTestBase {
 
         fixture.log.setAvailable(true);
         waitUntil(() -> {
-            sendChargeableBurst(host).stream().filter(reply -> reply.refusal() == null).forEach(fixture::verifyReply);
+            sendChargeableBurst(host).stream()
+                    .filter(reply -> reply.refusal() == null)
+                    .forEach(fixture::verifyReply);
             return budget.createReport().parseStatus() == Status.EXHAUSTED;
         });
         assertThat(budget.createReport().queriers()).hasSize(8);
