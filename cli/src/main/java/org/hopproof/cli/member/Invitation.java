@@ -1,5 +1,7 @@
 package org.hopproof.cli.member;
 
+import org.hopproof.core.path.Asn;
+import com.fasterxml.jackson.core.JacksonException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
@@ -19,13 +21,13 @@ import org.hopproof.node.store.Access;
  * @param credentials those of the inviting host's profiles, which are for {@code asn}
  */
 record Invitation(
-        int version, int asn, RejoinFile rejoin, String config, String federation, Map<Access, String> credentials) {
+        int version, long asn, RejoinFile rejoin, String config, String federation, Map<Access, String> credentials) {
     static final int FORMAT_VERSION = 1;
 
     Invitation {
         Binary.requireVersion("invitation", version, FORMAT_VERSION);
-        if (rejoin == null || config == null || federation == null || credentials == null) {
-            throw new BadInputException("rejoin, config, federation and credentials are all required");
+        if (asn == 0 || rejoin == null || config == null || federation == null || credentials == null) {
+            throw new BadInputException("asn, rejoin, config, federation and credentials are all required");
         }
     }
 
@@ -37,8 +39,16 @@ record Invitation(
         DurableFiles.writeSecret(file, Json.MAPPER.writeValueAsBytes(this));
     }
 
-    NodeConfig parseConfig() throws IOException {
-        return Json.TOML.readValue(config, NodeConfig.class);
+    int getAsn() {
+        return Asn.fromLong(asn);
+    }
+
+    NodeConfig parseConfig() {
+        try {
+            return Json.TOML.readValue(config, NodeConfig.class);
+        } catch (JacksonException e) {
+            throw new BadInputException("the invitation's config: " + Json.describeError(e), e);
+        }
     }
 
     /** Omits the credentials. */

@@ -132,7 +132,7 @@ public final class StandbyCommand {
         }
         return new Invitation(
                 Invitation.FORMAT_VERSION,
-                network.asn(),
+                Asn.toLong(network.asn()),
                 rejoin,
                 Json.TOML.writeValueAsString(files.config()),
                 Files.readString(files.getFederationFile()),
@@ -171,14 +171,14 @@ public final class StandbyCommand {
         invitation.rejoin().save(directory.resolve(RejoinFile.FILE_NAME));
         invitation.rejoin().restoreHostKey(files.getHostKeyFile());
         for (Map.Entry<Access, String> credential : invitation.credentials().entrySet()) {
-            files.createProfile(invitation.asn(), credential.getValue())
+            files.createProfile(invitation.getAsn(), credential.getValue())
                     .save(files.getProfileFile(credential.getKey()));
         }
         report.printReport(
-                new JoinReport(Asn.toLong(invitation.asn()), configFile.toString(), files.loadFingerprint()),
+                new JoinReport(Asn.toLong(invitation.getAsn()), configFile.toString(), files.loadFingerprint()),
                 String.join(
                         "\n",
-                        "Created a standby of " + Asn.format(invitation.asn()) + " in " + directory + ". Next:",
+                        "Created a standby of " + Asn.format(invitation.getAsn()) + " in " + directory + ". Next:",
                         "  1. Delete " + inputFile + " on both machines.",
                         "  2. Check the addresses in " + configFile + ", which is a copy of the other host's.",
                         "  3. hopproof node --config " + configFile,

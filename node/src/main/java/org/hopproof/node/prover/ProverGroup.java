@@ -177,6 +177,11 @@ public final class ProverGroup implements QuestionHandler, Closeable {
                 && getPartners().stream().allMatch(partner -> partner.isUp() || partner.isDown());
     }
 
+    /** Returns whether every network is behind its other hosts, so that routers should use one of those. */
+    public boolean isCatchingUp() {
+        return provers.stream().allMatch(prover -> prover.getStatus().state() == State.CATCHING_UP);
+    }
+
     /** Returns the number of provers in each state that has any. */
     public Map<State, Integer> countByState() {
         Map<State, Integer> counts = new EnumMap<>(State.class);
