@@ -1,11 +1,11 @@
 package org.hopproof.cli.member;
 
-import org.hopproof.core.path.Asn;
 import com.fasterxml.jackson.core.JacksonException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
 import org.hopproof.core.BadInputException;
+import org.hopproof.core.path.Asn;
 import org.hopproof.gateway.daemon.NodeConfig;
 import org.hopproof.log.directory.Binary;
 import org.hopproof.net.DurableFiles;

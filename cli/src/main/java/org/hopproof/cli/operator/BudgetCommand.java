@@ -89,7 +89,11 @@ public final class BudgetCommand {
 
     private void sendRequest(CommonOptions options, HttpMethod method, String path, @Nullable Object body)
             throws IOException {
-        BudgetReport report = options.target.createClient().send(method, path, body, BudgetReport.class);
+        ApiClient client = options.target.createClient();
+        BudgetReport report = client.send(method, path, body, BudgetReport.class);
+        if (!method.equals(HttpMethod.GET)) {
+            ReplicationWarning.printIfNotReplicated(client, spec.commandLine().getErr());
+        }
         PrintWriter output = spec.commandLine().getOut();
         if (options.isJson) {
             output.println(Json.MAPPER.writeValueAsString(report));

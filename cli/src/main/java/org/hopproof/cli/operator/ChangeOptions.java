@@ -48,7 +48,7 @@ final class ChangeOptions {
             output.println(formatList(report, list.getFieldName()));
         }
         if (!report.path("replicated").asBoolean(true)) {
-            output.println("warning: a standby has not confirmed the change; it gets it when it is reachable again");
+            output.println(ReplicationWarning.TEXT);
         }
         if (isDryRun) {
             printRoutes(report, output);

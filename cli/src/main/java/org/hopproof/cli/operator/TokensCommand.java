@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.regex.Pattern;
 import org.hopproof.cli.TargetOptions;
 import org.hopproof.core.BadInputException;
+import org.hopproof.gateway.http.ApiClient;
 import org.hopproof.gateway.router.TokenConfig;
 import org.hopproof.net.DurableFiles;
 import org.hopproof.net.Json;
@@ -98,8 +99,9 @@ public final class TokensCommand {
             description = "Draws a new token key. Export and load the tokens before the overlap ends.")
     void rotateTokens(@Mixin TargetOptions target, @Mixin RotateOptions options) throws IOException {
         Duration overlap = options.overlap == null ? Budget.DEFAULT_OVERLAP : parseOverlap(options.overlap);
-        JsonNode result = target.createClient()
-                .post("tokens/rotate", Map.of("overlap_seconds", overlap.toSeconds()), JsonNode.class);
+        ApiClient client = target.createClient();
+        JsonNode result = client.post("tokens/rotate", Map.of("overlap_seconds", overlap.toSeconds()), JsonNode.class);
+        ReplicationWarning.printIfNotReplicated(client, spec.commandLine().getErr());
         PrintWriter output = spec.commandLine().getOut();
         if (options.isJson) {
             output.println(result);

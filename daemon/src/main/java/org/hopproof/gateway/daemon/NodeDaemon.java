@@ -178,6 +178,7 @@ public final class NodeDaemon implements Closeable {
         public boolean isServing() {
             return host.whenReady().isDone()
                     && host.isConnected()
+                    && !host.getProvers().isCatchingUp()
                     && host.getMirror().getView().isUsable(host.getClock());
         }
 

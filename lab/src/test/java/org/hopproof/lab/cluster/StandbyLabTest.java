@@ -1,0 +1,203 @@
+package org.hopproof.lab.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.hopproof.core.path.Role;
+import org.hopproof.core.path.Update;
+import org.hopproof.core.policy.Policy;
+import org.hopproof.core.verdict.Reason;
+import org.hopproof.core.verdict.Result;
+import org.hopproof.core.verdict.Verdict;
+import org.hopproof.gateway.client.ClientProfile;
+import org.hopproof.gateway.client.VerifyClient;
+import org.hopproof.gateway.format.PolicyChange;
+import org.hopproof.gateway.format.PolicyList;
+import org.hopproof.gateway.http.ApiClient;
+import org.hopproof.lab.topology.Topology;
+import org.hopproof.net.FileTrees;
+import org.hopproof.node.budget.BudgetReport;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Real processes with one standby for each network. Each AS is a customer of the AS with half its number. */
+class StandbyLabTest {
+    private static final Duration TIMEOUT = Duration.ofMinutes(1);
+    private static final int NETWORK_COUNT = 240;
+    private static final int[] NONE = {};
+
+    private static Lab lab;
+    private static VerifyClient client;
+
+    enum Fault {
+        KILL,
+        PAUSE,
+        ISOLATE
+    }
+
+    @BeforeAll
+    static void startLab() throws IOException {
+        LabOptions options = LabOptions.createLightweight();
+        options.hostCount = 3;
+        options.standbyCount = 1;
+        lab = Lab.createTemporary(
+                new Topology(IntStream.rangeClosed(1, NETWORK_COUNT)
+                        .mapToObj(asn -> new Policy(
+                                asn,
+                                new int[] {asn / 2},
+                                NONE,
+                                IntStream.of(2 * asn, 2 * asn + 1)
+                                        .filter(customer -> customer <= NETWORK_COUNT)
+                                        .toArray()))
+                        .toList()),
+                options);
+        client = new VerifyClient();
+    }
+
+    @AfterAll
+    static void stopLab() throws IOException {
+        client.close();
+        lab.close();
+    }
+
+    private static ApiClient createOperator(int asn, int hostPosition) {
+        return new ApiClient(lab.getHost(asn).createOperatorProfiles(asn).get(hostPosition));
+    }
+
+    /** Returns the path from {@code origin} up to AS1. */
+    private static Update createPath(int origin) {
+        int[] upward = IntStream.iterate(origin, asn -> asn > 0, asn -> asn / 2).toArray();
+        return Update.of(Role.OBSERVER, IntStream.of(upward).sorted().toArray());
+    }
+
+    /** A slow machine may miss the deadline, which this test does not measure. */
+    private static Result verifyInTime(ClientProfile profile, Update update) throws IOException {
+        return Polling.waitForValue(
+                "a result in time",
+                TIMEOUT,
+                () -> Optional.of(client.verify(profile, update, false).join())
+                        .filter(result -> result.reason != Reason.TIMEOUT && result.reason != Reason.OVERLOADED));
+    }
+
+    private static ClientProfile findProfileAvoiding(int asn, String hostName) {
+        return lab.getHost(asn)
+                .createRouterProfiles(asn)
+                .get(lab.getHostNames(asn).indexOf(hostName) == 0 ? 1 : 0);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void standbyAnswersAndTakesChangesWhileTheFirstHostIsLost(Fault fault) throws IOException {
+        int asn = 130 + fault.ordinal();
+        String host = lab.getHostName(asn);
+        switch (fault) {
+            case KILL -> lab.kill(host);
+            case PAUSE -> lab.pause(host);
+            case ISOLATE -> lab.isolate(host);
+        }
+        try {
+            for (int verifier = 10 * fault.ordinal() + 10; verifier % 10 < 6; verifier++) {
+                assertThat(verifyInTime(findProfileAvoiding(verifier, host), createPath(asn)).verdict)
+                        .isEqualTo(Verdict.VALID);
+            }
+            var report =
+                    createOperator(asn, 1).sendPolicyChange(new PolicyChange().add(PolicyList.PROVIDERS, 1), false);
+            assertThat(report.path("epoch").asInt()).isEqualTo(2);
+            assertThat(report.path("replicated").asBoolean(true)).isFalse();
+            assertThat(verifyInTime(findProfileAvoiding(asn, host), Update.of(Role.OBSERVER, 1, asn))
+                            .getSenderEpoch(0))
+                    .isEqualTo(2);
+        } finally {
+            switch (fault) {
+                case KILL -> lab.restart(host);
+                case PAUSE -> lab.resume(host);
+                case ISOLATE -> lab.heal(host);
+            }
+        }
+        Polling.waitUntil(
+                "the first host to catch up",
+                TIMEOUT,
+                () -> createOperator(asn, 0).getNetworkStatus().epoch() == 2);
+        assertThat(createOperator(asn, 0).getPolicy().providers()).containsExactly(1, asn / 2);
+        lab.awaitAllReady(line -> {});
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void hostCatchesUpFromAnOldOrEmptyDisk(boolean isEmpty, @TempDir Path directory) throws IOException {
+        int asn = isEmpty ? 140 : 141;
+        String host = lab.getHostName(asn);
+        Path oldDisk = directory.resolve("data");
+        lab.pause(host);
+        FileTrees.copySecret(lab.getDataDirectory(host), oldDisk);
+        lab.resume(host);
+        ApiClient operator = createOperator(asn, 0);
+        operator.changePolicy(new PolicyChange().add(PolicyList.PROVIDERS, 1));
+        operator.changePolicy(new PolicyChange().add(PolicyList.CUSTOMERS, 239));
+        operator.post("budget/block", Map.of("querier", 238), BudgetReport.class);
+        Policy policy = operator.getPolicy();
+
+        lab.kill(host);
+        FileTrees.delete(lab.getDataDirectory(host));
+        if (!isEmpty) {
+            FileTrees.copySecret(oldDisk, lab.getDataDirectory(host));
+        }
+        assertThat(lab.restart(host)).isTrue();
+        ApiClient restarted = createOperator(asn, 0);
+        assertThat(restarted.getPolicy()).isEqualTo(policy);
+        BudgetReport budget = restarted.get("budget", BudgetReport.class);
+        assertThat(budget.blockedQueriers()).containsExactly(238L);
+        assertThat(budget.parseStatus()).isEqualTo(BudgetReport.Status.OPEN);
+        assertThat(restarted.getHostStatus().problems()).isEmpty();
+        lab.awaitAllReady(line -> {});
+    }
+
+    @Test
+    void decidesEveryRouteWhileTheHostsRestartOneAtATime() throws IOException {
+        Random random = new Random(1);
+        for (HostSpec host : lab.getHosts()) {
+            AtomicBoolean isRestarting = new AtomicBoolean(true);
+            CompletableFuture<List<Result>> load =
+                    CompletableFuture.supplyAsync(() -> verifyWhile(isRestarting, host.name(), random));
+            try {
+                assertThat(lab.restart(host.name())).isTrue();
+                lab.awaitAllReady(line -> {});
+            } finally {
+                isRestarting.set(false);
+            }
+            assertThat(load.join())
+                    .isNotEmpty()
+                    .extracting(result -> result.reason)
+                    .containsOnly(Reason.NONE);
+        }
+    }
+
+    private static List<Result> verifyWhile(AtomicBoolean isRestarting, String hostName, Random random) {
+        List<Result> results = new ArrayList<>();
+        try {
+            do {
+                ClientProfile profile = findProfileAvoiding(1 + random.nextInt(100), hostName);
+                results.add(verifyInTime(profile, createPath(150 + random.nextInt(NETWORK_COUNT - 150))));
+            } while (isRestarting.get());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return results;
+    }
+}
