@@ -355,7 +355,7 @@ components:
         ramp_check: {$ref: "#/components/schemas/Verdict"}
         leak_proven: {type: boolean, description: "The answers prove a leak, whatever the missing ones would say"}
         lacks_link_token: {type: boolean, description: Present if a link token could decide the route}
-        role: {$ref: "#/components/schemas/Role"}
+        role: {type: string, description: "The neighbor's role as used, or unlisted; absent in a batch"}
         hops: {type: array, description: From the origin to the verifier, items: {$ref: "#/components/schemas/Hop"}}
         detail: {type: string, description: The cause of a refusal}
         evidence: {type: array, items: {$ref: "#/components/schemas/Evidence"}}
