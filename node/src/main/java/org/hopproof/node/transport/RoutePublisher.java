@@ -1,5 +1,6 @@
 package org.hopproof.node.transport;
 
+import org.slf4j.event.Level;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -133,7 +134,7 @@ final class RoutePublisher implements AutoCloseable {
         }
         HostRoute expected = new HostRoute(peers.getOwnKeys().getPublicKey(), relayIndexes);
         if (!expected.equals(published)) {
-            LOGGER.info(
+            LOGGER.atLevel(usesOwnRelay ? Level.DEBUG : Level.INFO).log(
                     "using the relays {}",
                     Arrays.stream(relayIndexes)
                             .mapToObj(directory::findRelay)
