@@ -1,6 +1,5 @@
 package org.hopproof.node.transport;
 
-import org.slf4j.event.Level;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -27,6 +26,7 @@ import org.hopproof.relay.link.QueueBudget;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * Keeps this host's route in the directory: its message key and its relays. It also runs the host's own relay where one
@@ -134,12 +134,13 @@ final class RoutePublisher implements AutoCloseable {
         }
         HostRoute expected = new HostRoute(peers.getOwnKeys().getPublicKey(), relayIndexes);
         if (!expected.equals(published)) {
-            LOGGER.atLevel(usesOwnRelay ? Level.DEBUG : Level.INFO).log(
-                    "using the relays {}",
-                    Arrays.stream(relayIndexes)
-                            .mapToObj(directory::findRelay)
-                            .map(relay -> relay == null ? "" : relay.address())
-                            .toList());
+            LOGGER.atLevel(usesOwnRelay ? Level.DEBUG : Level.INFO)
+                    .log(
+                            "using the relays {}",
+                            Arrays.stream(relayIndexes)
+                                    .mapToObj(directory::findRelay)
+                                    .map(relay -> relay == null ? "" : relay.address())
+                                    .toList());
             return Commands.setHostRoute(directory, signer.asn(), signer.keys(), fingerprint, expected);
         }
         if (!usesOwnRelay && listed != null && !listed.isShared()) {
