@@ -73,9 +73,8 @@ final class Session extends RequestSource implements VerifierSession, RouteTable
     @Override
     public void beginBatch(long arrivalNanos) {
         isInBatch = true;
-        arrivalMillis = LogReader.toMillis(arrivalNanos);
-        loop.scheduler.beginBatch(arrivalMillis);
-        arrivalMillis = Math.min(arrivalMillis, loop.log.getNowMillis());
+        loop.scheduler.beginBatch();
+        arrivalMillis = Math.min(LogReader.toMillis(arrivalNanos), loop.log.getNowMillis());
     }
 
     @Override

@@ -6,17 +6,15 @@ package org.hopproof.node.verifier.evaluation;
  *
  * <p>Work waits before it has cost a prover anything: the questions in flight are limited to what the provers have
  * lately answered in a round trip plus {@link #TARGET_DELAY_MILLIS}, and further requests are held. A burst may wait
- * for as long as its deadline allows. A queue that stands for {@link #OVERLOAD_MILLIS} is an overload, and then a
- * request is refused after a short wait, so that the admitted ones still have time for two rounds.
+ * for as long as its deadline allows. Once requests have kept reaching that limit for {@link #OVERLOAD_MILLIS}, it is
+ * an overload, which lasts until nothing has been refused for as long. In an overload a request is refused after a
+ * short wait, or at once if enough are held, so that the admitted ones have time for two rounds.
  */
 final class AdmissionController {
     /** The queueing that a question may meet. */
     private static final int TARGET_DELAY_MILLIS = 35;
 
-    /** A request that has waited less than this is not in a standing queue. */
-    private static final int SHORT_WAIT_MILLIS = 20;
-
-    private static final int OVERLOAD_MILLIS = 500;
+    private static final int OVERLOAD_MILLIS = 100;
     private static final int OVERLOAD_WAIT_MILLIS = 30;
 
     /** Enough for full batches. */
@@ -31,27 +29,8 @@ final class AdmissionController {
     /** The rate is averaged over this many delayed round trips. Over less than one, the window oscillates. */
     private static final int RATE_SPAN_COUNT = 3;
 
-    /** Tells a standing queue from a burst. */
-    private static final class QueueMonitor {
-        private long startMillis;
-        private long lastMillis = Long.MIN_VALUE / 2;
-        private boolean isStanding;
-
-        void recordWait(long waitMillis, long nowMillis) {
-            if (waitMillis < SHORT_WAIT_MILLIS || nowMillis - lastMillis > OVERLOAD_MILLIS) {
-                startMillis = nowMillis;
-            }
-            lastMillis = nowMillis;
-            isStanding = nowMillis - startMillis > OVERLOAD_MILLIS;
-        }
-
-        boolean isStanding(long nowMillis) {
-            return isStanding && nowMillis - lastMillis <= OVERLOAD_MILLIS;
-        }
-    }
-
-    private final QueueMonitor inputQueue = new QueueMonitor();
-    private final QueueMonitor heldQueue = new QueueMonitor();
+    private long firstRefusalMillis;
+    private long lastRefusalMillis = Long.MIN_VALUE / 2;
     private long progressMillis = Long.MIN_VALUE / 2;
     private long progressCount;
     private double recentAnswerCount;
@@ -59,16 +38,6 @@ final class AdmissionController {
     private long windowSize = Long.MAX_VALUE;
     private int queueDelayMillis;
     private float roundTripMillis;
-
-    /** Records how long a batch waited in its caller's queue. */
-    void recordInputWait(long waitMillis, long nowMillis) {
-        inputQueue.recordWait(waitMillis, nowMillis);
-    }
-
-    /** Records how long the oldest held request has waited since its arrival, or 0 if none is held. */
-    void recordHeldWait(long waitMillis, long nowMillis) {
-        heldQueue.recordWait(waitMillis, nowMillis);
-    }
 
     void recordRoundTrip(int millis) {
         roundTripMillis += (millis - roundTripMillis) / 64;
@@ -105,13 +74,22 @@ final class AdmissionController {
         return inFlightCount >= windowSize;
     }
 
-    /** Returns whether a request that arrived at {@code arrivalMillis} and has sent no question is refused. */
-    boolean isRefused(long arrivalMillis, long deadlineMillis, long nowMillis) {
-        long waitMillis = nowMillis - arrivalMillis;
-        // One that has hardly waited is always tried, so that the estimates cannot lock everything out.
-        return waitMillis >= SHORT_WAIT_MILLIS
-                && (nowMillis + (long) roundTripMillis + queueDelayMillis >= deadlineMillis
-                        || (waitMillis > OVERLOAD_WAIT_MILLIS
-                                && (inputQueue.isStanding(nowMillis) || heldQueue.isStanding(nowMillis))));
+    /**
+     * Returns whether a request that has sent no question is refused, and counts it if so.
+     *
+     * @param heldAheadCount the held requests that it would wait behind
+     */
+    boolean refuseRequest(long arrivalMillis, long deadlineMillis, int heldAheadCount, long nowMillis) {
+        boolean isRecent = nowMillis - lastRefusalMillis < OVERLOAD_MILLIS;
+        boolean isOverloaded = isRecent && lastRefusalMillis - firstRefusalMillis >= OVERLOAD_MILLIS;
+        // One that has hardly waited is tried, so that wrong estimates cannot lock everything out.
+        boolean isRefused = nowMillis - arrivalMillis > OVERLOAD_WAIT_MILLIS
+                ? isOverloaded || nowMillis + (long) roundTripMillis + queueDelayMillis >= deadlineMillis
+                : isOverloaded && heldAheadCount > windowSize / 2;
+        if (isRefused) {
+            firstRefusalMillis = isRecent ? firstRefusalMillis : nowMillis;
+            lastRefusalMillis = nowMillis;
+        }
+        return isRefused;
     }
 }

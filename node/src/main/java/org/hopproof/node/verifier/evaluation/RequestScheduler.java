@@ -107,17 +107,10 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
         return backgroundCount < MAX_BACKGROUND_COUNT;
     }
 
-    /** Reads the time and the log for requests that arrived at {@code arrivalMillis}. Held requests go before them. */
-    public void beginBatch(long arrivalMillis) {
+    /** Reads the time and the log for the following requests. Held requests go before them. */
+    public void beginBatch() {
         log.refresh();
-        admission.recordInputWait(log.getNowMillis() - arrivalMillis, log.getNowMillis());
         releaseHeldRequests();
-    }
-
-    /** Returns whether a request that arrived at {@code arrivalMillis} is refused unless the cache decides it. */
-    public boolean isRefused(long arrivalMillis) {
-        return waitingBytes >= maxWaitingBytes
-                || admission.isRefused(arrivalMillis, arrivalMillis + TIME_LIMIT_MILLIS, log.getNowMillis());
     }
 
     /** Returns a request that the caller fills and passes to {@link #submitRequest} or {@link #releaseRequest}. */
@@ -200,13 +193,13 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
     private boolean advanceRequest(PathRequest request, boolean wasRead) {
         long nowMillis = log.getNowMillis();
         recordProgress(nowMillis);
-        boolean isRefused = !request.isAdmitted
-                && (request.chargedBytes == 0
-                        ? isRefused(request.arrivalMillis)
-                        : admission.isRefused(request.arrivalMillis, getDeadlineMillis(request), nowMillis));
-        request.mayWait = !isRefused && nowMillis < getDeadlineMillis(request);
-        request.maySend =
-                request.isAdmitted || request.source.waitingCount < GUARANTEED_REQUEST_COUNT || !isWindowFull();
+        boolean isGuaranteed = request.source.waitingCount < GUARANTEED_REQUEST_COUNT;
+        if (!request.isAdmitted && refuseRequest(request, isGuaranteed, nowMillis)) {
+            decideWithoutQuestions(request, wasRead);
+            return true;
+        }
+        request.mayWait = nowMillis < getDeadlineMillis(request);
+        request.maySend = request.isAdmitted || isGuaranteed || !isWindowFull();
         long sentCount = counters.sentQuestionCount;
         Reason missingCause;
         for (boolean needsRead = !wasRead; ; needsRead = true) {
@@ -232,10 +225,28 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
             return false;
         }
         evaluator.decidePath(request, missingCause);
-        if (!request.mayWait && !request.isAdmitted && result.reason == Reason.TIMEOUT && !result.leakProven) {
-            result.setRefused(Reason.OVERLOADED, null);
-        }
         return true;
+    }
+
+    private boolean refuseRequest(PathRequest request, boolean isGuaranteed, long nowMillis) {
+        boolean isNew = request.chargedBytes == 0;
+        return (isNew && waitingBytes >= maxWaitingBytes)
+                || admission.refuseRequest(
+                        request.arrivalMillis,
+                        getDeadlineMillis(request),
+                        isNew && !isGuaranteed ? heldRequests.size() : 0,
+                        nowMillis);
+    }
+
+    /** A refusal must cost far less than a verdict, so it does not find out why each answer is missing. */
+    private void decideWithoutQuestions(PathRequest request, boolean wasRead) {
+        if (wasRead || !evaluator.readPath(request)) {
+            request.isRetryable = true;
+            evaluator.decidePath(request, Reason.OVERLOADED);
+            if (!result.leakProven) {
+                result.setRefused(Reason.OVERLOADED, null);
+            }
+        }
     }
 
     private void suspendRequest(PathRequest request, long nowMillis) {
@@ -298,15 +309,13 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
     /** Steps the oldest held requests, until the window is full and the oldest is not to be refused. */
     private void releaseHeldRequests() {
         long nowMillis = log.getNowMillis();
-        long waitMillis = 0;
         while (!heldRequests.isEmpty()) {
             recordProgress(nowMillis);
             long handle = heldRequests.firstLong();
             PathRequest request = requests.get(PathRequest.getId(handle));
             if (request.handle == handle
                     && isWindowFull()
-                    && !admission.isRefused(request.arrivalMillis, getDeadlineMillis(request), nowMillis)) {
-                waitMillis = nowMillis - request.arrivalMillis;
+                    && !refuseRequest(request, false, nowMillis)) {
                 break;
             }
             heldRequests.dequeueLong();
@@ -314,7 +323,6 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
                 runStep(request, false);
             }
         }
-        admission.recordHeldWait(waitMillis, nowMillis);
     }
 
     private void scheduleWakeUp(long dueMillis) {

@@ -48,7 +48,6 @@ public final class RouteTable extends RequestSource {
     /** Sixteen full tables. */
     private static final int MAX_ROUTE_COUNT = 16_000_000;
 
-    private static final Result OVERLOADED = Result.refuse(Reason.OVERLOADED, null);
     private static final Result TABLE_FULL =
             Result.refuse(Reason.OVERLOADED, "the route is not watched: the node holds its limit of watched routes");
     private static final long MEMORY_REPORT_BYTES = 16 * 1024;
@@ -88,17 +87,11 @@ public final class RouteTable extends RequestSource {
             return;
         }
         int pathId = paths.internPath(request.path);
-        boolean isNewPath = paths.getFirstRoute(pathId) == NO_ROUTE;
         int oldSize = routes.getSize();
         endLeak(routeId, routes.putRoute(routeId, pathId, update));
         watcher.watchedRouteCount += routes.getSize() - oldSize;
         reportMemory();
         if (paths.hasFlag(pathId, EVALUATING)) {
-            watcher.scheduler.releaseRequest(request);
-        } else if (isNewPath && watcher.scheduler.isRefused(arrivalMillis)) {
-            // The cache rarely decides a new path, and reading it would add cache misses to each refusal.
-            request.requestId = pathId;
-            completeRequest(request, OVERLOADED);
             watcher.scheduler.releaseRequest(request);
         } else {
             submitRequest(request, pathId, arrivalMillis);
