@@ -74,7 +74,9 @@ public final class Result {
         lacksLinkToken = false;
         hasAspaAnswers = false;
         detail = null;
-        evidence = List.of();
+        if (!evidence.isEmpty()) {
+            evidence = List.of();
+        }
     }
 
     public void setHop(

@@ -120,7 +120,9 @@ public final class VerdictRules {
     private static void applyProcedure(Result result, int hopCount, boolean isDownstream, Reason missingCause) {
         byte[] codes = result.hopCodes;
         Verdict provenRampCheck = checkRamps(codes, hopCount, isDownstream);
-        result.rampCheck = provenRampCheck;
+        if (result.rampCheck != provenRampCheck) {
+            result.rampCheck = provenRampCheck;
+        }
         if (provenRampCheck == Verdict.VALID) {
             // Every hop but the apex is proven by its customer.
             int apex = countUpHops(codes, hopCount, false);
@@ -191,8 +193,11 @@ public final class VerdictRules {
         return true;
     }
 
+    /** A result is reused, and usually keeps its verdict. Each store of a reference costs a fence under G1. */
     private static void setVerdict(Result result, Verdict verdict, Reason reason) {
-        result.verdict = verdict;
-        result.reason = reason;
+        if (result.verdict != verdict || result.reason != reason) {
+            result.verdict = verdict;
+            result.reason = reason;
+        }
     }
 }
