@@ -313,9 +313,7 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
             recordProgress(nowMillis);
             long handle = heldRequests.firstLong();
             PathRequest request = requests.get(PathRequest.getId(handle));
-            if (request.handle == handle
-                    && isWindowFull()
-                    && !refuseRequest(request, false, nowMillis)) {
+            if (request.handle == handle && isWindowFull() && !refuseRequest(request, false, nowMillis)) {
                 break;
             }
             heldRequests.dequeueLong();
