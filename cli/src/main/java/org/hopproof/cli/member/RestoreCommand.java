@@ -58,6 +58,10 @@ public final class RestoreCommand implements Callable<Integer> {
         }
         NodeFiles files = config.loadFiles();
         DurableFiles.createSecretDirectory(files.getDataDirectory());
+        if (!isReplacing && Files.exists(files.getDataDirectory().resolve(NodeStore.FILE_NAME))) {
+            // An older store migrates only while nothing holds the lock.
+            files.openStore().close();
+        }
         try (DataDirectoryLock ignored = DataDirectoryLock.acquire(files.getDataDirectory())) {
             Path replaced = isReplacing ? moveFilesAside(files, backup) : null;
             addNetworks(files, backup);

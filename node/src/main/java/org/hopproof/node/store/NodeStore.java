@@ -96,6 +96,10 @@ public final class NodeStore implements Closeable {
             long version = database.readPragma("user_version");
             NodeStore store = new NodeStore(file, database);
             if (version == 1) {
+                if (DataDirectoryLock.isHeld(dataDirectory)) {
+                    throw new BadInputException("an earlier version of hopproof is running on " + dataDirectory
+                            + ", and could not read the store after its migration; restart that node first");
+                }
                 database.runTransaction(store::migrateVersion1);
             } else if (version != FORMAT_VERSION) {
                 throw new IOException(file + " has format version " + version + ", not " + FORMAT_VERSION);
@@ -104,6 +108,9 @@ public final class NodeStore implements Closeable {
         } catch (IOException | BadInputException e) {
             if (database != null) {
                 database.close();
+            }
+            if (e instanceof BadInputException badInput) {
+                throw badInput;
             }
             throw new IOException(e.getMessage() + RESTORE_ACTION, e);
         }

@@ -1,5 +1,9 @@
 package org.hopproof.node.prover;
 
+import org.hopproof.node.store.DataDirectoryLock;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.node.prover.ProverFixture.NONE;
 import static org.hopproof.node.prover.ProverFixture.asns;
@@ -53,6 +57,18 @@ class Version1Test extends ProverTestBase {
                 .contains("1:3902538330:2452977700");
         prover.getBudget().reset().join();
         assertThat(fixture.verifyReply(host.ask(1, 3))).isTrue();
+    }
+
+    @Test
+    void leavesTheStoreOfARunningNodeUnchanged(@TempDir Path dataDirectory) throws IOException {
+        Path file = dataDirectory.resolve(NodeStore.FILE_NAME);
+        try (InputStream resource = getClass().getResourceAsStream("/version-1/" + NodeStore.FILE_NAME);
+                DataDirectoryLock ignored = DataDirectoryLock.acquire(dataDirectory)) {
+            byte[] content = resource.readAllBytes();
+            Files.write(file, content);
+            assertThatThrownBy(() -> NodeStore.open(dataDirectory)).hasMessageContaining("restart that node first");
+            assertThat(file).hasBinaryContent(content);
+        }
     }
 
     private void replayHistory(StoredNetwork network, TestHost host) {
