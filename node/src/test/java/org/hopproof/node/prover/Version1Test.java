@@ -1,10 +1,7 @@
 package org.hopproof.node.prover;
 
-import org.hopproof.node.store.DataDirectoryLock;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.hopproof.node.prover.ProverFixture.NONE;
 import static org.hopproof.node.prover.ProverFixture.asns;
 
@@ -19,9 +16,12 @@ import org.hopproof.net.Json;
 import org.hopproof.node.prover.ProverFixture.TestHost;
 import org.hopproof.node.prover.ProverStatus.State;
 import org.hopproof.node.store.Backup;
+import org.hopproof.node.store.DataDirectoryLock;
 import org.hopproof.node.store.NodeStore;
 import org.hopproof.node.store.StoredCommitment;
 import org.hopproof.node.store.StoredNetwork;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
