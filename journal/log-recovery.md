@@ -27,7 +27,7 @@ election timeout in the rare case. Votes are not stored at all: a replica abstai
 (1) It holds each entry that its acknowledgement commits: the adopted log is the current leader's, or the newest of all.
 (2) It does not help a deposed leader: any newer leader's voters intersect the probed majority, so it learns that term.
 (3) It counts once in each term: an election that it voted in is either reported by a probe or fenced.
-[log-restart.md](log-restart.md) checks this argument on small schedules.
+[log-restart.md](log-restart.md) checks this argument on small schedules, and corrects (1) for five replicas.
 
 **The price.** With three replicas, one down and another restarting, the log waits although two disks are fine. The restarted one
 cannot know that. Five replicas avoid this. Since [log-restart.md](log-restart.md), only a reboot has this price.

@@ -118,11 +118,6 @@ public final class Directory {
         return hostsVersion == older.hostsVersion;
     }
 
-    /** Returns true if this directory was built from {@code older} with no change to any relay. */
-    public boolean sharesRelays(Directory older) {
-        return relays == older.relays;
-    }
-
     /** Returns the networks that are new since {@code older}, or have another epoch or other hosts. Takes linear time. */
     public IntSet findChangedAsns(Directory older) {
         IntSet changed = new IntOpenHashSet();
@@ -254,11 +249,6 @@ public final class Directory {
     /** Returns the address in a host's latest binding, or null if that had none. */
     public @Nullable Address findHostAddress(int hostIndex) {
         return hosts.getRow(hostIndex).address();
-    }
-
-    /** Returns the record of a host that has an address. */
-    public HostRecord getHost(int hostIndex) {
-        return new HostRecord(Objects.requireNonNull(findHostAddress(hostIndex)), getHostFingerprint(hostIndex));
     }
 
     /** Returns a host's route, or null if it has published none. A mirror returns the same object until it changes. */

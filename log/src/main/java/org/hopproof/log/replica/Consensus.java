@@ -1,5 +1,6 @@
 package org.hopproof.log.replica;
 
+import java.security.SecureRandom;
 import io.microraft.Ordered;
 import io.microraft.QueryPolicy;
 import io.microraft.RaftEndpoint;
@@ -47,6 +48,9 @@ final class Consensus implements Transport, AutoCloseable {
     private static final long COMMIT_TIMEOUT_SECONDS = 10;
 
     private record Envelope(long senderToken, long receiverToken, RaftMessage message) {}
+
+    /** A random number that identifies this start of the replica. */
+    final long incarnation = new SecureRandom().nextLong();
 
     private final Peer self;
     private final RaftFile file;
@@ -169,9 +173,10 @@ final class Consensus implements Transport, AutoCloseable {
     }
 
     /** Reads the state in a later task than the fence, because a vote request that has passed it may still be queued. */
-    CompletableFuture<Probe> answerProbe(Fingerprint prober, long incarnation) {
-        return CompletableFuture.runAsync(() -> fence.recordProbe(prober, incarnation), thread::execute)
-                .thenCompose(ignored -> readProbe());
+    CompletableFuture<Recovery.Answer> answerProbe(Fingerprint prober, long proberIncarnation) {
+        return CompletableFuture.runAsync(() -> fence.recordProbe(prober, proberIncarnation), thread::execute)
+                .thenCompose(ignored -> readProbe())
+.thenApply(probe -> new Recovery.Answer(probe, incarnation));
     }
 
     /** Queues a message for the node, and returns this replica's vote token. */

@@ -1,5 +1,7 @@
 package org.hopproof.log.replica;
 
+import java.util.stream.Collectors;
+import io.netty.buffer.ByteBuf;
 import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.List;
@@ -25,14 +27,25 @@ final class Recovery {
     private static final long POLL_INTERVAL_MILLIS = 50;
     private static final int POLLS_PER_REPORT = 100;
 
+    /** The response to a probe. A replica of release 0.1.0 sends no {@code incarnation}, which then reads as 0. */
+    record Answer(Probe probe, long incarnation) {
+        void writeTo(ByteBuf output) {
+            probe.writeTo(output);
+            output.writeLong(incarnation);
+        }
+
+        static Answer readFrom(ByteBuf input) {
+            return new Answer(Probe.readFrom(input), input.isReadable() ? input.readLong() : 0);
+        }
+    }
+
     private final Fingerprint self;
     private final Consensus consensus;
     private final PeerConnections peers;
     private final RecoveryRule rule;
-    private final byte[] incarnation = Binary.encode(output -> output.writeLong(new SecureRandom().nextLong()));
     private final Map<Fingerprint, HostRecord> knownReplicas = new ConcurrentHashMap<>();
     private final Map<Fingerprint, CompletableFuture<?>> probesInFlight = new HashMap<>();
-    private final Map<Fingerprint, Probe> probes = new ConcurrentHashMap<>();
+    private final Map<Fingerprint, Answer> latestAnswers = new ConcurrentHashMap<>();
     private volatile String waitCause = "probing the other replicas";
 
     Recovery(
@@ -65,13 +78,17 @@ final class Recovery {
     /** Blocks until it has the state to start from, or returns null once {@code stopped} is done. */
     @Nullable
     RaftImage recoverImage(CompletableFuture<?> stopped) throws InterruptedException, ExecutionException {
-        probes.put(self, consensus.readProbe().get());
+        latestAnswers.put(self, new Answer(consensus.readProbe().get(), consensus.incarnation));
         for (int poll = 1; !stopped.isDone(); poll++) {
-            probes.values().forEach(probe -> addReplicas(probe.voters()));
-            Map<Fingerprint, Probe> answers = Map.copyOf(probes);
-            RecoveryRule.Decision decision = rule.decideRecovery(self, answers);
+            latestAnswers.values().forEach(answer -> addReplicas(answer.probe().voters()));
+            Map<Fingerprint, Answer> answers = Map.copyOf(latestAnswers);
+            RecoveryRule.Decision decision = decideRecovery(answers);
+            if (decision instanceof RecoveryRule.Adopt first && first.needsSecondRound()) {
+                answers = repeatProbes(answers);
+                decision = decideRecovery(answers);
+            }
             if (decision instanceof RecoveryRule.Adopt adopt) {
-                RaftImage image = fetchImage(adopt.source(), Objects.requireNonNull(answers.get(adopt.source())));
+                RaftImage image = fetchImage(adopt.source(), Objects.requireNonNull(answers.get(adopt.source())).probe());
                 if (image != null) {
                     LOGGER.info(
                             "recovered up to index {} in term {}",
@@ -91,15 +108,37 @@ final class Recovery {
         return null;
     }
 
+    private RecoveryRule.Decision decideRecovery(Map<Fingerprint, Answer> answers) {
+        return rule.decideRecovery(
+                self, answers.entrySet().stream().collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().probe())));
+    }
+
+    /** Returns a new answer from each replica of {@code first} that has not restarted since. */
+    private Map<Fingerprint, Answer> repeatProbes(Map<Fingerprint, Answer> first) {
+        Map<Fingerprint, Answer> second = new ConcurrentHashMap<>(Map.of(self, Objects.requireNonNull(first.get(self))));
+        first.entrySet().stream()
+                .filter(entry -> !entry.getKey().equals(self))
+                .map(entry -> callProbe(Objects.requireNonNull(knownReplicas.get(entry.getKey())))
+                        .handle((answer, failure) -> answer != null && answer.incarnation() == entry.getValue().incarnation()
+                                ? second.put(entry.getKey(), answer)
+                                : null))
+                .toList()
+                .forEach(CompletableFuture::join);
+        return second;
+    }
+
+    private CompletableFuture<Answer> callProbe(HostRecord replica) {
+        byte[] request = Binary.encode(output -> output.writeLong(consensus.incarnation));
+        return peers.getConnection(replica).call(Method.PROBE, request, Answer::readFrom);
+    }
+
     private void sendProbe(HostRecord replica) {
         Fingerprint key = replica.fingerprint();
         CompletableFuture<?> inFlight = probesInFlight.get(key);
         if (!key.equals(self) && (inFlight == null || inFlight.isDone())) {
             probesInFlight.put(
                     key,
-                    peers.getConnection(replica)
-                            .call(Method.PROBE, incarnation, Probe::readFrom)
-                            .handle((probe, failure) -> probe == null ? probes.remove(key) : probes.put(key, probe)));
+callProbe(replica).handle((answer, failure) -> answer == null ? latestAnswers.remove(key) : latestAnswers.put(key, answer)));
         }
     }
 

@@ -18,7 +18,9 @@ import org.hopproof.net.Fingerprint;
  *       adopts that leader's log. The majority rules out a deposed leader, and the leader's log holds every entry that
  *       a forgotten acknowledgement can still help to commit.
  *   <li>Otherwise it waits until all voters answer and adopts the newest log by (term, index), provided that too few
- *       have lost their disks to have held the only copies of an entry.
+ *       have lost their disks to have held the only copies of an entry. All must answer twice with no restart in between.
+ *       Answers come at different times, so one round can miss an entry that reaches one replica after its answer and
+ *       is lost by another before its answer.
  * </ol>
  *
  * <p>{@link VoteFence} keeps a forgotten vote from counting.
@@ -27,8 +29,15 @@ import org.hopproof.net.Fingerprint;
 interface RecoveryRule {
     sealed interface Decision {}
 
-    /** Adopt the log of {@code source}, and abstain in {@code term}. */
-    record Adopt(Fingerprint source, int term) implements Decision {}
+    /**
+     * Adopt the log of {@code source}, and abstain in {@code term}. With {@code needsSecondRound}, first probe everyone
+     * again and decide on the new answers of those that have not restarted.
+     */
+    record Adopt(Fingerprint source, int term, boolean needsSecondRound) implements Decision {
+        Adopt(Fingerprint source, int term) {
+            this(source, term, false);
+        }
+    }
 
     record Wait(String cause) implements Decision {}
 
@@ -74,7 +83,7 @@ interface RecoveryRule {
                     lostCount + " of " + voters.size()
                             + " replicas have empty or corrupt disks, so acknowledged entries may be lost; restore them or run 'log force-recovery'");
         }
-        return new Adopt(newest.getKey(), term);
+        return new Adopt(newest.getKey(), term, true);
     }
 
     private static boolean isConfirmedLeader(Probe leader, Map<Fingerprint, Probe> probes) {

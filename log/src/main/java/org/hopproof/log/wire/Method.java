@@ -19,7 +19,7 @@ public enum Method {
     PROPOSE,
     /** The response is the leader's height, read linearizably. */
     READ_HEIGHT,
-    /** The incarnation of a recovering replica; the response is the receiver's term and log position. */
+    /** The incarnation of a recovering replica; the response is the receiver's term, log position and incarnation. */
     PROBE,
     /** The response is the receiver's whole Raft state. */
     READ_IMAGE,

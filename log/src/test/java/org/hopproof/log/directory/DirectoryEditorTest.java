@@ -145,7 +145,7 @@ class DirectoryEditorTest {
 
         assertThat(append(first).isAccepted()).isFalse();
         Directory directory = log.getDirectory();
-        assertThat(directory.getHost(directory.getHostIndex(1))).isEqualTo(OTHER_HOST);
+        assertThat(directory.getHostFingerprint(directory.getHostIndex(1))).isEqualTo(OTHER_HOST.fingerprint());
         assertThat(List.of(directory.getHostedCount(0), directory.getHostedCount(1), directory.getBindingCount(1)))
                 .containsExactly(0, 1, 2);
     }

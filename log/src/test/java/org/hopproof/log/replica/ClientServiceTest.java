@@ -98,7 +98,7 @@ class ClientServiceTest {
                 .join();
         RemoteLogClient bound = group.registerClient(
                 RemoteLogClient.createForBoundHost(group.federation, identity, Environment.SYSTEM));
-        assertThat(bound.sync().join().getHost(0)).isEqualTo(host);
+        assertThat(bound.sync().join().getHostFingerprint(0)).isEqualTo(host.fingerprint());
 
         group.getOperator()
                 .appendAll(List.of(Commands.revoke(directory, group.federationKey, ASN)))

@@ -29,6 +29,9 @@ final class GroupState {
         // The following apply while it is recovering.
         boolean isEmpty;
         boolean hasMarker;
+        boolean isInSecondRound;
+        /** The replicas that have answered in the first round and have not restarted since. */
+        int unchangedPeers;
         int lastWrittenTerm;
         int lastWrittenLog;
         /** The encoded answer of each replica, or 0. */
@@ -48,6 +51,8 @@ final class GroupState {
             copy.pendingVoters = pendingVoters;
             copy.isEmpty = isEmpty;
             copy.hasMarker = hasMarker;
+            copy.isInSecondRound = isInSecondRound;
+            copy.unchangedPeers = unchangedPeers;
             copy.lastWrittenTerm = lastWrittenTerm;
             copy.lastWrittenLog = lastWrittenLog;
             copy.probes = probes == null ? null : probes.clone();
@@ -56,7 +61,7 @@ final class GroupState {
 
         /** Packs the fields that do not name other replicas. */
         long packFields() {
-            int flags = role.ordinal() << 3 | (hasVoted ? 4 : 0) | (isEmpty ? 2 : 0) | (hasMarker ? 1 : 0);
+            int flags = role.ordinal() << 4 | (isInSecondRound ? 8 : 0) | (hasVoted ? 4 : 0) | (isEmpty ? 2 : 0) | (hasMarker ? 1 : 0);
             return (long) flags << 32
                     | (long) term << 24
                     | (long) log << 16
@@ -125,7 +130,7 @@ final class GroupState {
 
     private static int packRelation(Replica replica, int other) {
         int probe = replica.probes == null ? 0 : replica.probes[other];
-        return probe << 2 | (replica.supporters >> other & 1) << 1 | (replica.pendingVoters >> other & 1);
+        return probe << 3 | (replica.unchangedPeers >> other & 1) << 2 | (replica.supporters >> other & 1) << 1 | (replica.pendingVoters >> other & 1);
     }
 
     String describeSchedule() {

@@ -33,7 +33,8 @@ final class RecoveryModel {
         MARKER_IGNORES_TERM,
         MARKER_IGNORES_ENTRIES,
         VOTES_IN_STORED_TERM,
-        NO_VOTE_FENCE
+        NO_VOTE_FENCE,
+        NO_SECOND_ROUND
     }
 
     /** {@code violation} is the broken property and the schedule that led to it, or empty. */
@@ -77,7 +78,7 @@ final class RecoveryModel {
     }
 
     private void addState(GroupState state) {
-        String cause = state.violation != null ? state.violation : findLeaderViolation(state);
+        String cause = state.violation != null ? state.violation : findViolation(state);
         if (cause != null) {
             violation = cause + "\n" + state.describeSchedule();
         } else if (visited.add(state.computeHash())) {
@@ -85,7 +86,15 @@ final class RecoveryModel {
         }
     }
 
-    private String findLeaderViolation(GroupState state) {
+    private String findViolation(GroupState state) {
+        int holderCount = 0;
+        for (Replica replica : state.replicas) {
+            int log = replica.role == Role.RECOVERING ? replica.lastWrittenLog : replica.log;
+            holderCount += (state.committedLog & ~log) == 0 ? 1 : 0;
+        }
+        if (!isMajority(holderCount)) {
+            return "no majority holds an acknowledged entry or is still recovering it";
+        }
         for (Replica leader : state.replicas) {
             if (leader.role != Role.LEADER || (state.committedLog & ~leader.log) == 0) {
                 continue;
@@ -215,6 +224,9 @@ final class RecoveryModel {
         self.log = log;
         self.probes = new int[bounds.replicaCount()];
         self.probes[index] = encodeProbe(self);
+        self.isInSecondRound = false;
+        self.unchangedPeers = 0;
+        Arrays.stream(next.replicas).forEach(prober -> prober.unchangedPeers &= ~(1 << index));
         changeFenceToken(next, index);
         next.restartCount++;
         if (2 * Arrays.stream(next.replicas).filter(Replica::isRolledBack).count() < bounds.replicaCount()) {
@@ -266,14 +278,20 @@ final class RecoveryModel {
         });
     }
 
-    /** Each replica is probed once: a repeated probe replaces the answer, and the earlier one only fences more votes. */
+    /** Each replica is probed once in a round: a repeated probe replaces the answer, and the earlier one only fences more votes. */
     private void addRecoverySteps(GroupState state, int index) {
-        int[] probes = state.replicas[index].probes;
+        Replica self = state.replicas[index];
+        int[] probes = self.probes;
         if (decideRecovery(index, probes) instanceof RecoveryRule.Adopt adopt) {
             int sourceIndex = keys.indexOf(adopt.source());
             Replica source = state.replicas[sourceIndex];
             Probe decided = decodeProbe(probes[sourceIndex]);
-            if (decided.isSatisfiedBy(decodeProbe(encodeProbe(source)))) {
+            if (adopt.needsSecondRound() && !self.isInSecondRound && defect != Defect.NO_SECOND_ROUND) {
+                GroupState next = new GroupState(state, "the second round of probes starts");
+                next.replicas[index].isInSecondRound = true;
+                Arrays.setAll(next.replicas[index].probes, peer -> peer == index ? probes[peer] : 0);
+                addState(next);
+            } else if (decided.isSatisfiedBy(decodeProbe(encodeProbe(source)))) {
                 GroupState next = new GroupState(state, "a replica adopts a log");
                 Replica recovered = new Replica();
                 recovered.term = adopt.term();
@@ -287,9 +305,12 @@ final class RecoveryModel {
             }
         }
         for (int peer = 0; peer < bounds.replicaCount(); peer++) {
-            if (probes[peer] == 0) {
+            if (probes[peer] == 0 && (!self.isInSecondRound || (self.unchangedPeers >> peer & 1) != 0)) {
                 GroupState next = new GroupState(state, "a probe is answered");
                 next.replicas[index].probes[peer] = encodeProbe(state.replicas[peer]);
+                next.replicas[index].unchangedPeers = self.isInSecondRound
+                        ? self.unchangedPeers & ~(1 << peer)
+                        : self.unchangedPeers | 1 << peer;
                 if (defect != Defect.NO_VOTE_FENCE) {
                     changeFenceToken(next, peer);
                 }

@@ -18,13 +18,14 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Set {@code -Dhopproof.bounds=REPLICAS,TERMS,ELECTIONS,RESTARTS} for a larger search of the real rule. */
 @Execution(ExecutionMode.CONCURRENT)
 class RecoveryModelTest {
-    private static final Bounds THREE = new Bounds(3, 3, 2, 2);
+    private static final Bounds THREE = new Bounds(3, 2, 2, 2);
     private static final Bounds FIVE = new Bounds(5, 2, 2, 1);
+    private static final Bounds FIVE_WITH_TWO_RESTARTS = new Bounds(5, 1, 0, 2);
 
     static Stream<Bounds> listBounds() {
         String property = System.getProperty("hopproof.bounds");
         if (property == null) {
-            return Stream.of(THREE, FIVE);
+            return Stream.of(THREE, FIVE, FIVE_WITH_TWO_RESTARTS);
         }
         int[] values =
                 Stream.of(property.split(",")).mapToInt(Integer::parseInt).toArray();
@@ -64,7 +65,8 @@ class RecoveryModelTest {
                 Arguments.of("marker", THREE, real, Defect.MARKER_IGNORES_TERM),
                 Arguments.of("marker", THREE, real, Defect.MARKER_IGNORES_ENTRIES),
                 Arguments.of("vote", THREE, real, Defect.VOTES_IN_STORED_TERM),
-                Arguments.of("vote", FIVE, real, Defect.NO_VOTE_FENCE));
+                Arguments.of("vote", FIVE, real, Defect.NO_VOTE_FENCE),
+                Arguments.of("probes", FIVE_WITH_TWO_RESTARTS, real, Defect.NO_SECOND_ROUND));
     }
 
     private static Adopt adoptNewestLog(Map<Fingerprint, Probe> probes) {

@@ -85,13 +85,13 @@ class RecoveryRuleTest {
     @Test
     void newestLogIsChosenByTermBeforeIndexWithTheHighestTermOfAll() {
         assertThat(decideFor(new State(RESTARTED, 7, 2, 99), new State(RESTARTED, 3, 3, 12), EMPTY))
-                .isEqualTo(new Adopt(getKey(1), 7));
+                .isEqualTo(new Adopt(getKey(1), 7, true));
     }
 
     @Test
     void lostMajorityNeedsAForcedLog() {
         assertThat(decideFor(EMPTY, EMPTY, EMPTY)).isInstanceOf(Wait.class);
         assertThat(decideFor(EMPTY, EMPTY, new State(LEADER, 2, 2, 20))).isInstanceOf(Wait.class);
-        assertThat(decideFor(EMPTY, EMPTY, new State(FORCED, 9, 9, 21))).isEqualTo(new Adopt(getKey(2), 9));
+        assertThat(decideFor(EMPTY, EMPTY, new State(FORCED, 9, 9, 21))).isEqualTo(new Adopt(getKey(2), 9, true));
     }
 }
