@@ -1,6 +1,5 @@
 package org.hopproof.log.replica;
 
-import java.security.SecureRandom;
 import io.microraft.Ordered;
 import io.microraft.QueryPolicy;
 import io.microraft.RaftEndpoint;
@@ -13,6 +12,7 @@ import io.microraft.transport.Transport;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -176,7 +176,7 @@ final class Consensus implements Transport, AutoCloseable {
     CompletableFuture<Recovery.Answer> answerProbe(Fingerprint prober, long proberIncarnation) {
         return CompletableFuture.runAsync(() -> fence.recordProbe(prober, proberIncarnation), thread::execute)
                 .thenCompose(ignored -> readProbe())
-.thenApply(probe -> new Recovery.Answer(probe, incarnation));
+                .thenApply(probe -> new Recovery.Answer(probe, incarnation));
     }
 
     /** Queues a message for the node, and returns this replica's vote token. */

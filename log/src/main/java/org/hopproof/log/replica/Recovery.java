@@ -1,8 +1,6 @@
 package org.hopproof.log.replica;
 
-import java.util.stream.Collectors;
 import io.netty.buffer.ByteBuf;
-import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.hopproof.log.directory.Binary;
 import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.storage.RaftImage;
@@ -88,7 +87,9 @@ final class Recovery {
                 decision = decideRecovery(answers);
             }
             if (decision instanceof RecoveryRule.Adopt adopt) {
-                RaftImage image = fetchImage(adopt.source(), Objects.requireNonNull(answers.get(adopt.source())).probe());
+                RaftImage image = fetchImage(
+                        adopt.source(),
+                        Objects.requireNonNull(answers.get(adopt.source())).probe());
                 if (image != null) {
                     LOGGER.info(
                             "recovered up to index {} in term {}",
@@ -110,16 +111,22 @@ final class Recovery {
 
     private RecoveryRule.Decision decideRecovery(Map<Fingerprint, Answer> answers) {
         return rule.decideRecovery(
-                self, answers.entrySet().stream().collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().probe())));
+                self,
+                answers.entrySet().stream()
+                        .collect(Collectors.toMap(
+                                Map.Entry::getKey, entry -> entry.getValue().probe())));
     }
 
     /** Returns a new answer from each replica of {@code first} that has not restarted since. */
     private Map<Fingerprint, Answer> repeatProbes(Map<Fingerprint, Answer> first) {
-        Map<Fingerprint, Answer> second = new ConcurrentHashMap<>(Map.of(self, Objects.requireNonNull(first.get(self))));
+        Map<Fingerprint, Answer> second =
+                new ConcurrentHashMap<>(Map.of(self, Objects.requireNonNull(first.get(self))));
         first.entrySet().stream()
                 .filter(entry -> !entry.getKey().equals(self))
                 .map(entry -> callProbe(Objects.requireNonNull(knownReplicas.get(entry.getKey())))
-                        .handle((answer, failure) -> answer != null && answer.incarnation() == entry.getValue().incarnation()
+                        .handle((answer, failure) -> answer != null
+                                        && answer.incarnation()
+                                                == entry.getValue().incarnation()
                                 ? second.put(entry.getKey(), answer)
                                 : null))
                 .toList()
@@ -138,7 +145,9 @@ final class Recovery {
         if (!key.equals(self) && (inFlight == null || inFlight.isDone())) {
             probesInFlight.put(
                     key,
-callProbe(replica).handle((answer, failure) -> answer == null ? latestAnswers.remove(key) : latestAnswers.put(key, answer)));
+                    callProbe(replica)
+                            .handle((answer, failure) ->
+                                    answer == null ? latestAnswers.remove(key) : latestAnswers.put(key, answer)));
         }
     }
 

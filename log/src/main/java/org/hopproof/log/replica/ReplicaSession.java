@@ -87,7 +87,9 @@ final class ReplicaSession implements RpcServer.Session {
             case PROPOSE -> encodeResponse(consensus.replicateCommands(payload), ReplicaSession::writeOutcomes);
             case READ_HEIGHT -> consensus.queryHeight().thenApply(Unpooled::copyLong);
             case PROBE ->
-                encodeResponse(consensus.answerProbe(key, Binary.decode(payload, ByteBuf::readLong)), Recovery.Answer::writeTo);
+                encodeResponse(
+                        consensus.answerProbe(key, Binary.decode(payload, ByteBuf::readLong)),
+                        Recovery.Answer::writeTo);
             case READ_IMAGE -> encodeResponse(consensus.readImage(), RaftImage::writeTo);
             case READ_BLOCKS -> readBlocks(payload);
             case STATUS -> readStatus();

@@ -32,6 +32,7 @@ final class GroupState {
         boolean isInSecondRound;
         /** The replicas that have answered in the first round and have not restarted since. */
         int unchangedPeers;
+
         int lastWrittenTerm;
         int lastWrittenLog;
         /** The encoded answer of each replica, or 0. */
@@ -61,7 +62,11 @@ final class GroupState {
 
         /** Packs the fields that do not name other replicas. */
         long packFields() {
-            int flags = role.ordinal() << 4 | (isInSecondRound ? 8 : 0) | (hasVoted ? 4 : 0) | (isEmpty ? 2 : 0) | (hasMarker ? 1 : 0);
+            int flags = role.ordinal() << 4
+                    | (isInSecondRound ? 8 : 0)
+                    | (hasVoted ? 4 : 0)
+                    | (isEmpty ? 2 : 0)
+                    | (hasMarker ? 1 : 0);
             return (long) flags << 32
                     | (long) term << 24
                     | (long) log << 16
@@ -130,7 +135,10 @@ final class GroupState {
 
     private static int packRelation(Replica replica, int other) {
         int probe = replica.probes == null ? 0 : replica.probes[other];
-        return probe << 3 | (replica.unchangedPeers >> other & 1) << 2 | (replica.supporters >> other & 1) << 1 | (replica.pendingVoters >> other & 1);
+        return probe << 3
+                | (replica.unchangedPeers >> other & 1) << 2
+                | (replica.supporters >> other & 1) << 1
+                | (replica.pendingVoters >> other & 1);
     }
 
     String describeSchedule() {

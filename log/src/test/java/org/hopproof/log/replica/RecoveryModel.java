@@ -308,9 +308,8 @@ final class RecoveryModel {
             if (probes[peer] == 0 && (!self.isInSecondRound || (self.unchangedPeers >> peer & 1) != 0)) {
                 GroupState next = new GroupState(state, "a probe is answered");
                 next.replicas[index].probes[peer] = encodeProbe(state.replicas[peer]);
-                next.replicas[index].unchangedPeers = self.isInSecondRound
-                        ? self.unchangedPeers & ~(1 << peer)
-                        : self.unchangedPeers | 1 << peer;
+                next.replicas[index].unchangedPeers =
+                        self.isInSecondRound ? self.unchangedPeers & ~(1 << peer) : self.unchangedPeers | 1 << peer;
                 if (defect != Defect.NO_VOTE_FENCE) {
                     changeFenceToken(next, peer);
                 }
