@@ -37,3 +37,20 @@ without a decided verdict are postponed, since the others need their retry to ex
   one that timed out. The margin now applies only after a second of unbroken queueing.
 - The link's delay was first the age of its oldest question. One answer that waited for a slow ledger would then have held
   every path through that host. We found this by reading, not in a run.
+
+# One admission controller
+
+Three rules (the stream's queue, a window for each link, a limit on waiting requests) became one controller for each event loop.
+Figures are from `AdmissionTest`, in virtual time: provers that can decide 20,000 updates/s, two loops, and the updates decided
+in time in the second second of an overload of 2 to 10 times that. The test requires more than 18,000 in each of 5 cases.
+
+| Window of questions in flight | Failing cases |
+|---|---|
+| The answers of a round trip plus 25 ms, at least 1,024, with the rate sampled every 50 ms | 4 of 5: 4,908, 4,428, 0, 0. The floor alone queued 60 ms |
+| Plus 35 ms, at least 256 | 2,067 at a round trip of 80 ms: the sampled rate swung between 0 and twice the true one. That was with the load spread evenly over the loops; alternating between them, 4 of 5 failed |
+| The rate averaged over three delayed round trips (chosen) | None |
+
+The window applies only while replies are at least 5 ms late. Otherwise questions to a silent prover would fill it.
+
+An overload was first a queue that had stood for 500 ms. That dropped backlogs that would have drained in time, and one short
+dip of the queue ended the overload. It is now 100 ms of refusals at the deadline, and ends after 100 ms with no refusal.
