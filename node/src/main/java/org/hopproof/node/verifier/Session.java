@@ -15,7 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Connects one listener to a partition of the verifier. An exception from a listener is logged and affects no other
+ * Connects one listener to a partition of the verifier. An exception from a listener, or its lack of direct memory, is logged and affects no other
  * route or session. Confined to its event loop.
  */
 final class Session extends RequestSource implements VerifierSession, RouteTable.Listener {
@@ -153,7 +153,7 @@ final class Session extends RequestSource implements VerifierSession, RouteTable
             } else {
                 listener.onVerdictChange(requestId, result);
             }
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | OutOfMemoryError e) {
             logListenerFailure(e);
         }
     }
@@ -161,12 +161,12 @@ final class Session extends RequestSource implements VerifierSession, RouteTable
     private void runGuarded(Runnable call) {
         try {
             call.run();
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | OutOfMemoryError e) {
             logListenerFailure(e);
         }
     }
 
-    private void logListenerFailure(RuntimeException cause) {
+    private void logListenerFailure(Throwable cause) {
         LOG.error("a listener of the client '{}' failed", clientName, cause);
     }
 }

@@ -116,6 +116,16 @@ class HostTest {
     }
 
     @Test
+    void listingTheNeighborAsACustomerDecidesItsWatchedRouteWithoutANewEpoch() throws Exception {
+        router.announceRoute(1, Role.UNSPECIFIED, LEAKER, WEST, ORIGIN);
+        router.waitForReason(1, Reason.NEIGHBOR_UNLISTED);
+
+        assertThat(federation.setPolicy(new Policy(VERIFIER, listAsns(EAST), NONE, listAsns(LEAKER)))).isEqualTo(1);
+
+        router.waitForReason(1, Reason.ROUTE_LEAK);
+    }
+
+    @Test
     void pathThatStartsWithTheVerifierIsRefused() throws Exception {
         Result result = router.verifyPath(Role.PEER, VERIFIER, EAST, LEAKER);
 

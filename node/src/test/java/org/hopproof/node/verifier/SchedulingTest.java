@@ -79,7 +79,7 @@ class SchedulingTest extends SimulationTestBase {
     @Test
     void failingListenerLosesNoOtherResult() {
         VerifierSession failing = verifier.openSession((requestId, result) -> {
-            throw new IllegalStateException("a planted failure");
+            throw new OutOfMemoryError("a planted lack of direct memory");
         });
         failing.announce(1, createTaggedPath(PEERING_PATH));
 

@@ -17,20 +17,22 @@ public final class OwnPolicy {
         private static final int HAS_LEAF = 4;
 
         private final CommittedPolicy committed;
+        private final Policy policy;
         private final Int2IntOpenHashMap neighborCodes;
 
         private Snapshot(CommittedPolicy committed, Directory directory) {
             this.committed = committed;
-            int[] neighbors = committed.policy().getNeighbors();
+            policy = committed.policy();
+            int[] neighbors = policy.getNeighbors();
             neighborCodes = new Int2IntOpenHashMap(neighbors.length, 0.4f);
             for (int neighbor : neighbors) {
-                int relation = committed.policy().getRelation(neighbor).ordinal();
+                int relation = policy.getRelation(neighbor).ordinal();
                 neighborCodes.put(neighbor, relation | getLeafCode(neighbor, directory));
             }
         }
 
         public Policy getPolicy() {
-            return committed.policy();
+            return policy;
         }
 
         int getEpoch() {
@@ -94,7 +96,8 @@ public final class OwnPolicy {
         int epoch = directory.getEpoch(index);
         CommittedPolicy committed = epoch == 0 ? null : commitmentsByEpoch.apply(epoch);
         Snapshot current = snapshot;
-        if (current != null && current.committed == committed) {
+        // A change of the customers replaces the policy within its commitment.
+        if (current != null && current.committed == committed && current.policy == committed.policy()) {
             return current;
         }
         // A saved tree may have lost its epoch to another commit.

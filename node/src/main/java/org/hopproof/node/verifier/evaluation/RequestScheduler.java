@@ -172,7 +172,7 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
         boolean isComplete;
         try {
             isComplete = advanceRequest(request, wasRead);
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | OutOfMemoryError e) {
             LOG.error("the evaluation of a path failed", e);
             result.setRefused(Reason.OVERLOADED, "the node failed to evaluate the path; see its log");
             request.isRetryable = true;
@@ -284,7 +284,7 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
     private void completeRequest(PathRequest request) {
         try {
             request.source.completeRequest(request, result);
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | OutOfMemoryError e) {
             LOG.error("the delivery of a result failed", e);
         } finally {
             releaseRequest(request);
