@@ -120,7 +120,8 @@ class HostTest {
         router.announceRoute(1, Role.UNSPECIFIED, LEAKER, WEST, ORIGIN);
         router.waitForReason(1, Reason.NEIGHBOR_UNLISTED);
 
-        assertThat(federation.setPolicy(new Policy(VERIFIER, listAsns(EAST), NONE, listAsns(LEAKER)))).isEqualTo(1);
+        assertThat(federation.setPolicy(new Policy(VERIFIER, listAsns(EAST), NONE, listAsns(LEAKER))))
+                .isEqualTo(1);
 
         router.waitForReason(1, Reason.ROUTE_LEAK);
     }
