@@ -65,20 +65,19 @@ final class Forwarder {
      * Passes on a message whose source is authenticated, or bounces it.
      *
      * @param selector spreads the sources over the links to one relay
+     * @param flowId the sender, to whose share of a congested link the message and its bounce count
      */
-    void forwardMessage(EventExecutor currentLoop, int ownIndex, int selector, ByteBuf frame) {
+    void forwardMessage(EventExecutor currentLoop, int ownIndex, int selector, int flowId, ByteBuf frame) {
         int targetRelay = frame.getInt(Frames.TARGET_RELAY);
         Link next = targetRelay == ownIndex ? findHostLink(frame) : findRelayLink(targetRelay, selector);
         if (next != null) {
             forwardedCount.increment();
             forwardedBytes.add(frame.readableBytes());
-            // A bounce is charged to the host that caused it.
-            boolean isBounce = frame.getByte(Frames.TYPE) == Frames.BOUNCE;
-            next.sendFrame(currentLoop, frame.getInt(isBounce ? Frames.TARGET_HOST : Frames.SOURCE_HOST), frame);
+            next.sendFrame(currentLoop, flowId, frame);
         } else if (frame.getByte(Frames.TYPE) == Frames.QUESTIONS) {
             bouncedCount.increment();
             int cause = targetRelay == ownIndex ? Frames.CAUSE_HOST_ABSENT : Frames.CAUSE_RELAY_UNREACHABLE;
-            forwardMessage(currentLoop, ownIndex, selector, Frames.createBounce(frame, cause));
+            forwardMessage(currentLoop, ownIndex, selector, flowId, Frames.createBounce(frame, cause));
         }
     }
 

@@ -145,8 +145,18 @@ public final class Relay implements AutoCloseable {
         }
     }
 
+    /**
+     * Returns the relay if it and this one are both shared or both unshared, or null. Any member can list an unshared
+     * relay at any address, so a shared relay neither connects to one nor accepts one.
+     */
+    private @Nullable RelayRecord findLinkableRelay(Directory directory, int relayIndex) {
+        RelayRecord own = directory.findRelay(directory.findRelayIndex(ownKey));
+        RelayRecord other = directory.findRelay(relayIndex);
+        return own != null && other != null && own.isShared() == other.isShared() ? other : null;
+    }
+
     private void connectIfNeeded(int relayIndex, int linkCount) {
-        RelayRecord relay = directorySupplier.get().findRelay(relayIndex);
+        RelayRecord relay = findLinkableRelay(directorySupplier.get(), relayIndex);
         if (relay != null && forwarder.getPeer(relayIndex).beginConnect(linkCount)) {
             transport
                     .connect(
@@ -196,7 +206,7 @@ public final class Relay implements AutoCloseable {
                 }
                 relayIndex = provenIndex;
                 if (!isAuthorized() || !forwarder.getPeer(relayIndex).addLink(this)) {
-                    throw new IOException("the relay " + peerKey + " is not listed, or has too many links");
+                    throw new IOException("the relay " + peerKey + " may not link with this one, or has too many links");
                 }
             }
             endHandshake();
@@ -207,7 +217,7 @@ public final class Relay implements AutoCloseable {
             Directory directory = directorySupplier.get();
             RelayRecord own = directory.findRelay(ownIndex);
             if (own == null || hostIndex < 0) {
-                return own != null && directory.findRelay(relayIndex) != null;
+                return own != null && findLinkableRelay(directory, relayIndex) != null;
             }
             return directory.getHostedCount(hostIndex) > 0
                     && (own.isShared()
@@ -227,7 +237,9 @@ public final class Relay implements AutoCloseable {
                     || !(isBounce || isRelayOf(frame.getInt(Frames.SOURCE_HOST)))) {
                 return;
             }
-            forwarder.forwardMessage(channel.eventLoop(), ownIndex, selector, frame);
+            // Both hosts of a bounce are only the other relay's claim, so it counts to that relay's own flow.
+            int flowId = isBounce ? Integer.MIN_VALUE + relayIndex : frame.getInt(Frames.SOURCE_HOST);
+            forwarder.forwardMessage(channel.eventLoop(), ownIndex, selector, flowId, frame);
         }
 
         /** A relay speaks only for the hosts that chose it. */

@@ -1,7 +1,14 @@
 package org.hopproof.relay;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.SocketTimeoutException;
+import org.hopproof.log.directory.HostRecord;
+import org.hopproof.log.directory.NetworkKeys;
+import org.hopproof.net.Address;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -56,9 +63,14 @@ class RelayTest {
     }
 
     private RawHost connectHost(Identity identity) {
+        return openLink(identity, 1);
+    }
+
+    /** A {@code slotCount} of 0 makes it the link of a relay. */
+    private RawHost openLink(Identity identity, int slotCount) {
         CompletableFuture<RawHost> host = new CompletableFuture<>();
         transport.connect(transport.getNextEventLoop(), relay.getAddress(), channel -> {
-            RawHost link = new RawHost(channel);
+            RawHost link = new RawHost(channel, slotCount);
             link.attach(PinnedTls.createClientContext(identity, key -> true));
             host.complete(link);
         });
@@ -113,6 +125,28 @@ class RelayTest {
     }
 
     @Test
+    void sharedRelayNeitherConnectsToNorAcceptsAMembersOwnRelay() throws Exception {
+        Identity identity = Identity.generate();
+        NetworkKeys keys =
+                network.addMember(1, identity, new HostRoute(new byte[HostRoute.MESSAGE_KEY_LENGTH], new int[] {0}));
+        try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            HostRecord record =
+                    new HostRecord(new Address("127.0.0.1", listener.getLocalPort()), identity.getFingerprint());
+            network.log
+                    .appendAll(List.of(Commands.addUnsharedRelay(network.log.getDirectory(), 1, keys, record)))
+                    .join();
+            RawHost member = connectHost(identity);
+            assertThat(member.isAccepted.join()).isTrue();
+
+            member.sendMessage(Frames.QUESTIONS, 0, 1, 100);
+            assertThat(member.frames.take().getByte(Frames.CODE)).isEqualTo((byte) Frames.CAUSE_RELAY_UNREACHABLE);
+            listener.setSoTimeout(300);
+            assertThatThrownBy(listener::accept).isInstanceOf(SocketTimeoutException.class);
+            openLink(identity, 0).closed.get(30, TimeUnit.SECONDS);
+        }
+    }
+
+    @Test
     void floodAtAHostThatDoesNotReadIsBoundedAndSparesOtherSources() throws Exception {
         RawHost slow = connectMember();
         RawHost flooder = connectMember();
@@ -148,8 +182,11 @@ class RelayTest {
         final CompletableFuture<Boolean> isAccepted = new CompletableFuture<>();
         final CompletableFuture<Void> closed = new CompletableFuture<>();
 
-        RawHost(Channel channel) {
+        private final int slotCount;
+
+        RawHost(Channel channel, int slotCount) {
             super(channel, true, QueueBudget.createDefault());
+            this.slotCount = slotCount;
         }
 
         Channel getChannel() {
@@ -168,7 +205,7 @@ class RelayTest {
 
         @Override
         protected ByteBuf createHello() {
-            return super.createHello().setShort(Frames.TARGET_SLOT, 1);
+            return super.createHello().setShort(Frames.TARGET_SLOT, slotCount);
         }
 
         @Override

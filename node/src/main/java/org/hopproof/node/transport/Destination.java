@@ -104,17 +104,18 @@ final class Destination {
     }
 
     /**
-     * Notes a bounce, which concerns every route to {@code bouncedRelay} if the host is absent there. Returns true, and
-     * starts over, once every connected route has bounced.
+     * Notes a bounce. {@code viaRelay} can forge it, so it counts only against routes that pass that relay. Returns true,
+     * and starts over, once every connected route has bounced.
      */
     boolean recordBounce(RelayLinks links, int viaRelay, int bouncedRelay, boolean isHostAbsent) {
         int[] remoteRelays = peer.route.relayIndexes();
+        boolean concernsAllLinks = isHostAbsent && viaRelay == bouncedRelay;
         boolean hasOtherRoute = false;
         for (int remote = 0; remote < remoteRelays.length; remote++) {
             for (int local = 0; local < links.getRelayCount(); local++) {
                 RelayLinks.RelayLink link = links.findReadyLink(local);
                 if (link != null) {
-                    if (remoteRelays[remote] == bouncedRelay && (isHostAbsent || link.relayIndex == viaRelay)) {
+                    if (remoteRelays[remote] == bouncedRelay && (concernsAllLinks || link.relayIndex == viaRelay)) {
                         bouncedRoutes |= getRouteBit(local, remote);
                     }
                     hasOtherRoute |= (bouncedRoutes & getRouteBit(local, remote)) == 0;

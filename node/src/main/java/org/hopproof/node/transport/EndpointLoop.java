@@ -50,6 +50,9 @@ final class EndpointLoop {
     private boolean isDeferredScheduled;
     private int passMillis;
 
+    /** Limits the log to one failed message in each tick. */
+    private boolean isFailureLogged;
+
     EndpointLoop(
             RelayLinks.Context context,
             EventLoop eventLoop,
@@ -87,6 +90,7 @@ final class EndpointLoop {
     }
 
     void runTick() {
+        isFailureLogged = false;
         try {
             links.runTick(readMillis());
         } catch (RuntimeException e) {
@@ -165,10 +169,20 @@ final class EndpointLoop {
         }
         int nowMillis = readMillis();
         recordReceipt(frame, nowMillis);
-        if (!isQuestions) {
-            return work + sender.receiveReplies(peer, length, nowMillis);
+        try {
+            if (!isQuestions) {
+                return work + sender.receiveReplies(peer, length, nowMillis);
+            }
+            work += receiver.receiveQuestions(peer, frame, length);
+        } catch (RuntimeException e) {
+            // The link carries the messages of all hosts, so the content of one must not close it.
+            rejectedCount.increment();
+            if (!isFailureLogged) {
+                isFailureLogged = true;
+                LOGGER.error("cannot handle a message of host {}", peer.hostIndex, e);
+            }
+            return WORK_PER_PASS;
         }
-        work += receiver.receiveQuestions(peer, frame, length);
         if (peer.getHealth() == Health.DOWN) {
             sender.probePeer(peer);
         }

@@ -116,7 +116,7 @@ final class HostProber {
                 .removeIf(index -> index < directory.getRelayCount() && directory.findRelay(index) == null);
         return peers.relayRoundTrips.entrySet().stream()
                 .filter(entry ->
-                        entry.getKey() == sweptIndex || !entry.getValue().isWindowFull())
+                        entry.getKey() == sweptIndex || entry.getValue().isSampleDue())
                 .map(entry -> entry.getKey())
                 .limit(MAX_PROBES_PER_STEP)
                 .toList();

@@ -40,6 +40,7 @@ final class RelayedSender implements QuestionSender {
     /** A standby is preferred only if it is nearer by about this much. */
     private static final int DISTANCE_STEP_MILLIS = 20;
 
+    private static final int ROUND_TRIP_TOLERANCE_MILLIS = 2;
     private static final int MAX_MESSAGE_LENGTH = 128 * Messages.QUESTION_LENGTH;
     private static final Refusal[] REFUSALS = Refusal.values();
 
@@ -304,8 +305,9 @@ final class RelayedSender implements QuestionSender {
 
     private void recordDelay(Peer peer, int elapsedMillis) {
         int delayMillis = elapsedMillis - peer.getRoundTripMillis();
-        if (delayMillis < -1) {
-            peer.relayRoundTrip.addSample(Math.max(0, peer.relayRoundTrip.getMillis() + delayMillis));
+        // A host can reply ahead of the question, and the relay's other hosts share the estimate, so only a probe sets it.
+        if (elapsedMillis + ROUND_TRIP_TOLERANCE_MILLIS < peer.relayRoundTrip.getMillis()) {
+            peer.relayRoundTrip.requestSample();
         }
         float step = 0.25f + queueDelayMillis / 32;
         queueDelayMillis = Math.max(0, queueDelayMillis + (delayMillis > queueDelayMillis ? step : -step));

@@ -13,6 +13,12 @@ import org.jspecify.annotations.Nullable;
 final class Session {
     static final int ENCAPSULATION_LENGTH = 32;
 
+    /**
+     * A counter starts at the nanoseconds since this time. If a host's earlier key returns to the directory, its session
+     * is derived a second time with the same keys, and the replies must still get new nonces.
+     */
+    private static final long ORIGIN_NANOS = System.nanoTime();
+
     /** The counters of one of the querier's slots: this end's next, and those that it has received. */
     record Counters(AtomicLong sent, ReplayWindow received) {}
 
@@ -39,7 +45,7 @@ final class Session {
         @Nullable Counters[] grown = Arrays.copyOf(countersBySlot, Math.max(countersBySlot.length, querierSlot + 1));
         Counters counters = grown[querierSlot];
         if (counters == null) {
-            counters = new Counters(new AtomicLong(), new ReplayWindow());
+            counters = new Counters(new AtomicLong(System.nanoTime() - ORIGIN_NANOS), new ReplayWindow());
             grown[querierSlot] = counters;
             countersBySlot = grown;
         }

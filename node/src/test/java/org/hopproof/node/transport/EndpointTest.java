@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.node.transport.TransportFixture.ECHO;
 import static org.hopproof.node.transport.TransportFixture.answered;
 
+import java.util.Arrays;
+import org.hopproof.relay.link.RoundTripEstimator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -170,5 +172,51 @@ class EndpointTest {
                 .syncUninterruptibly()
                 .getNow();
         assertThat(position).isBetween(0, 2 * EndpointLoop.WORK_PER_PASS);
+    }
+
+    @Test
+    void bouncesThatOneRelayForgesLeaveTheRoutesOfTheOther() {
+        List<byte[]> bounces = IntStream.of(2, 3)
+                .mapToObj(remoteRelay -> Frames.createHeader(Frames.BOUNCE)
+                        .setByte(Frames.CODE, Frames.CAUSE_HOST_ABSENT)
+                        .setInt(Frames.SOURCE_HOST, prover.getHostIndex())
+                        .setInt(Frames.SOURCE_RELAY, remoteRelay)
+                        .array())
+                .toList();
+        querier.filter = (relay, frame) -> relay == 0 ? List.of() : List.of(frame);
+        querier.injectFrames(0, bounces);
+        assertThat(querier.fetchOutcome(PROVER, 1)).isEqualTo(answered(1));
+    }
+
+    @Test
+    void exceptionForOneMessageKeepsTheLinksOpen() {
+        prover.handler = (question, writer) -> {
+            prover.handler = ECHO;
+            throw new IllegalStateException("the handler fails for subject " + question.subject);
+        };
+        List<Object> expected = listLinks(prover);
+
+        assertThat(querier.fetchOutcome(PROVER, 1)).isEqualTo(answered(1));
+        assertThat(listLinks(prover)).isEqualTo(expected);
+        assertThat(prover.endpoint.getRejectedMessageCount()).isEqualTo(1);
+    }
+
+    @Test
+    void earlyReplyOfOneHostLeavesTheRoundTripOfItsRelayToAProbe() {
+        RoundTripEstimator roundTrip = querier.endpoint.peers.relayRoundTrips.get(2);
+        querier.filter = (relay, frame) -> frame[Frames.TYPE] == Frames.BOUNCE ? List.of() : List.of(frame);
+        querier.warmUp(PROVER);
+        IntStream.range(0, RoundTripEstimator.WINDOW_SIZE).forEach(unused -> roundTrip.addSample(5_000));
+
+        assertThat(querier.fetchOutcome(PROVER, 1)).isEqualTo(answered(1));
+        assertThat(roundTrip.getMillis()).isEqualTo(5_000);
+        assertThat(roundTrip.isSampleDue()).isTrue();
+    }
+
+    private static List<Object> listLinks(TestHost host) {
+        CompletableFuture<List<Object>> links = new CompletableFuture<>();
+        host.endpoint.executeOnFirstLoop(
+                loop -> links.complete(Arrays.asList(loop.links.findReadyLink(0), loop.links.findReadyLink(1))));
+        return links.join();
     }
 }

@@ -12,19 +12,26 @@ public final class RoundTripEstimator {
     private final int[] samples = new int[WINDOW_SIZE];
     private int sampleCount;
     private volatile int minimumMillis;
+    private volatile boolean isSampleRequested;
 
     /** Returns 0 before the first sample. */
     public int getMillis() {
         return minimumMillis;
     }
 
-    public synchronized boolean isWindowFull() {
-        return sampleCount == WINDOW_SIZE;
+    /** Returns whether the window is not yet full, or {@link #requestSample} was called since the last sample. */
+    public synchronized boolean isSampleDue() {
+        return sampleCount < WINDOW_SIZE || isSampleRequested;
+    }
+
+    public void requestSample() {
+        isSampleRequested = true;
     }
 
     public synchronized void addSample(int millis) {
         System.arraycopy(samples, 0, samples, 1, WINDOW_SIZE - 1);
         samples[0] = millis;
+        isSampleRequested = false;
         sampleCount = Math.min(sampleCount + 1, WINDOW_SIZE);
         minimumMillis = Arrays.stream(samples, 0, sampleCount).min().orElseThrow();
     }
