@@ -206,7 +206,8 @@ public final class Relay implements AutoCloseable {
                 }
                 relayIndex = provenIndex;
                 if (!isAuthorized() || !forwarder.getPeer(relayIndex).addLink(this)) {
-                    throw new IOException("the relay " + peerKey + " may not link with this one, or has too many links");
+                    throw new IOException(
+                            "the relay " + peerKey + " may not link with this one, or has too many links");
                 }
             }
             endHandshake();

@@ -305,7 +305,8 @@ final class RelayedSender implements QuestionSender {
 
     private void recordDelay(Peer peer, int elapsedMillis) {
         int delayMillis = elapsedMillis - peer.getRoundTripMillis();
-        // A host can reply ahead of the question, and the relay's other hosts share the estimate, so only a probe sets it.
+        // A host can reply ahead of the question, and the relay's other hosts share the estimate, so only a probe sets
+        // it.
         if (elapsedMillis + ROUND_TRIP_TOLERANCE_MILLIS < peer.relayRoundTrip.getMillis()) {
             peer.relayRoundTrip.requestSample();
         }

@@ -4,9 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.node.transport.TransportFixture.ECHO;
 import static org.hopproof.node.transport.TransportFixture.answered;
 
-import java.util.Arrays;
-import org.hopproof.relay.link.RoundTripEstimator;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -18,6 +17,7 @@ import org.hopproof.node.Polling;
 import org.hopproof.node.transport.TransportFixture.Outcome;
 import org.hopproof.node.transport.TransportFixture.TestHost;
 import org.hopproof.relay.link.Frames;
+import org.hopproof.relay.link.RoundTripEstimator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

@@ -31,8 +31,10 @@ class MessageKeysTest {
     void pointOfSmallOrderGivesNoSession() {
         byte[] zeroPoint = new byte[Session.ENCAPSULATION_LENGTH];
         assertThat(querierKeys.createSession(0, 1, zeroPoint)).isNull();
-        assertThat(proverKeys.acceptSession(1, 0, zeroPoint, outbound.encapsulation)).isNull();
-        assertThat(proverKeys.acceptSession(1, 0, querierKeys.getPublicKey(), zeroPoint)).isNull();
+        assertThat(proverKeys.acceptSession(1, 0, zeroPoint, outbound.encapsulation))
+                .isNull();
+        assertThat(proverKeys.acceptSession(1, 0, querierKeys.getPublicKey(), zeroPoint))
+                .isNull();
     }
 
     @Test
