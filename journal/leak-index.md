@@ -1,0 +1,34 @@
+# The index of current leaks
+
+## Problem
+
+The node kept a ring of its last Invalid results. It could not say what leaks now: a withdrawn or retracted route stayed, a
+route that was announced again counted twice, and an operator's lookups pushed the routers' leaks out. A full-table leak has
+1,000,000 routes, and arrives just when the verifier has the most to do.
+
+## Options
+
+| Question | Options | Choice and cause |
+|---|---|---|
+| Where the list lives | Scanning the verifier's route tables for each request; a second index on another thread | The index. A scan needs no memory, but every filter and each 2 s refresh of the page would run on the verifier's loops, and distinct prefixes for each incident need a set anyway. The scan was not built |
+| The hand-over | A task for each leak on an executor; a queue that the tracker polls every 50 ms | Polling. The verifier's thread then takes no lock and wakes nobody |
+| When the tracker falls behind | Blocking the verifier; dropping; counting without indexing | Counting. Starts past the memory limit keep only their route id, so the total stays exact and the listing can say how much it lacks |
+| The order of routes | Arrival; prefix | Prefix, in a tree for each incident. One structure gives the distinct prefix count, the filter for more specific prefixes and a cursor that survives changes |
+| The history | A JSON Lines journal with compaction; SQLite | SQLite, which the store already loads: one transaction a second, and no code for torn writes. It is a file of its own, so that its loss or damage cannot touch keys or commitments |
+| Flapping | A notification for each change to or from zero routes; a hold-down | A hold-down of 60 s, about a session reset. The listing shows the end at once, and only the webhook waits |
+| The webhook's body | The whole incident; the incident without citations | Without. A chat service would otherwise collect other members' providers and peers |
+| Unreadable ASPA data | Dropping the records at once; keeping them until they are stale | Keeping. Validators rewrite the file in place, and a drop would accept and reject the same leaks on each refresh. A removed file does drop them |
+
+## Measurements
+
+`benchmarks/run LeakIndex` measures the cost on the verifier's thread and the time of each kind of request, with 1,000,000 leaking
+routes. It has not been run on an idle machine yet.
+
+## Wrong guesses
+
+- The queue first held the verifier's `Update` objects, 400 bytes each, so a burst could reach the memory limit although the
+  finished index would fit. It now holds the prefix and the path only. This was changed before the first measurement.
+- An HTTP batch opened a verifier session for each 512 lines. Once questions without a token were capped for each client, that
+  would have renewed the cap with every group. A batch is now one client.
+- Merging a customer's records across address families and then dropping only the expired one would shorten its provider list, and
+  reject good routes. The customer's whole attestation now expires with its first record.
