@@ -28,19 +28,18 @@ import org.slf4j.LoggerFactory;
  * Has the JIT compiler compile the hot path before real traffic needs it, by loading a {@link PrivateFederation} until
  * the compiler goes quiet or the time is up. A failure costs only the warm-up. Thread-safe.
  *
- * <p>Each round has a new federation. The compiler omits branches that it has not seen taken, and those for a first
- * connection, an empty cache or a growing table would otherwise run only before profiling has begun.
+ * <p>Each round has new connections and a policy change, and the verifiers keep losing their cached answers. The rounds
+ * share one federation, because starting one would take most of a small machine's time.
  */
 final class WarmUp implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
     private static final int NON_MEMBER_COUNT = 800;
-    private static final int HTTP_UPDATE_COUNT = 2_000;
-    private static final long ROUND_NANOS = TimeUnit.SECONDS.toNanos(2);
-    private static final long QUIET_COMPILATION_MILLIS = 400;
+    private static final int HTTP_UPDATE_COUNT = 200;
+    private static final long ROUND_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long QUIET_COMPILATION_MILLIS = 200;
     private static final long MIN_DECIDED_COUNT = 100_000;
 
-    /** Lets links become public although the federation is small. */
-    private static final BudgetSettings CORE_BUDGET = new BudgetSettings(32, 8, 100, null);
+    private static final int EVICTIONS_PER_ROUND = 4;
 
     private final Duration timeLimit;
     private final NodeConfig config;
@@ -86,38 +85,38 @@ final class WarmUp implements AutoCloseable {
         long endNanos = System.nanoTime() + timeLimit.toNanos();
         RouterWarmUp.Tables tables = RouterWarmUp.encodeTables(config);
         long decidedCount = 0;
-        long compilationMillis;
-        do {
-            long previousMillis = readCompilationMillis();
-            decidedCount += runRound(tables, endNanos);
-            compilationMillis = readCompilationMillis() - previousMillis;
-        } while (endNanos - System.nanoTime() > ROUND_NANOS / 2
-                && closed.getCount() > 0
-                && (compilationMillis > QUIET_COMPILATION_MILLIS || decidedCount < MIN_DECIDED_COUNT));
+        try (PrivateFederation federation = new PrivateFederation(WarmUpTopology.createPolicies(), NON_MEMBER_COUNT, environment)) {
+            federation.getDaemon().whenReady().get(endNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+            sendHttpRequests(new ApiClient(federation.getProfiles().get(0)));
+            try (WarmUpLoad load = new WarmUpLoad(federation)) {
+                long compilationMillis;
+                int round = 0;
+                do {
+                    long previousMillis = readCompilationMillis();
+                    runRound(federation.getDaemon().getHost(), tables, round++, endNanos);
+                    load.reconnect();
+                    compilationMillis = readCompilationMillis() - previousMillis;
+                    decidedCount = load.getDecidedCount();
+                } while (endNanos - System.nanoTime() > ROUND_NANOS / 2
+                        && closed.getCount() > 0
+                        && (compilationMillis > QUIET_COMPILATION_MILLIS || decidedCount < MIN_DECIDED_COUNT));
+            }
+        } catch (TimeoutException timeIsUp) {
+            LOG.debug("the private federation did not start within the warm-up's time");
+        }
         return decidedCount;
     }
 
-    private long runRound(RouterWarmUp.Tables tables, long endNanos)
-            throws IOException, ExecutionException, InterruptedException {
-        try (PrivateFederation federation =
-                new PrivateFederation(WarmUpTopology.createPolicies(), NON_MEMBER_COUNT, environment)) {
-            Host host = federation.getDaemon().getHost();
-            host.whenReady().get(endNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
-            sendHttpRequests(new ApiClient(federation.getProfiles().get(0)));
-            WarmUpTopology.getCoreAsns()
-                    .forEach(asn -> getNode(host, asn).getBudget().setSettings(CORE_BUDGET));
-            try (WarmUpLoad load = new WarmUpLoad(federation);
-                    RouterWarmUp routers = new RouterWarmUp(host)) {
-                routers.sendTables(tables);
-                long halfNanos = Math.min(ROUND_NANOS, endNanos - System.nanoTime()) / 2;
-                closed.await(halfNanos, TimeUnit.NANOSECONDS);
-                Policy changed = WarmUpTopology.createChangedPolicy();
-                getNode(host, changed.asn()).getProver().setPolicy(changed);
-                closed.await(halfNanos, TimeUnit.NANOSECONDS);
-                return load.getDecidedCount();
+    private void runRound(Host host, RouterWarmUp.Tables tables, int round, long endNanos) throws IOException, InterruptedException {
+        try (RouterWarmUp routers = new RouterWarmUp(host)) {
+            routers.sendTables(tables);
+            Policy changed = WarmUpTopology.createChangedPolicy(round);
+            getNode(host, changed.asn()).getProver().setPolicy(changed);
+            long stepNanos = Math.min(ROUND_NANOS, endNanos - System.nanoTime()) / EVICTIONS_PER_ROUND;
+            for (int step = 0; step < EVICTIONS_PER_ROUND; step++) {
+                closed.await(stepNanos, TimeUnit.NANOSECONDS);
+                host.getNodes().forEach(Node::evictAnswers);
             }
-        } catch (TimeoutException timeIsUp) {
-            return 0;
         }
     }
 

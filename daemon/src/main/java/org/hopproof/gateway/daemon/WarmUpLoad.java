@@ -18,9 +18,8 @@ import org.hopproof.node.budget.BudgetState;
 
 /** Sends the warm-up's routes over the stream protocol, in bursts of varying size, until it is closed. */
 final class WarmUpLoad implements AutoCloseable {
-    private static final int WINDOW_SIZE = 4096;
-    private static final int MAX_BURST_SIZE = 2048;
-    private static final int CONNECT_INTERVAL_MILLIS = 300;
+    private static final int WINDOW_SIZE = 1024;
+    private static final int MAX_BURST_SIZE = 1024;
     private static final int ROUTE_IDS_PER_VERIFIER = 128;
 
     private final Transport transport = new Transport("warm-up-load", 1, Transport.Interceptor.NONE);
@@ -32,6 +31,7 @@ final class WarmUpLoad implements AutoCloseable {
     /** Indexed by a network's ASN minus 1, then by its neighbor's ASN. */
     private final long[][] tokens;
 
+    private final List<ClientProfile> profiles;
     private List<StreamSession> sessions = List.of();
     private int pendingCount;
 
@@ -40,14 +40,17 @@ final class WarmUpLoad implements AutoCloseable {
         tokens = federation.getNetworks().stream()
                 .map(network -> BudgetState.derive(network.keys().toBytes()).createLinkTokens(network.asn(), neighbors))
                 .toArray(long[][]::new);
-        List<ClientProfile> profiles = federation.getProfiles();
-        eventLoop.scheduleWithFixedDelay(
-                () -> openSessions(profiles), 0, CONNECT_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        profiles = federation.getProfiles();
+        reconnect();
         eventLoop.scheduleWithFixedDelay(this::sendBurst, 1, 1, TimeUnit.MILLISECONDS);
     }
 
-    /** Earlier connections stay open, with their watched routes. */
-    private void openSessions(List<ClientProfile> profiles) {
+    /** Continues on a new connection. Earlier ones stay open, with their watched routes. */
+    void reconnect() {
+        eventLoop.execute(this::openSessions);
+    }
+
+    private void openSessions() {
         ClientProfile first = profiles.get(0);
         StreamClient client = new StreamClient(
                 transport, eventLoop, first.streamAddress(), first.hostFingerprint(), Duration.ofSeconds(10));
@@ -68,7 +71,7 @@ final class WarmUpLoad implements AutoCloseable {
         for (int count = 0; count < burstSize && pendingCount < WINDOW_SIZE && !sessions.isEmpty(); count++) {
             update.clear();
             StreamSession session = sessions.get(WarmUpTopology.drawRoute(random, update) - 1);
-            if (random.nextBoolean()) {
+            if (random.nextInt(32) > 0) {
                 attachTokens();
             }
             int operation = random.nextInt(16);

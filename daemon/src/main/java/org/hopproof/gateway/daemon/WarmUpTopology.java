@@ -12,9 +12,9 @@ import org.hopproof.core.policy.Policy;
  * run from 1 in that order, and every network outside the core has two providers.
  */
 final class WarmUpTopology {
-    static final int MEMBER_COUNT = 256;
+    static final int MEMBER_COUNT = 128;
     private static final int CORE_COUNT = 8;
-    private static final int TRANSIT_COUNT = 56;
+    private static final int TRANSIT_COUNT = 40;
     private static final int FIRST_STUB = CORE_COUNT + TRANSIT_COUNT + 1;
 
     private WarmUpTopology() {}
@@ -44,14 +44,10 @@ final class WarmUpTopology {
                 .toList();
     }
 
-    static IntStream getCoreAsns() {
-        return IntStream.rangeClosed(1, CORE_COUNT);
-    }
-
-    /** Returns the policy of the first transit network without one of its providers. */
-    static Policy createChangedPolicy() {
+    /** Returns the policy of the first transit network without one of its providers in an even round, and with it in an odd one. */
+    static Policy createChangedPolicy(int round) {
         Policy policy = createPolicies().get(CORE_COUNT);
-        return new Policy(policy.asn(), new int[] {policy.providers()[0]}, policy.peers(), policy.customers());
+        return round % 2 == 1 ? policy : new Policy(policy.asn(), new int[] {policy.providers()[0]}, policy.peers(), policy.customers());
     }
 
     /** Fills the cleared {@code update} with a route of any role, leaked one time in ten, and returns its verifier. */

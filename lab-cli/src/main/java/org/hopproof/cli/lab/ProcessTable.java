@@ -45,6 +45,6 @@ final class ProcessTable {
         if (process.kind() == ProcessKind.LOG) {
             return process.leader() ? "log leader" : "log replica";
         }
-        return process.networkCount() + " networks, HTTP on " + process.httpAddress();
+        return process.kind() == ProcessKind.RELAY ? "relay" : process.networkCount() + " networks, HTTP on " + process.httpAddress();
     }
 }

@@ -35,6 +35,11 @@ public final class Node {
         return verifier;
     }
 
+    /** Forgets half of the cached answers, so that a warm-up keeps asking questions. */
+    public void evictAnswers() {
+        verifier.evictAnswers();
+    }
+
     public Budget getBudget() {
         return prover.getBudget();
     }

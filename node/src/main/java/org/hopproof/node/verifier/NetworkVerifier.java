@@ -74,6 +74,13 @@ public final class NetworkVerifier implements Verifier, WatchedTable {
         return cache == null || cache.getWriteCount() == 0;
     }
 
+    /** Forgets half of the cached answers, as a full cache would. */
+    public synchronized void evictAnswers() {
+        if (cache != null) {
+            cache.evictLinks();
+        }
+    }
+
     @Override
     public void addListener(Listener listener) {
         leakListeners.add(listener);

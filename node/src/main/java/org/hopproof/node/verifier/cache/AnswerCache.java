@@ -98,6 +98,13 @@ public final class AnswerCache {
         return count;
     }
 
+    /** Evicts every second link that has no question in flight. */
+    public void evictLinks() {
+        for (CacheSegment segment : segments) {
+            segment.evictLinks();
+        }
+    }
+
     static int hashKey(long key) {
         long mixed = key * HASH_MULTIPLIER;
         return (int) (((mixed ^ mixed >>> 32) * HASH_MULTIPLIER) >>> 32);

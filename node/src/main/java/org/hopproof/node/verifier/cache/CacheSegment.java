@@ -174,7 +174,7 @@ final class CacheSegment {
         table = entries;
     }
 
-    private void evictLinks() {
+    synchronized void evictLinks() {
         long[] old = table;
         long[] entries = new long[old.length];
         long[] oldDetails = details;
