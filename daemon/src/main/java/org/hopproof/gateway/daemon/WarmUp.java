@@ -18,7 +18,6 @@ import java.util.concurrent.TimeoutException;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.gateway.http.ApiClient;
 import org.hopproof.net.Environment;
-import org.hopproof.node.budget.BudgetSettings;
 import org.hopproof.node.host.Host;
 import org.hopproof.node.host.Node;
 import org.slf4j.Logger;
@@ -85,7 +84,8 @@ final class WarmUp implements AutoCloseable {
         long endNanos = System.nanoTime() + timeLimit.toNanos();
         RouterWarmUp.Tables tables = RouterWarmUp.encodeTables(config);
         long decidedCount = 0;
-        try (PrivateFederation federation = new PrivateFederation(WarmUpTopology.createPolicies(), NON_MEMBER_COUNT, environment)) {
+        try (PrivateFederation federation =
+                new PrivateFederation(WarmUpTopology.createPolicies(), NON_MEMBER_COUNT, environment)) {
             federation.getDaemon().whenReady().get(endNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
             sendHttpRequests(new ApiClient(federation.getProfiles().get(0)));
             try (WarmUpLoad load = new WarmUpLoad(federation)) {
@@ -107,7 +107,8 @@ final class WarmUp implements AutoCloseable {
         return decidedCount;
     }
 
-    private void runRound(Host host, RouterWarmUp.Tables tables, int round, long endNanos) throws IOException, InterruptedException {
+    private void runRound(Host host, RouterWarmUp.Tables tables, int round, long endNanos)
+            throws IOException, InterruptedException {
         try (RouterWarmUp routers = new RouterWarmUp(host)) {
             routers.sendTables(tables);
             Policy changed = WarmUpTopology.createChangedPolicy(round);

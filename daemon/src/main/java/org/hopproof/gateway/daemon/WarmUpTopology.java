@@ -47,7 +47,9 @@ final class WarmUpTopology {
     /** Returns the policy of the first transit network without one of its providers in an even round, and with it in an odd one. */
     static Policy createChangedPolicy(int round) {
         Policy policy = createPolicies().get(CORE_COUNT);
-        return round % 2 == 1 ? policy : new Policy(policy.asn(), new int[] {policy.providers()[0]}, policy.peers(), policy.customers());
+        return round % 2 == 1
+                ? policy
+                : new Policy(policy.asn(), new int[] {policy.providers()[0]}, policy.peers(), policy.customers());
     }
 
     /** Fills the cleared {@code update} with a route of any role, leaked one time in ten, and returns its verifier. */

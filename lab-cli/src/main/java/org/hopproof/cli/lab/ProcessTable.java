@@ -45,6 +45,8 @@ final class ProcessTable {
         if (process.kind() == ProcessKind.LOG) {
             return process.leader() ? "log leader" : "log replica";
         }
-        return process.kind() == ProcessKind.RELAY ? "relay" : process.networkCount() + " networks, HTTP on " + process.httpAddress();
+        return process.kind() == ProcessKind.RELAY
+                ? "relay"
+                : process.networkCount() + " networks, HTTP on " + process.httpAddress();
     }
 }
