@@ -1,5 +1,6 @@
 package org.hopproof.node.prover;
 
+import org.hopproof.node.budget.BudgetSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.hopproof.node.Polling.waitUntil;
@@ -262,6 +263,20 @@ class StandbyTest extends ProverTestBase {
         assertThat(first.getProver(1).getBudget().findLinkToken(3)).isEqualTo(token);
         assertThat(first.ask(1, 400).refusal()).isEqualTo(Refusal.BUDGET_EXCEEDED);
         assertThat(fixture.getLoggedEpoch(1)).isEqualTo(2);
+    }
+
+    @Test
+    void hostsThatAreCutOffPayOneLimitTogetherAndChargeTheSameSubjects() {
+        setPartitioned(true);
+        int spentCount = exhaustBudget(first, 100) + exhaustBudget(second, 100);
+        assertThat(spentCount).isEqualTo(BudgetSettings.DEFAULT.guessLimit());
+        assertThat(second.getProver(1).getBudget().createReport().queriers())
+                .isNotEmpty()
+                .containsExactlyInAnyOrderElementsOf(
+                        first.getProver(1).getBudget().createReport().queriers());
+        for (TestHost host : List.of(first, second)) {
+            assertThat(host.ask(1, 2).refusal()).isEqualTo(Refusal.BUDGET_EXCEEDED);
+        }
     }
 
     @Test
