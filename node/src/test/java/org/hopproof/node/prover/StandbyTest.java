@@ -1,6 +1,5 @@
 package org.hopproof.node.prover;
 
-import org.hopproof.node.budget.BudgetSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.hopproof.node.Polling.waitUntil;
@@ -32,6 +31,7 @@ import org.hopproof.net.FileTrees;
 import org.hopproof.net.Identity;
 import org.hopproof.net.Transport;
 import org.hopproof.node.budget.BudgetReport;
+import org.hopproof.node.budget.BudgetSettings;
 import org.hopproof.node.prover.ProverFixture.TestHost;
 import org.hopproof.node.prover.ProverStatus.State;
 import org.hopproof.node.replication.RejoinFile;
