@@ -36,7 +36,7 @@ final class BorderNetwork implements AutoCloseable {
             router.runScript(("for address in 198.51.102.%1$d/30 2001:db8:2::%1$d/126 fe80::%1$d/64;"
                             + " do ip address add $address dev internal; done")
                     .formatted(routerIndex + 1));
-            kind.startRouter(router, routerIndex, isPlain ? "" : lab.connectRouter(router), lab, isPlain);
+            kind.startRouter(router, routerIndex, isPlain ? "" : lab.connectRouter(router, routerIndex), lab, isPlain);
         }
         neighbors.start();
     }
@@ -73,8 +73,15 @@ final class BorderNetwork implements AutoCloseable {
     }
 
     void waitForNodeSessions() throws IOException {
-        for (Namespace router : routers) {
-            router.waitForOutput(kind.getNodeSessionQuery(), "Established");
+        for (int routerIndex = 0; routerIndex < routers.size(); routerIndex++) {
+            routers.get(routerIndex).waitForOutput(kind.getNodeSessionQuery(routerIndex), "Established");
+        }
+    }
+
+    /** Waits until the router holds a route from the node for each of {@code prefixes}. */
+    void waitForNodeRoutes(int routerIndex, List<String> prefixes) throws IOException {
+        for (String prefix : prefixes) {
+            routers.get(routerIndex).waitForOutput(kind.getNodeRouteQuery(routerIndex), prefix);
         }
     }
 

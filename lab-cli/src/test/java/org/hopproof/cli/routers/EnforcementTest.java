@@ -52,6 +52,7 @@ class EnforcementTest {
         for (RouterKind kind : RouterKind.values()) {
             NETWORKS.add(new BorderNetwork(directory, kind, lab, false));
         }
+        NETWORKS.get(RouterKind.FRR.ordinal()).waitForNodeSessions();
     }
 
     @AfterAll
@@ -121,9 +122,7 @@ class EnforcementTest {
 
     private static void waitForNodeRoutes(List<String> prefixes) throws IOException {
         for (BorderNetwork network : NETWORKS) {
-            for (String prefix : prefixes) {
-                network.routers.get(0).waitForOutput(network.kind.getNodeRouteQuery(), prefix);
-            }
+            network.waitForNodeRoutes(0, prefixes);
         }
     }
 
@@ -211,7 +210,7 @@ class EnforcementTest {
         checkRoutes();
         waitForNodeRoutes(leaked);
         for (BorderNetwork network : NETWORKS) {
-            assertThat(network.routers.get(0).runScript(network.kind.getNodeRouteQuery()))
+            assertThat(network.routers.get(0).runScript(network.kind.getNodeRouteQuery(0)))
                     .doesNotContain(prefixes);
         }
 
@@ -248,7 +247,7 @@ class EnforcementTest {
         prefixes.forEach(prefix -> expected.remove(prefix + " to " + PROVIDER.getLinkName(0)));
         sendAnnouncements();
         for (BorderNetwork network : NETWORKS) {
-            network.routers.get(1).waitForOutput(network.kind.getNodeRouteQuery(), prefixes.get(1));
+            network.waitForNodeRoutes(1, prefixes);
         }
         waitForExpectedState();
     }
@@ -342,6 +341,31 @@ class EnforcementTest {
     }
 
     @Test
+    void leaksWithEitherNextHopAreRejectedOverIpv6WithExtendedNextHops() throws IOException {
+        Namespace frr = NETWORKS.get(RouterKind.FRR.ordinal()).routers.get(1);
+        String command = "vtysh -c configure -c 'router bgp' -c '%s neighbor " + RouterLab.NODE_IPV6_ADDRESS
+                + " capability extended-nexthop'";
+        frr.runScript(command.formatted(""));
+        try {
+            frr.waitForOutput(
+                    "vtysh -c 'show bgp neighbors " + RouterLab.NODE_IPV6_ADDRESS + "'",
+                    "Extended nexthop: advertised and received");
+            for (Neighbor neighbor : List.of(CUSTOMER, LINK_LOCAL_CUSTOMER)) {
+                List<String> prefixes = createPrefixes();
+                announce(prefixes, 1, neighbor, neighbor.asn + " 64501 64500");
+                expectNoRoute(prefixes);
+                sendAnnouncements();
+                for (BorderNetwork network : NETWORKS) {
+                    network.waitForNodeRoutes(1, prefixes);
+                }
+            }
+            waitForExpectedState();
+        } finally {
+            frr.runScript(command.formatted("no"));
+        }
+    }
+
+    @Test
     void forgedCommunitiesAreDeletedAndLinkTokensAttached() throws IOException {
         String forgeries = "bgp_large_community.add((64510, 7908, 2)); bgp_large_community.add((64510, 7909, 1));"
                 + " bgp_large_community.add((64510, 9234, 0)); bgp_large_community.add((64510, 9236, 9));"
@@ -385,7 +409,7 @@ class EnforcementTest {
 
         lab.runHopproof("lab kill " + hostName);
         for (BorderNetwork network : NETWORKS) {
-            network.routers.get(0).waitForOutput(network.kind.getNodeSessionQuery(), "Idle|Active|Connect");
+            network.routers.get(0).waitForOutput(network.kind.getNodeSessionQuery(0), "Idle|Active|Connect");
         }
         List<String> laterPrefixes = createPrefixes();
         announce(laterPrefixes, 0, CUSTOMER, LEAK);

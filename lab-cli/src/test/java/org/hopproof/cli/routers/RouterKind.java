@@ -17,7 +17,7 @@ enum RouterKind {
             StringBuilder config = new StringBuilder(
                     text.replace("198.51.100.", "198.51.10" + routerIndex + ".")
                             .replace("ROUTER = 127.0.0.1", "ROUTER = " + managementAddress)
-                            .replace("NODE = 127.0.0.1", "NODE = " + RouterLab.NODE_ADDRESS)
+                            .replace("NODE = 127.0.0.1", "NODE = " + RouterLab.getNodeAddress(routerIndex))
                             .replace(
                                     "bgp_local_pref = local_preference;",
                                     "bgp_local_pref = local_preference; if (64510, 666) ~ bgp_community then dest = RTD_BLACKHOLE;"));
@@ -51,12 +51,12 @@ enum RouterKind {
         }
 
         @Override
-        String getNodeRouteQuery() {
+        String getNodeRouteQuery(int routerIndex) {
             return "birdc -s router.ctl show route protocol hopproof";
         }
 
         @Override
-        String getNodeSessionQuery() {
+        String getNodeSessionQuery(int routerIndex) {
             return "birdc -s router.ctl show protocols hopproof";
         }
 
@@ -75,7 +75,7 @@ enum RouterKind {
                 throws IOException {
             String text = isPlain
                     ? RouterLab.readResource("plain-frr.conf")
-                    : Files.readString(lab.getTokenFile("frr")) + RouterLab.readShippedFile("frr.conf");
+                    : Files.readString(lab.getTokenFile("frr")) + RouterLab.readShippedFile("frr.conf").replace(RouterLab.NODE_ADDRESS, RouterLab.getNodeAddress(routerIndex));
             StringBuilder config = new StringBuilder(text.replace("198.51.100.", "198.51.10" + routerIndex + "."));
             StringBuilder staticRoutes = new StringBuilder();
             for (Neighbor neighbor : LINK_LOCAL_NEIGHBORS) {
@@ -125,14 +125,14 @@ enum RouterKind {
         }
 
         @Override
-        String getNodeRouteQuery() {
+        String getNodeRouteQuery(int routerIndex) {
             return "vtysh -c 'show bgp ipv4 neighbors %1$s routes' -c 'show bgp ipv6 neighbors %1$s routes'"
-                    .formatted(RouterLab.NODE_ADDRESS);
+                    .formatted(RouterLab.getNodeAddress(routerIndex));
         }
 
         @Override
-        String getNodeSessionQuery() {
-            return "vtysh -c 'show bgp neighbors " + RouterLab.NODE_ADDRESS + "' | grep 'BGP state'";
+        String getNodeSessionQuery(int routerIndex) {
+            return "vtysh -c 'show bgp neighbors " + RouterLab.getNodeAddress(routerIndex) + "' | grep 'BGP state'";
         }
 
         @Override
@@ -141,7 +141,7 @@ enum RouterKind {
                     "vtysh -c configure -c 'router bgp' -c 'neighbor %1$s peer-group HOPPROOF' -c 'neighbor %1$s port 1792'"
                             .formatted(RouterLab.STANDBY_ADDRESS));
             router.waitForOutput(
-                    getNodeRouteQuery().replace(RouterLab.NODE_ADDRESS, RouterLab.STANDBY_ADDRESS), "32766");
+                    getNodeRouteQuery(0).replace(RouterLab.NODE_ADDRESS, RouterLab.STANDBY_ADDRESS), "32766");
         }
     };
 
@@ -153,10 +153,10 @@ enum RouterKind {
             throws IOException;
 
     /** Returns a script that lists the routes that the router holds from the node. */
-    abstract String getNodeRouteQuery();
+    abstract String getNodeRouteQuery(int routerIndex);
 
     /** Returns a script whose output has "Established" while the session with the node is. */
-    abstract String getNodeSessionQuery();
+    abstract String getNodeSessionQuery(int routerIndex);
 
     /** Adds a session with the standby, and returns once it has delivered a rejection. */
     abstract void connectStandby(Namespace router) throws IOException;

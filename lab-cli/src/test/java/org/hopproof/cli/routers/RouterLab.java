@@ -24,6 +24,7 @@ import org.hopproof.node.budget.LinkTokenList;
 /** A lab in a namespace of its own, whose AS64510 accepts routers on loopback and over management links. */
 final class RouterLab implements AutoCloseable {
     static final String NODE_ADDRESS = "192.0.2.2";
+    static final String NODE_IPV6_ADDRESS = "2001:db8:a::2";
     static final String STANDBY_ADDRESS = "192.0.2.3";
     private static final int FIRST_ROUTER = 10;
     private static final int MAX_ROUTER_COUNT = 8;
@@ -39,9 +40,9 @@ final class RouterLab implements AutoCloseable {
         this.directory = directory;
         namespace = new Namespace(directory);
         namespace.writeFile("policies.jsonl", readResource("policies.jsonl"));
-        namespace.runScript("ip address add " + NODE_ADDRESS + "/32 dev lo");
+        namespace.runScript("ip address add " + NODE_ADDRESS + "/32 dev lo; ip address add " + NODE_IPV6_ADDRESS + " dev lo");
         runHopproof("lab up --policies policies.jsonl --log-replicas 1 --host-setting warm_up_seconds=0 " + options
-                + " --router-as 64510 --bgp-listen 0.0.0.0:1790 --bgp-listen 127.0.0.1:1791 --router 127.0.0.1"
+                + " --router-as 64510 --bgp-listen 192.0.2.2:1790 --bgp-listen '[2001:db8:a::2]:1790' --bgp-listen 127.0.0.1:1790 --bgp-listen 127.0.0.1:1791 --router 127.0.0.1"
                 + " --router " + String.join(" --router ", listRouterAddresses())
                 + " --jvm-option=" + String.join(" --jvm-option=", JvmOptions.QUICK_START));
         for (String format : new String[] {"bird", "frr"}) {
@@ -112,18 +113,27 @@ final class RouterLab implements AutoCloseable {
 
     private static List<String> listRouterAddresses() {
         return IntStream.range(FIRST_ROUTER, FIRST_ROUTER + MAX_ROUTER_COUNT)
-                .mapToObj(number -> "192.0.2." + number)
+                .boxed()
+                .flatMap(number -> Stream.of("192.0.2." + number, "2001:db8:a::" + number))
                 .toList();
     }
 
+    /** Router 0 of a network reaches the node over IPv4, and router 1 over IPv6. */
+    static String getNodeAddress(int routerIndex) {
+        return routerIndex == 0 ? NODE_ADDRESS : NODE_IPV6_ADDRESS;
+    }
+
     /** Gives {@code router} a link to the node, and returns its address there. */
-    synchronized String connectRouter(Namespace router) throws IOException {
+    String connectRouter(Namespace router, int routerIndex) throws IOException {
         String linkName = "node" + routerCount;
-        String address = "192.0.2." + (FIRST_ROUTER + routerCount++);
+        List<String> addresses = listRouterAddresses().subList(2 * routerCount, 2 * routerCount + 2);
+        routerCount++;
         router.connectTo(namespace, linkName);
-        router.runScript("ip address add " + address + "/24 dev " + linkName);
-        namespace.runScript("ip route add " + address + " dev " + linkName);
-        return address;
+        router.runScript("for address in %s/24 %s/64 fe80::1/64; do ip address add $address dev %s; done"
+                .formatted(addresses.get(0), addresses.get(1), linkName));
+        namespace.runScript("ip address add %1$s dev %2$s; ip route add %3$s dev %2$s"
+                .formatted(getNodeAddress(routerIndex), linkName, addresses.get(routerIndex)));
+        return addresses.get(routerIndex);
     }
 
     @Override

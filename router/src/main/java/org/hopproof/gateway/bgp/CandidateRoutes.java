@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Runs on the connection's event loop only.
  */
 final class CandidateRoutes {
+    static final byte NO_VERDICT = 0;
+
     /** The arrays of this class and of {@link ReturnedRoutes}, and the latter's queue. */
     private static final int BYTES_PER_ROUTE = 24;
 
@@ -113,7 +115,7 @@ final class CandidateRoutes {
         } else {
             // An internal route has no hop to verify, but may be the alternative to a leak.
             store.unwatchRoute(index);
-            verdictCodes[index] = RouteVerdict.VALID;
+            verdictCodes[index] = NO_VERDICT;
         }
         returnedRoutes.onRouteChange(index);
     }
@@ -122,7 +124,7 @@ final class CandidateRoutes {
         int index = prefixes.findRoute(route, pathId);
         if (index != PrefixIndex.ABSENT && attributes[index] != null) {
             setAttributes(index, null);
-            verdictCodes[index] = 0;
+            verdictCodes[index] = NO_VERDICT;
             store.unwatchRoute(index);
             if (!returnedRoutes.onRouteChange(index)) {
                 store.removeRoute(index);

@@ -195,14 +195,15 @@ final class ReturnedRoutes {
 
     private void sendVerdict(int index, VerdictSender target) {
         ReceivedAttributes received = routes.getAttributes(index);
-        if (received == null) {
+        if (routes.store.isPending(index)) {
+            return;
+        }
+        if (received == null || routes.getVerdictCode(index) == CandidateRoutes.NO_VERDICT) {
             sendWithdrawal(index, target);
-        } else if (hasVerdict(index)) {
-            if (routes.isRejected(index)) {
-                sendRejection(index, received, target);
-            } else {
-                sendCopy(index, received.nextHop, routes.getVerdictCode(index), 0, target);
-            }
+        } else if (routes.isRejected(index)) {
+            sendRejection(index, received, target);
+        } else {
+            sendCopy(index, received.nextHop, routes.getVerdictCode(index), 0, target);
         }
     }
 

@@ -205,7 +205,7 @@ class BgpSessionTest {
         TestRouter verdicts = connect(encodeOpen(createOpen(ASN, 0, ALL)) + KEEPALIVE);
         verifier.reportVerdicts(Verdict.INVALID);
         verifier.reportVerdicts(Verdict.UNKNOWN);
-        candidates.send(encodeWithdrawal(5) + LEAK);
+        candidates.send(encodeWithdrawal(5) + LEAK + encodeRoute(7, encodePath()));
         assertThat(verdicts.receiveMessages())
                 .containsExactly(
                         "type 1",
