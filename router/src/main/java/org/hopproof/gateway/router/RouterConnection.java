@@ -24,23 +24,23 @@ import org.jspecify.annotations.Nullable;
  * <p>Runs on the {@link RouterContext#eventLoop} only.
  */
 public abstract class RouterConnection extends ChannelInboundHandlerAdapter {
-    /** Reading stops at this many routes without a first verdict. The routes of one read can exceed it. */
+    /** Reading stops at this many routes a partition without a first verdict. The routes of one read can exceed it. */
     public static final int MAX_PENDING_ROUTES = 65_536;
 
     /** A route whose path differs from its predecessor's may need questions, and counts as this many routes. */
     public static final byte NEW_PATH_WEIGHT = 32;
 
-    /** Reading also stops at this many bytes of routes that the verifier's event loops have not taken yet. */
-    private static final int MAX_QUEUED_BYTES = 1 << 20;
+    /** Reading also stops at this many bytes a partition that the verifier's event loops have not taken yet. */
+    private static final int MAX_QUEUED_BYTES = 1 << 19;
 
     /** More partitions would only make the batches smaller: one loop parses as fast as this many verify. */
     private static final int MAX_PARTITION_COUNT = 8;
 
-    /** One read per turn of the event loop bounds the delay that a table transfer adds to other connections. */
-    private static final int READ_SIZE = 1 << 16;
+    /** The bytes a partition that one turn of the event loop reads, which bounds the delay to other connections. */
+    private static final int READ_SIZE = 1 << 15;
 
     /** The input, the output up to its high water mark and the parser, apart from the longest message. */
-    private static final int BUFFER_BYTES = 1 << 18;
+    private static final int BUFFER_BYTES = 1 << 20;
 
     private final ConfiguredRouter router;
     private final PartitionSession[] partitions;
@@ -182,7 +182,7 @@ public abstract class RouterConnection extends ChannelInboundHandlerAdapter {
     @Override
     public final void handlerAdded(ChannelHandlerContext context) {
         channel = context.channel();
-        channel.config().setRecvByteBufAllocator(new FixedRecvByteBufAllocator(READ_SIZE).maxMessagesPerRead(1));
+        channel.config().setRecvByteBufAllocator(new FixedRecvByteBufAllocator(READ_SIZE * partitions.length).maxMessagesPerRead(1));
         context.pipeline().addBefore(context.name(), null, new FrameDecoder());
         router.addConnection(this);
     }
@@ -228,7 +228,7 @@ public abstract class RouterConnection extends ChannelInboundHandlerAdapter {
     }
 
     final void finishBurst() {
-        getChannel().config().setAutoRead(pendingWeight < MAX_PENDING_ROUTES && queuedBytes < MAX_QUEUED_BYTES);
+        getChannel().config().setAutoRead(pendingWeight < MAX_PENDING_ROUTES * partitions.length && queuedBytes < (long) MAX_QUEUED_BYTES * partitions.length);
         onBurstEnd();
     }
 
