@@ -15,7 +15,7 @@ final class NextHops {
     /** Alias n is fd00:7908::n. The router has a static route from it to the neighbor. */
     private static final long ALIAS_PREFIX = 0xFD00_7908L << 32;
 
-    /** The dummy address of RFC 7600. */
+    /** The dummy address of RFC 7600. The shipped FRR configuration sends it for a route without an IPv4 next hop. */
     private static final byte[] IPV4_DUMMY = NetUtil.createByteArrayFromIpAddressString("192.0.0.8");
 
     /** The shipped FRR configuration sends this address (RFC 6666) for a route without a global next hop. */
@@ -45,7 +45,7 @@ final class NextHops {
         byte[] address = received.length > IPV6_LENGTH ? Arrays.copyOf(received, IPV6_LENGTH) : received;
         boolean isLinkLocal = address.length == IPV6_LENGTH && address[0] == (byte) 0xFE && (address[1] & 0xC0) == 0x80;
         boolean isUnspecified =
-                Arrays.equals(address, new byte[address.length]) || Arrays.equals(address, IPV6_DISCARD);
+                Arrays.equals(address, new byte[address.length]) || Arrays.equals(address, IPV4_DUMMY) || Arrays.equals(address, IPV6_DISCARD);
         return isLinkLocal || isUnspecified || Arrays.equals(mapToIpv6(address), routerAddress) ? null : address;
     }
 
