@@ -75,7 +75,9 @@ enum RouterKind {
                 throws IOException {
             String text = isPlain
                     ? RouterLab.readResource("plain-frr.conf")
-                    : Files.readString(lab.getTokenFile("frr")) + RouterLab.readShippedFile("frr.conf").replace(RouterLab.NODE_ADDRESS, RouterLab.getNodeAddress(routerIndex));
+                    : Files.readString(lab.getTokenFile("frr"))
+                            + RouterLab.readShippedFile("frr.conf")
+                                    .replace(RouterLab.NODE_ADDRESS, RouterLab.getNodeAddress(routerIndex));
             StringBuilder config = new StringBuilder(text.replace("198.51.100.", "198.51.10" + routerIndex + "."));
             StringBuilder staticRoutes = new StringBuilder();
             for (Neighbor neighbor : LINK_LOCAL_NEIGHBORS) {

@@ -40,7 +40,8 @@ final class RouterLab implements AutoCloseable {
         this.directory = directory;
         namespace = new Namespace(directory);
         namespace.writeFile("policies.jsonl", readResource("policies.jsonl"));
-        namespace.runScript("ip address add " + NODE_ADDRESS + "/32 dev lo; ip address add " + NODE_IPV6_ADDRESS + " dev lo");
+        namespace.runScript(
+                "ip address add " + NODE_ADDRESS + "/32 dev lo; ip address add " + NODE_IPV6_ADDRESS + " dev lo");
         runHopproof("lab up --policies policies.jsonl --log-replicas 1 --host-setting warm_up_seconds=0 " + options
                 + " --router-as 64510 --bgp-listen 192.0.2.2:1790 --bgp-listen '[2001:db8:a::2]:1790' --bgp-listen 127.0.0.1:1790 --bgp-listen 127.0.0.1:1791 --router 127.0.0.1"
                 + " --router " + String.join(" --router ", listRouterAddresses())

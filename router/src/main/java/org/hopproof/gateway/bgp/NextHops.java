@@ -44,8 +44,9 @@ final class NextHops {
         }
         byte[] address = received.length > IPV6_LENGTH ? Arrays.copyOf(received, IPV6_LENGTH) : received;
         boolean isLinkLocal = address.length == IPV6_LENGTH && address[0] == (byte) 0xFE && (address[1] & 0xC0) == 0x80;
-        boolean isUnspecified =
-                Arrays.equals(address, new byte[address.length]) || Arrays.equals(address, IPV4_DUMMY) || Arrays.equals(address, IPV6_DISCARD);
+        boolean isUnspecified = Arrays.equals(address, new byte[address.length])
+                || Arrays.equals(address, IPV4_DUMMY)
+                || Arrays.equals(address, IPV6_DISCARD);
         return isLinkLocal || isUnspecified || Arrays.equals(mapToIpv6(address), routerAddress) ? null : address;
     }
 

@@ -182,7 +182,9 @@ public abstract class RouterConnection extends ChannelInboundHandlerAdapter {
     @Override
     public final void handlerAdded(ChannelHandlerContext context) {
         channel = context.channel();
-        channel.config().setRecvByteBufAllocator(new FixedRecvByteBufAllocator(READ_SIZE * partitions.length).maxMessagesPerRead(1));
+        channel.config()
+                .setRecvByteBufAllocator(
+                        new FixedRecvByteBufAllocator(READ_SIZE * partitions.length).maxMessagesPerRead(1));
         context.pipeline().addBefore(context.name(), null, new FrameDecoder());
         router.addConnection(this);
     }
@@ -228,7 +230,10 @@ public abstract class RouterConnection extends ChannelInboundHandlerAdapter {
     }
 
     final void finishBurst() {
-        getChannel().config().setAutoRead(pendingWeight < MAX_PENDING_ROUTES * partitions.length && queuedBytes < (long) MAX_QUEUED_BYTES * partitions.length);
+        getChannel()
+                .config()
+                .setAutoRead(pendingWeight < MAX_PENDING_ROUTES * partitions.length
+                        && queuedBytes < (long) MAX_QUEUED_BYTES * partitions.length);
         onBurstEnd();
     }
 

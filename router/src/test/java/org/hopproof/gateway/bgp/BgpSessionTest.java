@@ -322,7 +322,10 @@ class BgpSessionTest {
     @Test
     void stopsReadingWhileTooManyRoutesAwaitAVerdict() {
         TestRouter router = establish(ALL, ALL);
-        router.send(encodeTable(verifier.getEventLoops().size() * RouterConnection.MAX_PENDING_ROUTES / RouterConnection.NEW_PATH_WEIGHT - 1, ""));
+        router.send(encodeTable(
+                verifier.getEventLoops().size() * RouterConnection.MAX_PENDING_ROUTES / RouterConnection.NEW_PATH_WEIGHT
+                        - 1,
+                ""));
         assertThat(router.channel.config().isAutoRead()).isTrue();
         router.send(ROUTE);
         assertThat(router.channel.config().isAutoRead()).isFalse();
