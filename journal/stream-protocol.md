@@ -34,6 +34,26 @@ I had expected Netty's checked `ByteBuf` accessors to matter and planned to pars
 rate the cost is wake-ups, because a read holds only a few updates for each of eight loops. That share should fall as the
 rate rises and loops stop sleeping. Fewer event loops is the remedy at low rates.
 
+## Spreading one session over the loops
+
+A route id must stay on one partition, or a change of the old route could overtake the result of the new one.
+
+| Rule | Verdict |
+|---|---|
+| Always spread | A host with hundreds of connected networks would keep each one's routes on every core, for no gain |
+| Spread once a session is fast | Needs a record of the route ids that are already on the home loop: a cache miss for each update, and useless once it is full |
+| **Spread when the host has at most as many connected networks as loops** | Chosen. Fixed at the session's first request, and always true for a host of one network |
+
+Blocks of 64 ids go to one partition, and are renumbered so that dense ids stay dense. The updates are decoded on the partitions'
+loops; the connection's loop reads 12 bytes of each frame and copies it once. In a mass reset at 1,500,000/s the stream's own loops
+took 3% of a host's CPU time, so removing that copy was not tried. A host with under four threads reads its streams on the verifier
+loops, still through the queue, which keeps the arrival times.
+
+## Version 2
+
+A version 1 client may reject an undefined flag or reason, so `leak_proven` could not be added silently. `HELLO` already carried a
+version, and the server now answers with the lower of the two.
+
 ## An announcement has a request id as well as a route id
 
 With the route id alone, the result for an old path can cross a new announcement of the same route on the wire, and the
@@ -43,6 +63,8 @@ ring with the oldest request at the head. Timeouts count 50 ms ticks and not clo
 expire results that are waiting in its socket.
 
 ## Overload
+
+This rule has since given way to the verifier's admission controller, which gets each batch's arrival time.
 
 Backpressure alone makes every update late under lasting overload. Each verifier loop's queue therefore refuses a batch
 that has waited 200 ms, and one that has waited 50 ms once the queue has not been empty for a second. A single low

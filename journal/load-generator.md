@@ -1,0 +1,57 @@
+# A load generator that is not the limit
+
+## Problem
+
+With link tokens as the default, the generator looked up two tokens a hop in a hash table and encoded each update in the timed
+loop: 3 µs an update, on the cores of the hosts that it measured. On many machines it planned each phase in the 20 s before it,
+often started seconds late, shifted its schedule to hide that, and never checked that its verifiers were cold.
+
+## Cost for each update
+
+`mass-reset --rate 1000000 --duration 4`, with tokens, on 32 cores, alternating:
+
+| Generator | CPU s for 4,000,000 updates |
+|---|---|
+| `e6c0c3f`: tokens and encoding in the timed loop | 12.5, 12.1, 12.2 |
+| `7b6dada`: updates encoded in advance, results decoded from one bulk copy | 9.6, 9.2, 9.2 |
+
+I had expected 0.5 µs and got 2.3. Each of 5 threads wrote to each of 4 hosts every millisecond, so a write carried 50 updates
+and the kernel dominated. Now 8 threads each serve one host. One run at 1,500,000/s then took 8.4 s for 6,000,000 updates,
+1.4 µs each and 6% of a saturated machine. That run also had the relays and the new verifier, so it is no isolated gain. Fewer
+connections make the hosts' batches larger too; with one host for each network, every host has few connections anyway.
+
+Its profile is flat: Netty, TLS and system calls about 35%, copying requests 10%, decoding and timing results 22%, checking
+citations 10%. At 3,000,000/s offered to an overloaded machine it never fell more than 65 ms behind its schedule (two phases).
+
+Checking citations after the phase was rejected: storing the results costs page faults in the timed loop, and a small machine
+checks only a few thousand a second.
+
+## Small machines
+
+At a few thousand updates a second the cost is wake-ups, about 180 µs each on our VMs with the loopback send included. So a worker
+sends every 4 ms. It plans all phases before the first, runs without the optimizing compiler, and warms up against a responder in
+its own process, so that the first phase is the hosts' first traffic. Four workers then compiled for 1 to 22 ms together in a phase.
+
+Planning on one core took 1.7 s for the topology, 0.5 s for 1,700 routes, 3 s for 28,000 and 5 s for a hub's routes. Resolving
+peer routes on demand would not help: a verifier's upstream networks have about as many peerings to test as an origin's have to offer.
+
+## Runs that do not count
+
+The start time is never shifted, so lateness is latency, and over 50 ms fails the run. A host says in `OPENED` whether the verifier
+has asked a question. A list of used verifiers kept by the generator was rejected, because it would miss other traffic.
+
+## Failing over
+
+A killed host closes its sockets, and a paused one misses three heartbeats. A host that is cut off is the hard case, because it
+goes on answering. Retrying Unknown results on the standby would detect it, but would double the load in an overload and move
+everybody whenever a prover fails. So the host reports its own state in the heartbeat.
+
+`failover` at 300,000/s on 32 cores with 8 hosts, one run of each:
+
+| Fault | Other routers in time | Outage of the lost host's routers |
+|---|---|---|
+| Kill the hub's host | 100% | None |
+| Pause it | 100% | 650 ms |
+| Cut it off | 100% | 850 ms |
+| Kill a relay | 100% | |
+| Pause a relay | 99.987% | |
