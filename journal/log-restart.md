@@ -46,7 +46,7 @@ it shows the same fault with no election, in under a second.
 | 3 | 2 | 2 | 2 | 1,003,127 | 0; runs as a test |
 | 5 | 2 | 2 | 1 | 6,601,026 | 0; runs as a test |
 | 5 | 1 | 0 | 2 | 235,194 | 0; runs as a test |
-| 3 | 3 | 2 | 2 | 8,462,330 | 0 |
+| 3 | 3 | 2 | 3 | 156,820,136 | 0 |
 
 Within the bounds of the first three rows it finds each of eight planted faults: trusting any readable disk, a leader without its
 majority, a majority without its leader, a marker that ignores terms, one that ignores entries, voting in the stored term, no vote
