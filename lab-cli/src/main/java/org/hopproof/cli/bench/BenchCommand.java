@@ -23,7 +23,8 @@ import picocli.CommandLine.Spec;
             InterfacesCommand.class,
             CollusionCommand.class,
             FaultsCommand.class,
-            LogBenchCommand.class
+            LogBenchCommand.class,
+            RelaysCommand.class
         })
 public final class BenchCommand {
     @Spec

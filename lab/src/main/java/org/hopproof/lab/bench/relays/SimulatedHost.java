@@ -1,0 +1,105 @@
+package org.hopproof.lab.bench.relays;
+
+import io.netty.channel.EventLoop;
+import java.util.List;
+import org.hopproof.core.commitment.CommitmentTree;
+import org.hopproof.core.commitment.Leaves;
+import org.hopproof.core.crypto.Secrets;
+import org.hopproof.log.client.LogMirror;
+import org.hopproof.log.directory.Command;
+import org.hopproof.log.directory.Commands;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.log.directory.HostRoute;
+import org.hopproof.log.directory.NetworkKeys;
+import org.hopproof.net.Identity;
+import org.hopproof.net.Transport;
+import org.hopproof.node.transport.AnswerListener;
+import org.hopproof.node.transport.AnswerWriter;
+import org.hopproof.node.transport.Endpoint;
+import org.hopproof.node.transport.Question;
+import org.hopproof.node.transport.TransportStatus.RelayStatus;
+import org.hopproof.relay.link.QueueBudget;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The host of one network, with its own TLS key, message key, relay links and commitment. It has no store, budget,
+ * verifier or prober, and shares its event loop and its mirror. Thread-safe.
+ */
+final class SimulatedHost {
+    static final int EPOCH = 1;
+    private static final byte[] NO_PEER_FIELDS = new byte[AnswerListener.PEER_FIELDS_LENGTH];
+
+    final int asn;
+    final EventLoop eventLoop;
+    final Endpoint endpoint;
+    final NetworkKeys keys = NetworkKeys.generate();
+    private final Identity identity = Identity.generate();
+    private final Directory listing;
+    private final CommitmentTree tree;
+    private final byte[] providerOpening;
+
+    /** Null until {@link #startConnecting}: an endpoint connects as soon as it sees its route. */
+    private volatile @Nullable LogMirror visibleMirror;
+
+    private volatile boolean isAskedByVerifier;
+
+    /** {@code listing} has every ASN, and no route of this host. */
+    SimulatedHost(int asn, Directory listing, Transport transport, EventLoop eventLoop, QueueBudget budget) {
+        this.asn = asn;
+        this.listing = listing;
+        this.eventLoop = eventLoop;
+        int providerIndex = listing.findIndex(Hierarchy.getProvider(asn));
+        int[] providerIndices = asn == Hierarchy.ROOT_ASN ? new int[0] : new int[] {providerIndex};
+        byte[] seed = Secrets.generateBytes(Leaves.SEED_LENGTH);
+        tree = CommitmentTree.build(
+                new Leaves(asn, EPOCH, listing.getSize(), seed, providerIndices, new int[0]), listing::getAsn);
+        providerOpening = tree.createOpening(providerIndex, listing::getAsn);
+        endpoint = new Endpoint(transport, List.of(eventLoop), identity, this::getDirectory, budget);
+        endpoint.setHandler(this::answerQuestion);
+    }
+
+    private Directory getDirectory() {
+        LogMirror mirror = visibleMirror;
+        return mirror == null ? listing : mirror.getView().directory();
+    }
+
+    Command createBinding(Directory directory) {
+        return Commands.bindHost(directory, asn, keys, identity.getFingerprint(), null);
+    }
+
+    /** Spreads the hosts evenly over all pairs of relays. */
+    Command createRoute(Directory directory) {
+        int relayCount = directory.getRelayCount();
+        int first = asn % relayCount;
+        int second = (first + 1 + asn / relayCount % (relayCount - 1)) % relayCount;
+        HostRoute route = new HostRoute(endpoint.getMessageKey(), new int[] {first, second});
+        return Commands.setHostRoute(directory, asn, keys, identity.getFingerprint(), route);
+    }
+
+    Command createCommit(Directory directory) {
+        return Commands.commit(directory, asn, keys, EPOCH, listing.getSize(), tree.getRoot());
+    }
+
+    void startConnecting(LogMirror mirror) {
+        visibleMirror = mirror;
+    }
+
+    boolean hasBothLinks() {
+        return endpoint.getRelayStatuses().stream().filter(RelayStatus::isConnected).count()
+                == HostRoute.MAX_RELAY_COUNT;
+    }
+
+    boolean isAskedByVerifier() {
+        return isAskedByVerifier;
+    }
+
+    private void answerQuestion(Question question, AnswerWriter writer) {
+        if (question.querier == Hierarchy.VERIFIER_ASN) {
+            isAskedByVerifier = true;
+        }
+        byte[] opening = question.subject == Hierarchy.getProvider(asn)
+                ? providerOpening
+                : tree.createOpening(listing.findIndex(question.subject), listing::getAsn);
+        writer.writeAnswer(question.id, 0, NO_PEER_FIELDS, opening, 0, opening.length);
+    }
+}

@@ -1,0 +1,41 @@
+package org.hopproof.lab.bench.relays;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.HdrHistogram.Histogram;
+
+/**
+ * The outcomes of one phase, in a form that a worker can print.
+ *
+ * @param encodedLatencies a histogram of the correct outcomes, in microseconds
+ */
+record Tally(long totalCount, long wrongCount, byte[] encodedLatencies) {
+    static Tally of(long totalCount, long wrongCount, Histogram latencies) {
+        ByteBuffer buffer = ByteBuffer.allocate(latencies.getNeededByteBufferCapacity());
+        int length = latencies.encodeIntoByteBuffer(buffer);
+        return new Tally(totalCount, wrongCount, Arrays.copyOf(buffer.array(), length));
+    }
+
+    static Tally ofCount(long totalCount) {
+        return of(totalCount, 0, new Histogram(2));
+    }
+
+    static Tally merge(List<Tally> tallies) {
+        Histogram latencies = new Histogram(2);
+        tallies.forEach(tally -> latencies.add(tally.decodeLatencies()));
+        return of(
+                tallies.stream().mapToLong(Tally::totalCount).sum(),
+                tallies.stream().mapToLong(Tally::wrongCount).sum(),
+                latencies);
+    }
+
+    static void recordLatency(Histogram latencies, long dueNanos) {
+        latencies.recordValue(Math.max(0, TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - dueNanos)));
+    }
+
+    Histogram decodeLatencies() {
+        return Histogram.decodeFromByteBuffer(ByteBuffer.wrap(encodedLatencies), 0);
+    }
+}
