@@ -22,6 +22,7 @@ final class Forwarder {
 
     private final ConcurrentHashMap<Integer, PeerRelay> peers = new ConcurrentHashMap<>();
     private final IntConsumer missingLinkListener;
+    private int hostLinkCount;
 
     /** {@code missingLinkListener} gets the index of a relay for which a message found no link. */
     Forwarder(IntConsumer missingLinkListener) {
@@ -32,11 +33,12 @@ final class Forwarder {
         return peers.computeIfAbsent(relayIndex, unused -> new PeerRelay());
     }
 
-    int countHostLinks() {
-        return (int) hostLinks.values().stream()
-                .flatMap(Arrays::stream)
-                .filter(Objects::nonNull)
-                .count();
+    synchronized int countHostLinks() {
+        return hostLinkCount;
+    }
+
+    private static int countLinks(@Nullable Link[] links) {
+        return (int) Arrays.stream(links).filter(Objects::nonNull).count();
     }
 
     /** Closes the links that this one replaces: the slot's, or all of a host that had another {@code slotCount}. */
@@ -45,6 +47,7 @@ final class Forwarder {
         @Nullable Link[] links = previous.length == slotCount ? previous.clone() : new Link[slotCount];
         links[slot] = link;
         hostLinks.put(hostIndex, links);
+        hostLinkCount += countLinks(links) - countLinks(previous);
         for (int index = 0; index < previous.length; index++) {
             Link replaced = previous[index];
             if (replaced != null && (index == slot || previous.length != slotCount)) {
@@ -57,7 +60,8 @@ final class Forwarder {
         hostLinks.computeIfPresent(hostIndex, (unused, previous) -> {
             @Nullable Link[] links = previous.clone();
             Arrays.setAll(links, slot -> link.equals(previous[slot]) ? null : previous[slot]);
-            return Arrays.stream(links).allMatch(Objects::isNull) ? null : links;
+            hostLinkCount += countLinks(links) - countLinks(previous);
+            return countLinks(links) == 0 ? null : links;
         });
     }
 

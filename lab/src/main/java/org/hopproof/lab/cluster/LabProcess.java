@@ -141,7 +141,7 @@ public final class LabProcess {
                     || (hasStarted
                             && committedCount >= roster.memberCount()
                             && host.getHost().getProvers().isSettled());
-            int connectedCount = host.getHost().getConnectedHostCount();
+            int connectedCount = host.getHost().countConnectedHosts(roster.hosts().size());
             int relayCount = (int) host.getHost().getRelayStatuses().stream()
                     .filter(RelayStatus::isConnected)
                     .count();

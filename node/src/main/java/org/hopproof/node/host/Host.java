@@ -158,6 +158,11 @@ public final class Host implements Closeable {
         return hostTransport.countReachableHosts();
     }
 
+    /** Like {@link #getConnectedHostCount}, but stops counting at {@code maxCount}. */
+    public int countConnectedHosts(int maxCount) {
+        return hostTransport.countReachableHosts(maxCount);
+    }
+
     /** Replaces the public ASPA records that stand in for non-members, and evaluates the affected routes again. */
     public void setAspaRecords(AspaRecords records) {
         verifiers.setAspaRecords(records);

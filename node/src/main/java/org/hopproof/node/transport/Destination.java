@@ -1,6 +1,5 @@
 package org.hopproof.node.transport;
 
-import org.hopproof.log.directory.Directory;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,9 +17,8 @@ final class Destination {
     final AttemptRing attempts = new AttemptRing();
     Peer peer;
 
-    /** The directory by which {@link #peer} is current. */
-    @Nullable
-    Directory directory;
+    /** The height of the directory by which {@link #peer} is current. A reference would keep one old directory for each host. */
+    long directoryHeight = -1;
 
     /** No attempt before this id waits to be sent. */
     int firstUnsentId;

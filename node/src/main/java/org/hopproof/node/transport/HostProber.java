@@ -13,11 +13,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * Derives the session with each host in advance and sends it a probe, from which that host derives it too. A first
  * question then costs neither end a key agreement. It also probes hosts that have stopped replying, and all others in
- * turn. Every kind of probe has a fixed rate, so the idle cost does not grow with the federation. Confined to the
+ * turn. Unanswered probes and the sweep have fixed rates, so the idle cost does not grow with the federation. Confined to the
  * thread of its {@link HostTransport}.
  */
 final class HostProber {
     private static final int MAX_PROBES_PER_STEP = 64;
+
+    /** A probe counts against this limit until its reply or for {@link #WINDOW_NANOS}, so silent hosts get 640 a second. */
+    private static final int WINDOW_SIZE = 256;
+
+    private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
     private static final int MIN_RETRY_MILLIS = 150;
     private static final int MIN_MAX_RETRY_MILLIS = 300;
 
@@ -28,10 +33,13 @@ final class HostProber {
 
     private record Probe(Peer peer, long dueNanos, int retryMillis) {}
 
+    private record SentProbe(Peer peer, long sentNanos) {}
+
     private final Endpoint endpoint;
     private final PeerTable peers;
     private final long originNanos = System.nanoTime();
     private final PriorityQueue<Probe> probes = new PriorityQueue<>(Comparator.comparingLong(Probe::dueNanos));
+    private final List<SentProbe> window = new ArrayList<>();
     private @Nullable Directory scannedDirectory;
 
     /** Hosts start at different indexes, so that they do not all probe the same one at once. */
@@ -44,7 +52,8 @@ final class HostProber {
         peers = endpoint.peers;
     }
 
-    void runStep(Directory directory) {
+    /** Returns whether probes that are due were left for the next step. */
+    boolean runStep(Directory directory) {
         long nowNanos = System.nanoTime() - originNanos;
         int hostCount = directory.getHostCount();
         if (scannedDirectory == null || !directory.sharesHosts(scannedDirectory)) {
@@ -78,6 +87,11 @@ final class HostProber {
                         .forEach(loop.sender::probePeer);
             });
         }
+        return hasDueProbe(nowNanos);
+    }
+
+    private boolean hasDueProbe(long nowNanos) {
+        return !probes.isEmpty() && probes.element().dueNanos <= nowNanos;
     }
 
     private @Nullable Peer findServingPeer(Directory directory, int hostIndex) {
@@ -87,7 +101,8 @@ final class HostProber {
     private List<Peer> takeDueHosts(Directory directory, long nowNanos) {
         int maxRetryMillis = Math.max(MIN_MAX_RETRY_MILLIS, MAX_RETRY_MILLIS_PER_HOST * directory.getHostCount());
         List<Peer> due = new ArrayList<>();
-        while (due.size() < MAX_PROBES_PER_STEP && !probes.isEmpty() && probes.element().dueNanos <= nowNanos) {
+        window.removeIf(sent -> !sent.peer.isProbeOutstanding() || nowNanos - sent.sentNanos >= WINDOW_NANOS);
+        while (due.size() < MAX_PROBES_PER_STEP && window.size() < WINDOW_SIZE && hasDueProbe(nowNanos)) {
             Probe probe = probes.remove();
             Peer peer = probe.peer;
             peer.isProbed.set(false);
@@ -102,6 +117,7 @@ final class HostProber {
                 int retryMillis = Math.min(maxRetryMillis, Math.max(MIN_RETRY_MILLIS, 2 * probe.retryMillis));
                 long delayNanos = TimeUnit.MILLISECONDS.toNanos(retryMillis + 2L * peer.getRoundTripMillis());
                 probes.add(new Probe(peer, System.nanoTime() - originNanos + delayNanos, retryMillis));
+                window.add(new SentProbe(peer, nowNanos));
                 due.add(peer);
             }
         }

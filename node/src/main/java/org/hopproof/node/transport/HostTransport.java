@@ -30,6 +30,9 @@ public final class HostTransport implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(HostTransport.class);
     private static final long STEP_MILLIS = 100;
 
+    /** The pause between steps while the prober has a backlog. */
+    private static final long BACKLOG_STEP_MILLIS = 10;
+
     /** With one interval of the mirrors, the time after which a starting host does without the hosts that are down. */
     private static final long SETTLE_MILLIS = 2_000;
 
@@ -88,9 +91,14 @@ public final class HostTransport implements AutoCloseable {
 
     /** Takes time linear in the number of hosts. */
     public int countReachableHosts() {
+        return countReachableHosts(Integer.MAX_VALUE);
+    }
+
+    /** Stops counting at {@code maxCount}. */
+    public int countReachableHosts(int maxCount) {
         Directory directory = mirror.getView().directory();
         return endpoint.isConnected()
-                ? (int) streamServingHosts(directory).filter(this::isReachable).count()
+                ? (int) streamServingHosts(directory).filter(this::isReachable).limit(maxCount).count()
                 : 0;
     }
 
@@ -132,28 +140,30 @@ public final class HostTransport implements AutoCloseable {
 
     private void runSteps() {
         try (publisher) {
+            boolean hasBacklog = false;
             while (!Thread.currentThread().isInterrupted()) {
-                wakeups.tryAcquire(STEP_MILLIS, TimeUnit.MILLISECONDS);
+                wakeups.tryAcquire(hasBacklog ? BACKLOG_STEP_MILLIS : STEP_MILLIS, TimeUnit.MILLISECONDS);
                 wakeups.drainPermits();
-                runStep();
+                hasBacklog = runStep();
             }
         } catch (InterruptedException closed) {
             Thread.currentThread().interrupt();
         }
     }
 
-    private void runStep() throws InterruptedException {
+    /** Returns whether the prober has a backlog. */
+    private boolean runStep() throws InterruptedException {
         try {
             if (publisher.runStep(mirror.getView().directory())) {
                 endpoint.refreshLinks();
                 waiters.forEach(waiter -> waiter.progress = -1);
             }
-            if (endpoint.isConnected()) {
-                prober.runStep(mirror.getView().directory());
-            }
+            boolean hasBacklog = endpoint.isConnected() && prober.runStep(mirror.getView().directory());
             waiters.forEach(this::checkSettled);
+            return hasBacklog;
         } catch (RuntimeException e) {
             LOGGER.error("a step of the host's transport failed", e);
+            return false;
         }
     }
 

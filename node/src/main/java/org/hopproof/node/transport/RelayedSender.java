@@ -120,7 +120,7 @@ final class RelayedSender implements QuestionSender {
 
     private @Nullable Destination findDestination(Directory directory, int hostIndex) {
         Destination destination = destinations.get(hostIndex);
-        if (destination != null && destination.directory == directory) {
+        if (destination != null && destination.directoryHeight == directory.getHeight()) {
             return destination;
         }
         Peer peer = peers.findPeer(hostIndex);
@@ -128,7 +128,7 @@ final class RelayedSender implements QuestionSender {
             return null;
         }
         destination = getDestination(peer);
-        destination.directory = directory;
+        destination.directoryHeight = directory.getHeight();
         return destination;
     }
 
