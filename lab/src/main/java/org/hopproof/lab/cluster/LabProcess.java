@@ -141,7 +141,8 @@ public final class LabProcess {
                     || (hasStarted
                             && committedCount >= roster.memberCount()
                             && host.getHost().getProvers().isSettled());
-            int connectedCount = host.getHost().countConnectedHosts(roster.hosts().size());
+            int connectedCount =
+                    host.getHost().countConnectedHosts(roster.hosts().size());
             int relayCount = (int) host.getHost().getRelayStatuses().stream()
                     .filter(RelayStatus::isConnected)
                     .count();

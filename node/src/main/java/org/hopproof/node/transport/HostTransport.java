@@ -98,7 +98,10 @@ public final class HostTransport implements AutoCloseable {
     public int countReachableHosts(int maxCount) {
         Directory directory = mirror.getView().directory();
         return endpoint.isConnected()
-                ? (int) streamServingHosts(directory).filter(this::isReachable).limit(maxCount).count()
+                ? (int) streamServingHosts(directory)
+                        .filter(this::isReachable)
+                        .limit(maxCount)
+                        .count()
                 : 0;
     }
 
@@ -158,7 +161,8 @@ public final class HostTransport implements AutoCloseable {
                 endpoint.refreshLinks();
                 waiters.forEach(waiter -> waiter.progress = -1);
             }
-            boolean hasBacklog = endpoint.isConnected() && prober.runStep(mirror.getView().directory());
+            boolean hasBacklog =
+                    endpoint.isConnected() && prober.runStep(mirror.getView().directory());
             waiters.forEach(this::checkSettled);
             return hasBacklog;
         } catch (RuntimeException e) {

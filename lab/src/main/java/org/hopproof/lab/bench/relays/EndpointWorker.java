@@ -89,8 +89,9 @@ public final class EndpointWorker {
             EndpointWorker worker = new EndpointWorker(Json.MAPPER.readValue(arguments[0], Assignment.class));
             BufferedReader input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
             for (String line = input.readLine(); line != null; line = input.readLine()) {
-                System.out.println(
-                        Json.MAPPER.valueToTree(worker.runStep(Json.MAPPER.readValue(line, Request.class))).toString());
+                System.out.println(Json.MAPPER
+                        .valueToTree(worker.runStep(Json.MAPPER.readValue(line, Request.class)))
+                        .toString());
             }
             System.exit(0);
         } catch (IOException | RuntimeException e) {
@@ -103,11 +104,15 @@ public final class EndpointWorker {
         return switch (request.step) {
             case ENROLL -> enrollHosts();
             case CONNECT -> connectHosts();
-            case COUNT_CONNECTED -> Tally.ofCount(hosts.stream().filter(SimulatedHost::hasBothLinks).count());
-            case COUNT_ASKED -> Tally.ofCount(hosts.stream().filter(SimulatedHost::isAskedByVerifier).count());
+            case COUNT_CONNECTED ->
+                Tally.ofCount(hosts.stream().filter(SimulatedHost::hasBothLinks).count());
+            case COUNT_ASKED ->
+                Tally.ofCount(
+                        hosts.stream().filter(SimulatedHost::isAskedByVerifier).count());
             case CONTACT -> runDrivers(QuestionDriver::contactProvers);
-            case OFFER -> runDrivers(driver -> driver.offerQuestions(
-                    (double) request.rate * hosts.size() / assignment.hostCount / THREAD_COUNT, request.seconds));
+            case OFFER ->
+                runDrivers(driver -> driver.offerQuestions(
+                        (double) request.rate * hosts.size() / assignment.hostCount / THREAD_COUNT, request.seconds));
         };
     }
 
@@ -120,7 +125,9 @@ public final class EndpointWorker {
                 .appendAll(Commands.admit(
                         syncDirectory(),
                         federationKey,
-                        hosts.parallelStream().map(host -> host.keys.createAdmission(host.asn)).toList()))
+                        hosts.parallelStream()
+                                .map(host -> host.keys.createAdmission(host.asn))
+                                .toList()))
                 .join();
         appendForEachHost(SimulatedHost::createBinding);
         appendForEachHost(SimulatedHost::createRoute);
@@ -131,7 +138,9 @@ public final class EndpointWorker {
     private void appendForEachHost(BiFunction<SimulatedHost, Directory, Command> createCommand) {
         Directory directory = syncDirectory();
         mirror.getClient()
-                .appendAll(hosts.parallelStream().map(host -> createCommand.apply(host, directory)).toList())
+                .appendAll(hosts.parallelStream()
+                        .map(host -> createCommand.apply(host, directory))
+                        .toList())
                 .join();
     }
 
@@ -151,7 +160,8 @@ public final class EndpointWorker {
     private Tally runDrivers(Function<QuestionDriver, CompletableFuture<Tally>> startPhase) {
         List<CompletableFuture<Tally>> phases = drivers.stream().map(startPhase).toList();
         return Tally.merge(phases.stream()
-                .map(phase -> phase.orTimeout(STEP_TIMEOUT.toSeconds(), TimeUnit.SECONDS).join())
+                .map(phase -> phase.orTimeout(STEP_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+                        .join())
                 .toList());
     }
 }

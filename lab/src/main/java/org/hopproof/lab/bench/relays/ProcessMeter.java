@@ -34,7 +34,9 @@ record ProcessMeter(Lab lab, ProcessKind kind) {
 
     /** Pauses each process for a full garbage collection. */
     long measureLiveHeapBytes() throws IOException {
-        return listProcesses().parallelStream().mapToLong(ProcessMeter::measureLiveHeapBytes).sum();
+        return listProcesses().parallelStream()
+                .mapToLong(ProcessMeter::measureLiveHeapBytes)
+                .sum();
     }
 
     private static long measureLiveHeapBytes(ProcessStatus process) {
@@ -79,8 +81,9 @@ record ProcessMeter(Lab lab, ProcessKind kind) {
     }
 
     private List<ProcessStatus> listProcesses() throws IOException {
-        List<ProcessStatus> processes =
-                lab.getProcesses().stream().filter(process -> process.kind() == kind).toList();
+        List<ProcessStatus> processes = lab.getProcesses().stream()
+                .filter(process -> process.kind() == kind)
+                .toList();
         for (ProcessStatus process : processes) {
             if (process.pid() == null) {
                 // Throws, with the end of the process's output.

@@ -111,7 +111,8 @@ public final class RelayBench {
     }
 
     private static void checkDescriptorLimit(Parameters parameters) {
-        long limit = ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class).getMaxFileDescriptorCount();
+        long limit = ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+                .getMaxFileDescriptorCount();
         int hostsPerProcess = Math.max(
                 parameters.hostCount / parameters.relayCount,
                 Math.min(parameters.hostCount, WorkerPool.MAX_HOSTS_PER_WORKER));
@@ -207,7 +208,8 @@ public final class RelayBench {
 
     /** Sends the real host one route from each network, open-loop and in a random order. Every route is valid. */
     private Tally verifyTable() {
-        int[] origins = IntStream.range(Hierarchy.ROOT_ASN, Hierarchy.ROOT_ASN + parameters.hostCount).toArray();
+        int[] origins = IntStream.range(Hierarchy.ROOT_ASN, Hierarchy.ROOT_ASN + parameters.hostCount)
+                .toArray();
         Shuffles.shufflePrefix(origins, origins.length, new SplittableRandom(parameters.seed));
         ClientProfile profile = lab.getRouterProfile(Hierarchy.VERIFIER_ASN);
         Histogram latencies = new Histogram(2);
@@ -219,15 +221,16 @@ public final class RelayBench {
             for (int origin : origins) {
                 long dueNanos = tableStartNanos + TABLE_NANOS_PER_HOST * verdicts.size();
                 LockSupport.parkNanos(dueNanos - System.nanoTime());
-                verdicts.add(client.verify(profile, Hierarchy.createUpdate(origin), false).thenAccept(result -> {
-                    if (result.verdict == Verdict.VALID) {
-                        synchronized (latencies) {
-                            Tally.recordLatency(latencies, dueNanos);
-                        }
-                    } else if (result.verdict == Verdict.INVALID) {
-                        wrongCount.incrementAndGet();
-                    }
-                }));
+                verdicts.add(client.verify(profile, Hierarchy.createUpdate(origin), false)
+                        .thenAccept(result -> {
+                            if (result.verdict == Verdict.VALID) {
+                                synchronized (latencies) {
+                                    Tally.recordLatency(latencies, dueNanos);
+                                }
+                            } else if (result.verdict == Verdict.INVALID) {
+                                wrongCount.incrementAndGet();
+                            }
+                        }));
             }
             verdicts.forEach(CompletableFuture::join);
         }

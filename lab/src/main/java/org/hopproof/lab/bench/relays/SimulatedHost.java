@@ -85,7 +85,9 @@ final class SimulatedHost {
     }
 
     boolean hasBothLinks() {
-        return endpoint.getRelayStatuses().stream().filter(RelayStatus::isConnected).count()
+        return endpoint.getRelayStatuses().stream()
+                        .filter(RelayStatus::isConnected)
+                        .count()
                 == HostRoute.MAX_RELAY_COUNT;
     }
 

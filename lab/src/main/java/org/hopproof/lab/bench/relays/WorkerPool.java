@@ -28,7 +28,8 @@ final class WorkerPool implements AutoCloseable {
         int workerCount = Math.max(
                 (hostCount - 1) / MAX_HOSTS_PER_WORKER + 1,
                 Math.min(
-                        hostCount / MIN_HOSTS_PER_WORKER, Runtime.getRuntime().availableProcessors() / CORES_PER_WORKER));
+                        hostCount / MIN_HOSTS_PER_WORKER,
+                        Runtime.getRuntime().availableProcessors() / CORES_PER_WORKER));
         for (int index = 0; index < workerCount; index++) {
             Assignment assignment = new Assignment(
                     lab.getFederationFile().toString(),
@@ -51,7 +52,8 @@ final class WorkerPool implements AutoCloseable {
                     options.classPath,
                     EndpointWorker.class.getName(),
                     Json.MAPPER.writeValueAsString(assignment)));
-            processes.add(new ProcessBuilder(command).redirectError(Redirect.INHERIT).start());
+            processes.add(
+                    new ProcessBuilder(command).redirectError(Redirect.INHERIT).start());
         }
     }
 
