@@ -83,7 +83,7 @@ public final class Budget {
             } else if (isOverloaded) {
                 admission.refusal = Refusal.OVERLOADED;
             } else if (!usesAnswerToken && !(settings.publicThreshold() > 0 && limiter.isPublic(question.subject))) {
-                chargeQuestion(question, state, settings.publicThreshold(), admission);
+                chargeQuestion(question, policy, state, settings.publicThreshold(), admission);
             }
         }
         Integer disclosureLimit = settings.disclosureLimit();
@@ -106,11 +106,14 @@ public final class Budget {
         return Arrays.binarySearch(sortedAsns, question.subject) >= 0;
     }
 
-    private void chargeQuestion(Question question, BudgetState state, int publicThreshold, Admission admission) {
+    private void chargeQuestion(Question question, Policy policy, BudgetState state, int publicThreshold, Admission admission) {
         long subjectHash = state.hashSubject(admission.hash, question.subject);
         limiter.chargeQuestion(question.querier, question.subject, subjectHash, admission);
+        // A coalition that completes a count learns how many others had asked, and they ask only about real links. So
+        // only providers are counted, whose answer shows the link anyway.
         if (publicThreshold > 0
                 && admission.isAdmitted()
+                && isListed(policy.providers(), question)
                 && admission.checkpoint == null
                 && group.getQuerierCounters()
                         .addQuerier(subjectHash ^ state.resetMillis, question.querier, publicThreshold)) {
@@ -147,7 +150,9 @@ public final class Budget {
         if (hostSlot < 0 || hostSlot >= hostCount) {
             throw new IllegalArgumentException("hostSlot " + hostSlot + " is outside hostCount " + hostCount);
         }
-        limiter.setShare(hostSlot, hostCount);
+        if (limiter.setShare(hostSlot, hostCount)) {
+            group.getLedger().commit();
+        }
     }
 
     /** Adopts a state that is durable in the network's store. */

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param guessLimit the expected number of distinct non-neighbors that all queriers together may ask about without a
  *     token; 0 refuses every question without a link token
  * @param querierGuessLimit the same for one querier
- * @param publicThreshold distinct queriers after which a subject is exempt from both limits; 0 exempts none
+ * @param publicThreshold distinct queriers after which a provider is exempt from both limits; 0 exempts none
  * @param disclosureLimit cap on the distinct providers and peers ever disclosed, or null. It bounds what even the
  *     receivers of routes learn. Off by default because honest routes use most provider links, so a cap refuses them
  *     too; set it if a leak of the list costs more than Unknown verdicts (journal/collusion.md)
@@ -38,7 +38,7 @@ public record BudgetSettings(
     public static final BudgetSettings DEFAULT = new BudgetSettings(32, 16, 1000, null);
 
     /** One more than the subjects that a route makes a verifier ask one network about. */
-    private static final int MIN_QUERIER_CHARGE_LIMIT = 3;
+    static final int MIN_CHARGE_LIMIT = 3;
 
     public BudgetSettings {
         checkRange("guess_limit", guessLimit, 0, MAX_LIMIT);
@@ -82,7 +82,7 @@ public record BudgetSettings(
 
     /** Returns the charges that one host pays out to one querier. */
     public int computeQuerierChargeLimit() {
-        return Math.max(MIN_QUERIER_CHARGE_LIMIT, -Math.floorDiv(-querierGuessLimit, GUESSES_PER_CHARGE));
+        return Math.max(MIN_CHARGE_LIMIT, -Math.floorDiv(-querierGuessLimit, GUESSES_PER_CHARGE));
     }
 
     private static void checkRange(String name, int value, int minimum, int maximum) {

@@ -189,7 +189,7 @@ final class Limiter {
                 : settings.computeQuerierChargeLimit();
     }
 
-    /** A bucket holds a fraction of the window, so a change of the limit or the share keeps the spent fraction. */
+    /** A bucket holds a fraction of the window, so a change of the limit, or a smaller share, keeps the spent fraction. */
     private long getRefillIntervalMillis(int bucket) {
         return WINDOW_MILLIS / Math.max(1, getChargeLimit(bucket));
     }
@@ -218,12 +218,19 @@ final class Limiter {
             }
         }
         exhaustedQueriers.removeIf(querier -> !isBucketEmpty(querier));
-        if (account.isLost && hostCount > 1 && settings.guessLimit() > 0) {
+        if ((account.isLost && hostCount > 1 && settings.guessLimit() > 0) || isSmallShareSpent()) {
             sharedRefusal = Refusal.UNAVAILABLE;
         } else {
             sharedRefusal = account.isLost || isBucketEmpty(ALL_QUERIERS) ? Refusal.BUDGET_EXCEEDED : null;
         }
         isAtPendingLimit = pendingSubjects.size() >= Math.max(1, getChargeLimit(ALL_QUERIERS) / PENDING_SHARE_DIVISOR);
+    }
+
+    /** One route can spend such a share, so its host then sends the queriers to one with a larger share. */
+    private boolean isSmallShareSpent() {
+        return getChargeLimit(ALL_QUERIERS) < BudgetSettings.MIN_CHARGE_LIMIT
+                && -Math.floorDiv(-settings.computeChargeLimit(), hostCount) >= BudgetSettings.MIN_CHARGE_LIMIT
+                && isBucketEmpty(ALL_QUERIERS);
     }
 
     /** Brings the limits up to the ledger's clock. */
@@ -253,12 +260,19 @@ final class Limiter {
         refreshLimits();
     }
 
-    synchronized void setShare(int newHostSlot, int newHostCount) {
-        if (newHostSlot != hostSlot || newHostCount != hostCount) {
-            hostSlot = newHostSlot;
-            hostCount = newHostCount;
-            refreshBuckets();
+    /** What the share gains counts as spent, since the host that had it may have paid it out. Returns whether it grew. */
+    synchronized boolean setShare(int newHostSlot, int newHostCount) {
+        int previousLimit = getChargeLimit(ALL_QUERIERS);
+        int unspentCount = previousLimit - getSpentCount(ALL_QUERIERS);
+        hostSlot = newHostSlot;
+        hostCount = newHostCount;
+        int limit = getChargeLimit(ALL_QUERIERS);
+        if (limit > previousLimit) {
+            long refillMillis = (limit - unspentCount) * getRefillIntervalMillis(ALL_QUERIERS);
+            recordEntry(EntryType.BUCKET, 0, ALL_QUERIERS, ledger.getTimeMillis() + refillMillis);
         }
+        refreshBuckets();
+        return limit > previousLimit;
     }
 
     /** {@code sortedAsns} become the neighbors. Returns whether a former neighbor was added to the free subjects. */

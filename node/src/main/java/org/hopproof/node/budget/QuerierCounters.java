@@ -7,8 +7,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Lower bounds on the number of distinct queriers of each (network, subject) on one host, in bounded memory. The key of
- * a pair is a secret hash, so neighbors and other subjects are counted alike. Thread-safe; a race can only lose a
+ * Lower bounds on the number of distinct queriers of each (network, provider) on one host, in bounded memory. The key of
+ * a pair is a secret hash. Thread-safe; a race can only lose a
  * querier.
  *
  * <p>A querier always sets the same bit, so a count never exceeds the truth and repeated questions add nothing. A key

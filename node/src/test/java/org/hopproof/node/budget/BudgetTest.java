@@ -160,23 +160,36 @@ class BudgetTest extends BudgetTestBase {
     }
 
     @Test
-    void publicSubjectsAreCountedAndExpiredAlikeForEveryRelation() throws IOException {
+    void onlyAProviderBecomesPublicAndItExpires() throws IOException {
         fixture.start(new BudgetSettings(32, 16, 10, null));
         for (int querier = 1; querier <= 13; querier++) {
             for (int subject : EVERY_RELATION) {
                 fixture.ask(querier, subject);
             }
-            fixture.ask(querier % 9 + 1, CUSTOMER);
+            fixture.ask(querier % 9 + 1, PROVIDER + 1);
         }
         fixture.advanceTime(Duration.ofDays(29));
         fixture.spendBudget();
         fixture.restart();
-        assertThat(IntStream.of(EVERY_RELATION))
-                .allMatch(subject -> fixture.ask(QUERIER, subject).release() == Release.NONE);
-        assertThat(fixture.ask(QUERIER, CUSTOMER).isAnswered()).isFalse();
+        assertThat(IntStream.of(EVERY_RELATION).filter(subject -> fixture.ask(QUERIER, subject).isAnswered()))
+                .containsExactly(PROVIDER);
+        assertThat(fixture.ask(QUERIER, PROVIDER + 1).isAnswered()).isFalse();
         fixture.advanceTime(Duration.ofDays(1));
         assertThat(IntStream.of(EVERY_RELATION))
                 .noneMatch(subject -> fixture.ask(QUERIER, subject).isAnswered());
+    }
+
+    /** 300 honest verifiers have asked about the peer, on routes that lost their tokens. */
+    @Test
+    void coalitionCannotCountTheOthersWhoAskedAboutALink() throws IOException {
+        fixture.start(BudgetSettings.DEFAULT);
+        IntStream.range(0, 300).forEach(index -> fixture.ask(50_000 + index, PEER));
+        for (int colluder = 10_000; colluder < 11_050; colluder++) {
+            fixture.ask(colluder, PEER);
+            fixture.ask(colluder, FREE_NON_NEIGHBOR);
+        }
+        fixture.spendBudget();
+        assertThat(fixture.ask(QUERIER, PEER)).isEqualTo(fixture.ask(QUERIER, FREE_NON_NEIGHBOR));
     }
 
     @Test

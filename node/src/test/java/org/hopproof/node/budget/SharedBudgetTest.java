@@ -7,6 +7,7 @@ import static org.hopproof.node.budget.BudgetFixture.CHARGE_LIMIT;
 import static org.hopproof.node.budget.BudgetFixture.PROVIDER;
 import static org.hopproof.node.budget.BudgetFixture.QUERIER;
 
+import java.util.List;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -100,11 +101,40 @@ class SharedBudgetTest extends BudgetTestBase {
     @Test
     void newStandbyStartsWithTheSpentFractionOfItsPartner() throws IOException {
         fixture.budget.setShare(0, 1);
+        fixture.budget.reset().join();
         IntStream.range(0, 4).forEach(index -> fixture.ask(QUERIER, CHARGEABLE[index]));
         fixture.budget.setShare(0, 2);
         restartStandbyOnAnEmptyDisk();
         standby.group.restoreLedger(exportLedger(fixture)).join();
         assertThat(fixture.spendBudget() + standby.spendBudget()).isEqualTo(CHARGE_LIMIT - 4);
+    }
+
+    @Test
+    void removalOfAStandbyRefillsNothing() throws IOException {
+        int chargeCount = standby.spendBudget();
+        fixture.ask(QUERIER, CHARGEABLE[0]);
+        fixture.budget.setShare(0, 1);
+        fixture.restart();
+        assertThat(chargeCount + 1 + fixture.spendBudget()).isEqualTo(CHARGE_LIMIT);
+
+        fixture.advanceTime(BudgetSettings.WINDOW);
+        assertThat(fixture.spendBudget()).isEqualTo(CHARGE_LIMIT);
+    }
+
+    @Test
+    void shareThatOneRouteSpendsSendsItsQueriersToTheOtherHosts() {
+        fixture.budget.setShare(0, 3);
+        standby.budget.setShare(2, 3);
+        for (BudgetFixture host : List.of(fixture, standby)) {
+            host.ask(QUERIER, CHARGEABLE[0]);
+            host.ask(QUERIER, CHARGEABLE[1]);
+        }
+        assertThat(standby.ask(QUERIER, PROVIDER).refusal()).isEqualTo(Refusal.UNAVAILABLE);
+        assertThat(standby.ask(QUERIER, CHARGEABLE[2]).refusal()).isEqualTo(Refusal.UNAVAILABLE);
+        assertThat(fixture.ask(QUERIER, PROVIDER).isAnswered()).isTrue();
+
+        fixture.spendBudget();
+        assertThat(fixture.ask(QUERIER, PROVIDER).refusal()).isEqualTo(Refusal.BUDGET_EXCEEDED);
     }
 
     @Test

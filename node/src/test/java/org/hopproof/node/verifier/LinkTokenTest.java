@@ -46,6 +46,13 @@ class LinkTokenTest extends SimulationTestBase {
         assertThat(router.verifyUpdate(createTaggedPath(LEAKED_PATH)).verdict).isEqualTo(Verdict.INVALID);
     }
 
+    @Test
+    void routeWithTokensIsDecidedRightAfterAFloodHasFailedOneWithout() {
+        federation.provers.values().forEach(prover -> prover.behavior = Behavior.FLOODED);
+        assertThat(router.verifyUpdate(createPath(PEERING_PATH)).verdict).isEqualTo(Verdict.UNKNOWN);
+        assertThat(router.verifyUpdate(createTaggedPath(PEERING_PATH)).verdict).isEqualTo(Verdict.VALID);
+    }
+
     @ParameterizedTest
     @CsvSource({"0, 1", "1, 0", "3, 3", "20, 20"})
     void realTokenIsUsedAmongForgedOnes(int countBefore, int countAfter) {

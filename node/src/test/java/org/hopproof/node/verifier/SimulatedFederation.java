@@ -181,7 +181,9 @@ final class SimulatedFederation implements Clock {
             inFlightCount++;
             addReply(delayMillis + prover.roundTripMillis, () -> {
                 queueDelayMillis = --inFlightCount == 0 ? 0 : delayMillis;
-                if (isRefused) {
+                if (prover.behavior == Behavior.FLOODED && !hasToken) {
+                    listener.onFailure(tag, Reason.OVERLOADED);
+                } else if (isRefused) {
                     listener.onFailure(tag, Reason.BUDGET_EXCEEDED);
                 } else {
                     long answerToken = hasToken ? SimulatedProver.INHERITING_TOKEN : SimulatedProver.PLAIN_TOKEN;

@@ -20,6 +20,8 @@ final class SimulatedProver {
         ANSWERS,
         /** Refuses questions without a token. */
         EXHAUSTED,
+        /** Refuses them as overloaded. */
+        FLOODED,
         BLOCKS,
         STALLS,
         DOWN

@@ -16,6 +16,9 @@ public final class LinkEnd {
     /** That attempt failed, because neither end had accepted a link token. */
     public static final int WITHHELD = 1 << 7;
 
+    /** The last failure was that of a question without link tokens, so it says nothing about one with them. */
+    public static final int FAILED_WITHOUT_TOKEN = 1 << 8;
+
     private static final int ANSWER_MASK = 3;
     private static final int FAILURE_SHIFT = 2;
     private static final int FAILURE_MASK = 15;

@@ -129,7 +129,10 @@ public final class AnswerFetcher implements AnswerListener {
             return Reason.NONE;
         }
         Reason failure = getRecentFailure(link, end);
-        if (failure != Reason.NONE && !(failure == Reason.BUDGET_EXCEEDED && hasNewTokens)) {
+        boolean mayTokensPass = failure == Reason.BUDGET_EXCEEDED
+                ? hasNewTokens
+                : !linkTokens.isEmpty() && (link.getWord(end) & LinkEnd.FAILED_WITHOUT_TOKEN) != 0;
+        if (failure != Reason.NONE && !mayTokensPass) {
             request.lacksLinkToken |= failure == Reason.BUDGET_EXCEEDED && linkTokens.isEmpty();
             return reportFailure(request, failure);
         }
@@ -450,7 +453,9 @@ public final class AnswerFetcher implements AnswerListener {
 
     private void storeFailure(LinkQuery query, int end, Reason reason) {
         counters.failedQuestionCounts[reason.ordinal()]++;
-        query.link.setWord(end, LinkEnd.addFailure(query.link.getWord(end), query.getEnd(end).epoch, reason));
+        LinkQuery.End asked = query.getEnd(end);
+        long word = LinkEnd.addFailure(query.link.getWord(end), asked.epoch, reason) & ~LinkEnd.FAILED_WITHOUT_TOKEN;
+        query.link.setWord(end, word | (asked.linkTokens.isEmpty() ? LinkEnd.FAILED_WITHOUT_TOKEN : 0));
         query.link.failureMillis = (int) log.getNowMillis();
     }
 
