@@ -56,4 +56,4 @@ expires after 30 days; before, a neighbor stayed.
 
 What remains: a coalition large enough to make a link public sees how many questions that took, and so how many others
 had asked without a token. Counting only `provider` answers would close that, but leaks over well-known peerings could
-then not be proven during a lock-out.
+then not be proven during a lock-out. It was closed that way later; see [privacy-review.md](privacy-review.md).
