@@ -106,7 +106,8 @@ public final class Budget {
         return Arrays.binarySearch(sortedAsns, question.subject) >= 0;
     }
 
-    private void chargeQuestion(Question question, Policy policy, BudgetState state, int publicThreshold, Admission admission) {
+    private void chargeQuestion(
+            Question question, Policy policy, BudgetState state, int publicThreshold, Admission admission) {
         long subjectHash = state.hashSubject(admission.hash, question.subject);
         limiter.chargeQuestion(question.querier, question.subject, subjectHash, admission);
         // A coalition that completes a count learns how many others had asked, and they ask only about real links. So

@@ -171,7 +171,8 @@ class BudgetTest extends BudgetTestBase {
         fixture.advanceTime(Duration.ofDays(29));
         fixture.spendBudget();
         fixture.restart();
-        assertThat(IntStream.of(EVERY_RELATION).filter(subject -> fixture.ask(QUERIER, subject).isAnswered()))
+        assertThat(IntStream.of(EVERY_RELATION)
+                        .filter(subject -> fixture.ask(QUERIER, subject).isAnswered()))
                 .containsExactly(PROVIDER);
         assertThat(fixture.ask(QUERIER, PROVIDER + 1).isAnswered()).isFalse();
         fixture.advanceTime(Duration.ofDays(1));

@@ -7,12 +7,12 @@ import static org.hopproof.node.budget.BudgetFixture.CHARGE_LIMIT;
 import static org.hopproof.node.budget.BudgetFixture.PROVIDER;
 import static org.hopproof.node.budget.BudgetFixture.QUERIER;
 
-import java.util.List;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.node.transport.Refusal;

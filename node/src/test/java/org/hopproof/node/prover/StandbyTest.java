@@ -285,7 +285,8 @@ class StandbyTest extends ProverTestBase {
         exhaustBudget(second, 300);
         TestHost third = addStandby();
         waitUntil(() -> third.getProver(1).getBudget().createReport().parseStatus() != BudgetReport.Status.LEDGER_LOST);
-        assertThat(third.getProver(1).getBudget().createReport().parseStatus()).isEqualTo(BudgetReport.Status.EXHAUSTED);
+        assertThat(third.getProver(1).getBudget().createReport().parseStatus())
+                .isEqualTo(BudgetReport.Status.EXHAUSTED);
         // Its share is 2 charges, so it sends the querier to another host.
         assertThat(third.ask(1, 550).refusal()).isEqualTo(Refusal.UNAVAILABLE);
         assertThat(first.ask(1, 550).refusal()).isEqualTo(Refusal.BUDGET_EXCEEDED);
