@@ -65,6 +65,12 @@ public final class Budget {
         }
     }
 
+    /** Loads what {@link #admit} reads for every question, and returns a value that depends on it. */
+    public int prefetchState() {
+        BudgetState current = state;
+        return current.blockedQueriers.length + current.tokenKey[KeyedHash.KEY_LENGTH - 1];
+    }
+
     private void decideQuestion(Question question, Policy policy, boolean isOverloaded, Admission admission) {
         BudgetState state = this.state;
         BudgetSettings settings = this.settings;

@@ -139,6 +139,16 @@ public final class Prover {
         return null;
     }
 
+    @Nullable
+    CommittedPolicy findCurrent() {
+        return current;
+    }
+
+    @Nullable
+    Budget findBudget() {
+        return budget;
+    }
+
     /** Returns the commitment that the log holds, or raises {@link ProverUnavailableException}. */
     public CommittedPolicy getCurrent() {
         CommittedPolicy committed = current;

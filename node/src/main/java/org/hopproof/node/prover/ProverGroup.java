@@ -201,6 +201,15 @@ public final class ProverGroup implements QuestionHandler, Closeable {
         }
     }
 
+    @Override
+    public long prefetchQuestions(int[] proverAsns, int count) {
+        Prover[] batch = new Prover[count];
+        for (int index = 0; index < count; index++) {
+            batch[index] = proverByAsn.get(proverAsns[index]);
+        }
+        return Responder.prefetchAnswers(batch);
+    }
+
     private void wakeCommitter(LogView unused) {
         wakeups.release();
     }

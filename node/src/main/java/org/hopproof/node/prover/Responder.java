@@ -6,6 +6,8 @@ import org.hopproof.core.commitment.OpeningVerifier;
 import org.hopproof.core.commitment.PeerClaims;
 import org.hopproof.core.commitment.PeerClaims.Release;
 import org.hopproof.node.budget.Admission;
+import org.hopproof.node.budget.Budget;
+import org.jspecify.annotations.Nullable;
 import org.hopproof.node.transport.AnswerWriter;
 import org.hopproof.node.transport.Question;
 import org.hopproof.node.transport.Refusal;
@@ -56,6 +58,34 @@ final class Responder {
         } else {
             enqueueQuestion(state, prover, committed, question.copy(), writer);
         }
+    }
+
+    /**
+     * Loads what a question with a token reads. Each pass takes one step of the chain of references for all questions.
+     * Nothing here depends on a subject, because the time would tell a neighbor from any other network.
+     */
+    static long prefetchAnswers(@Nullable Prover[] provers) {
+        long sum = 0;
+        @Nullable CommittedPolicy[] commitments = new CommittedPolicy[provers.length];
+        @Nullable Budget[] budgets = new Budget[provers.length];
+        for (int index = 0; index < provers.length; index++) {
+            Prover prover = provers[index];
+            if (prover != null) {
+                commitments[index] = prover.findCurrent();
+                budgets[index] = prover.findBudget();
+            }
+        }
+        for (int index = 0; index < provers.length; index++) {
+            CommittedPolicy committed = commitments[index];
+            Budget budget = budgets[index];
+            if (committed != null && budget != null) {
+                sum += committed.prefetchTables() + budget.prefetchState();
+            }
+        }
+        for (CommittedPolicy committed : commitments) {
+            sum += committed == null ? 0 : committed.prefetchEntries();
+        }
+        return sum;
     }
 
     private void enqueueQuestion(

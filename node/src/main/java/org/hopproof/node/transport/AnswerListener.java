@@ -11,4 +11,7 @@ public interface AnswerListener {
     void onAnswer(int tag, long answerToken, byte[] bytes, int offset, int openingLength);
 
     void onFailure(int tag, Reason reason);
+
+    /** Announces the tags of the next {@code count} outcomes, so that their cache misses can overlap. */
+    default void prefetchOutcomes(int[] tags, int count) {}
 }

@@ -48,6 +48,11 @@ final class PendingQuestions {
         System.arraycopy(encodings, Question.LENGTH * handle, target, offset, Question.LENGTH);
     }
 
+    /** The question must not be complete. */
+    int getTag(int handle) {
+        return fields[STRIDE * handle + TAG];
+    }
+
     int getProverIndex(int handle) {
         return fields[STRIDE * handle + PROVER_INDEX];
     }

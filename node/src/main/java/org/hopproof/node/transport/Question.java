@@ -13,6 +13,7 @@ public final class Question {
     /** The number of candidate link tokens. Any network on a path can add a community that looks like a token. */
     public static final int LINK_TOKEN_COUNT = 4;
 
+    static final int PROVER_OFFSET = Integer.BYTES;
     private static final int FLAGS_OFFSET = 5 * Integer.BYTES;
     private static final int ANSWER_TOKEN_OFFSET = FLAGS_OFFSET + 1;
     private static final int LINK_TOKENS_OFFSET = ANSWER_TOKEN_OFFSET + Long.BYTES;
@@ -49,7 +50,7 @@ public final class Question {
     /** Writes {@link #LENGTH} bytes: every field but the id, big-endian. */
     public void write(byte[] bytes, int offset) {
         INT.set(bytes, offset, querier);
-        INT.set(bytes, offset + 4, prover);
+        INT.set(bytes, offset + PROVER_OFFSET, prover);
         INT.set(bytes, offset + 8, subject);
         INT.set(bytes, offset + 12, proverEpoch);
         INT.set(bytes, offset + 16, subjectEpoch);
@@ -63,7 +64,7 @@ public final class Question {
     /** Reads what {@link #write} wrote. Any {@link #LENGTH} bytes are a well-formed question. */
     public void read(byte[] bytes, int offset) {
         querier = (int) INT.get(bytes, offset);
-        prover = (int) INT.get(bytes, offset + 4);
+        prover = (int) INT.get(bytes, offset + PROVER_OFFSET);
         subject = (int) INT.get(bytes, offset + 8);
         proverEpoch = (int) INT.get(bytes, offset + 12);
         subjectEpoch = (int) INT.get(bytes, offset + 16);

@@ -5,4 +5,12 @@ package org.hopproof.node.transport;
 public interface QuestionHandler {
     /** Sends exactly one reply through {@code writer}, during the call or later on the writer's event loop. */
     void handleQuestion(Question question, AnswerWriter writer);
+
+    /**
+     * Loads what the next {@code count} questions will read, so that their cache misses overlap. The caller must store
+     * the result somewhere, or the compiler drops the loads.
+     */
+    default long prefetchQuestions(int[] provers, int count) {
+        return 0;
+    }
 }

@@ -168,6 +168,23 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
         }
     }
 
+    @Override
+    public long prefetchRequests(long[] handles, int count) {
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            PathRequest request = requests.get(PathRequest.getId(handles[index]));
+            sum += request.path.asns[0] + request.path.tokens.length + request.round;
+        }
+        for (int index = 0; index < count; index++) {
+            PathRequest request = requests.get(PathRequest.getId(handles[index]));
+            if (request.handle == handles[index]) {
+                sum += request.querier.cache().prefetchLinks(request.path.asns, request.path.getHopCount());
+                sum += request.source.prefetchCompletion(request);
+            }
+        }
+        return sum;
+    }
+
     private void runStep(PathRequest request, boolean wasRead) {
         boolean isComplete;
         try {

@@ -18,4 +18,9 @@ public abstract class RequestSource {
 
     /** Receives the one result of a request. Both arguments are reused after the call. */
     protected abstract void completeRequest(PathRequest request, Result result);
+
+    /** Loads what {@link #completeRequest} will read, and returns a value that depends on it. */
+    protected long prefetchCompletion(PathRequest request) {
+        return 0;
+    }
 }

@@ -28,6 +28,9 @@ public final class AnswerFetcher implements AnswerListener {
     public interface Waiters {
         /** Reports that one of a request's questions has ended. */
         void resumeRequest(long handle);
+
+        /** Loads what resuming these requests of this event loop will read, and returns a value that depends on it. */
+        long prefetchRequests(long[] handles, int count);
     }
 
     /** The bits of a link's owner that hold the id of its query, plus one. The loop's index is above them. */
@@ -54,6 +57,9 @@ public final class AnswerFetcher implements AnswerListener {
     private final LongArrayList linkTokens = new LongArrayList();
     private final LongArrayList readyWaiters = new LongArrayList();
     private SubjectLimit.Decision limitDecision = SubjectLimit.Decision.GRANTED;
+
+    @SuppressWarnings("unused") // Written so that the compiler keeps the loads.
+    private long prefetchSink;
 
     public AnswerFetcher(
             int loopIndex, LogReader log, Function<AnswerListener, QuestionSender> senderFactory, Waiters waiters) {
@@ -180,6 +186,29 @@ public final class AnswerFetcher implements AnswerListener {
             }
         }
         return false;
+    }
+
+    @Override
+    public void prefetchOutcomes(int[] tags, int count) {
+        Directory directory = log.getDirectory();
+        long[] handles = new long[count];
+        int handleCount = 0;
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            LinkQuery query = queries.get(tags[index] >> 1);
+            LinkQuery.End asked = query.getEnd(tags[index] & 1);
+            sum += query.link.key + asked.linkTokens.elements()[0] + query.getEnd(~tags[index] & 1).epoch;
+            handles[handleCount] = asked.waiters.elements()[0];
+            handleCount += Math.min(1, asked.waiters.size());
+        }
+        for (int index = 0; index < count; index++) {
+            LinkQuery query = queries.get(tags[index] >> 1);
+            int proverIndex = query.link.getIndex(tags[index] & 1);
+            byte[] root = directory.getRoot(proverIndex);
+            sum += directory.getEpoch(proverIndex) + directory.getLeafCount(proverIndex);
+            sum += root.length == 0 ? 0 : root[root.length - 1];
+        }
+        prefetchSink = sum + waiters.prefetchRequests(handles, handleCount);
     }
 
     @Override
