@@ -7,10 +7,10 @@ import org.hopproof.core.commitment.PeerClaims;
 import org.hopproof.core.commitment.PeerClaims.Release;
 import org.hopproof.node.budget.Admission;
 import org.hopproof.node.budget.Budget;
-import org.jspecify.annotations.Nullable;
 import org.hopproof.node.transport.AnswerWriter;
 import org.hopproof.node.transport.Question;
 import org.hopproof.node.transport.Refusal;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The answer path, which runs on all event loops at once. A question with a link token, or about a provider, is answered
