@@ -22,7 +22,7 @@ route that was announced again counted twice, and an operator's lookups pushed t
 ## Measurements
 
 `benchmarks/run LeakIndex` measures the cost on the verifier's thread and the time of each kind of request, with 1,000,000 leaking
-routes. It has not been run on an idle machine yet.
+routes. No figure is recorded yet: it has only been run with 10,000 routes, as a functional check.
 
 ## Wrong guesses
 
