@@ -100,3 +100,19 @@ would save about a third by the profile, which is still short of 1,000,000/s.
 **Warm verdicts** ran at 2,900,000 paths/s with the default heap options, 3,800,000 with a pre-touched heap of huge pages, and
 2,000,000 with a node's options, at different times; we did not separate the options from the machine's noise. They spend about 30% on the link table and the epoch array, which miss the 1 MiB L2 cache, and 8% on the clock
 read of the usability rule. Reading the clock once per batch would let a paused process give stale verdicts, so it stays.
+
+## With relays and link tokens
+
+The relays doubled the cost of a question. A profile of `mass-reset` at 1,000,000/s, with 22 µs a question, gave 24% to TLS and the
+kernel in hosts and relays, 6% to the hosts' own encryption, 10% to the proof's hashes, 6% to the directory and 8% to the prover. The rest
+was flat. Below saturation the CPU time hardly follows a change, because a loop that has less to do polls more often.
+
+| Change | Result |
+|---|---|
+| The verifier no longer looks up a prover's committing host, which had cost three dependent loads | 3.8% of that profile. Not timed apart |
+| Loading what all questions or answers of a message will read, one step of each chain of references in each pass | Three alternating runs. At 1,500,000/s, 18.0, 17.3, 17.4 µs a question against 19.7, 18.5, 17.8. At 1,000,000/s for 3 s, 97.3, 98.9, 97.9% in time against 95.6, 98.7, 99.5: no difference. Kept |
+| The same with the entry of each question's subject | Dropped without a comparison: its time would tell a neighbor from a stranger |
+| JDK 25 | 99.1% in time against 97.4%, and 2% less CPU time. One run each |
+| No store of an unchanged reference in a reused result, since each costs G1 a fence | Not timed apart |
+
+A warm verdict spends 18% on the first load of its links and 12% on their epochs. Batching those loads over several paths was not built.

@@ -8,7 +8,7 @@ package org.hopproof.node.verifier.evaluation;
  * lately answered in a round trip plus {@link #TARGET_DELAY_MILLIS}, and further requests are held. A burst may wait
  * for as long as its deadline allows. Once requests have kept reaching that limit for {@link #OVERLOAD_MILLIS}, it is
  * an overload, which lasts until nothing has been refused for as long. In an overload a request is refused after a
- * short wait, or at once if enough are held, so that the admitted ones have time for two rounds.
+ * short wait, so that the admitted ones have time for two rounds, and none is held, so that none is evaluated twice.
  */
 final class AdmissionController {
     /** The queueing that a question may meet. */
@@ -77,15 +77,15 @@ final class AdmissionController {
     /**
      * Returns whether a request that has sent no question is refused, and counts it if so.
      *
-     * @param heldAheadCount the held requests that it would wait behind
+     * @param mustWait whether it would be held
      */
-    boolean refuseRequest(long arrivalMillis, long deadlineMillis, int heldAheadCount, long nowMillis) {
+    boolean refuseRequest(long arrivalMillis, long deadlineMillis, boolean mustWait, long nowMillis) {
         boolean isRecent = nowMillis - lastRefusalMillis < OVERLOAD_MILLIS;
         boolean isOverloaded = isRecent && lastRefusalMillis - firstRefusalMillis >= OVERLOAD_MILLIS;
         // One that has hardly waited is tried, so that wrong estimates cannot lock everything out.
         boolean isRefused = nowMillis - arrivalMillis > OVERLOAD_WAIT_MILLIS
                 ? isOverloaded || nowMillis + (long) roundTripMillis + queueDelayMillis >= deadlineMillis
-                : isOverloaded && heldAheadCount > windowSize / 2;
+                : isOverloaded && mustWait;
         if (isRefused) {
             firstRefusalMillis = isRecent ? firstRefusalMillis : nowMillis;
             lastRefusalMillis = nowMillis;

@@ -210,13 +210,12 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
     private boolean advanceRequest(PathRequest request, boolean wasRead) {
         long nowMillis = log.getNowMillis();
         recordProgress(nowMillis);
-        boolean isGuaranteed = request.source.waitingCount < GUARANTEED_REQUEST_COUNT;
-        if (!request.isAdmitted && refuseRequest(request, isGuaranteed, nowMillis)) {
+        request.maySend = request.isAdmitted || request.source.waitingCount < GUARANTEED_REQUEST_COUNT || !isWindowFull();
+        if (!request.isAdmitted && refuseRequest(request, nowMillis)) {
             decideWithoutQuestions(request, wasRead);
             return true;
         }
         request.mayWait = nowMillis < getDeadlineMillis(request);
-        request.maySend = request.isAdmitted || isGuaranteed || !isWindowFull();
         long sentCount = counters.sentQuestionCount;
         Reason missingCause;
         for (boolean needsRead = !wasRead; ; needsRead = true) {
@@ -245,13 +244,13 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
         return true;
     }
 
-    private boolean refuseRequest(PathRequest request, boolean isGuaranteed, long nowMillis) {
+    private boolean refuseRequest(PathRequest request, long nowMillis) {
         boolean isNew = request.chargedBytes == 0;
         return (isNew && waitingBytes >= maxWaitingBytes)
                 || admission.refuseRequest(
                         request.arrivalMillis,
                         getDeadlineMillis(request),
-                        isNew && !isGuaranteed ? heldRequests.size() : 0,
+                        isNew && !request.maySend,
                         nowMillis);
     }
 
@@ -330,7 +329,7 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
             recordProgress(nowMillis);
             long handle = heldRequests.firstLong();
             PathRequest request = requests.get(PathRequest.getId(handle));
-            if (request.handle == handle && isWindowFull() && !refuseRequest(request, false, nowMillis)) {
+            if (request.handle == handle && isWindowFull() && !refuseRequest(request, nowMillis)) {
                 break;
             }
             heldRequests.dequeueLong();
