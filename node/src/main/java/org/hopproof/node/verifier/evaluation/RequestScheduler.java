@@ -210,7 +210,8 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
     private boolean advanceRequest(PathRequest request, boolean wasRead) {
         long nowMillis = log.getNowMillis();
         recordProgress(nowMillis);
-        request.maySend = request.isAdmitted || request.source.waitingCount < GUARANTEED_REQUEST_COUNT || !isWindowFull();
+        request.maySend =
+                request.isAdmitted || request.source.waitingCount < GUARANTEED_REQUEST_COUNT || !isWindowFull();
         if (!request.isAdmitted && refuseRequest(request, nowMillis)) {
             decideWithoutQuestions(request, wasRead);
             return true;
@@ -248,10 +249,7 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
         boolean isNew = request.chargedBytes == 0;
         return (isNew && waitingBytes >= maxWaitingBytes)
                 || admission.refuseRequest(
-                        request.arrivalMillis,
-                        getDeadlineMillis(request),
-                        isNew && !request.maySend,
-                        nowMillis);
+                        request.arrivalMillis, getDeadlineMillis(request), isNew && !request.maySend, nowMillis);
     }
 
     /** A refusal must cost far less than a verdict, so it does not find out why each answer is missing. */
