@@ -38,6 +38,9 @@ final class RelayLinks {
     /** Of {@link EndpointLoop#TICK_MILLIS} each. A ping goes out after the first. */
     private static final int MAX_SILENT_TICKS = 3;
 
+    /** Bounds the packets that a relay gets from each host. A link with a round trip under 1 ms does not wait. */
+    private static final int WRITE_INTERVAL_MILLIS = 4;
+
     private final Context context;
     private final EventLoop eventLoop;
     private final int slot;
@@ -243,6 +246,7 @@ final class RelayLinks {
         private boolean checkResponsive() {
             silentTickCount = tickFrameCount == getReceivedFrameCount() ? silentTickCount + 1 : 0;
             tickFrameCount = getReceivedFrameCount();
+            setWriteInterval(getRoundTripMillis() > 0 ? WRITE_INTERVAL_MILLIS : 0);
             if (slot == 0 && silentTickCount == 1) {
                 sendPing();
             }

@@ -103,6 +103,11 @@ public abstract class Link extends ChannelInboundHandlerAdapter {
         outbox.sendFrame(currentLoop, flowId, frame);
     }
 
+    /** Lets frames collect for up to {@code millis} after a write. Only for a link that its own event loop alone fills. */
+    protected final void setWriteInterval(int millis) {
+        outbox.setWriteInterval(TimeUnit.MILLISECONDS.toNanos(millis));
+    }
+
     public final void sendPing() {
         sendControl(Frames.createHeader(Frames.PING).setInt(Frames.SOURCE_HOST, readMicros()));
     }

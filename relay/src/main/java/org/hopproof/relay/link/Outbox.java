@@ -1,5 +1,6 @@
 package org.hopproof.relay.link;
 
+import java.util.concurrent.TimeUnit;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -36,7 +37,7 @@ final class Outbox {
         @Override
         public void run() {
             for (int index = 0; index < outboxes.size(); index++) {
-                outboxes.get(index).startFlush();
+                outboxes.get(index).endPass();
             }
             outboxes.clear();
         }
@@ -59,6 +60,8 @@ final class Outbox {
     private boolean isFlushPending;
     private boolean isFlushing;
     private boolean isClosed;
+    private long writeIntervalNanos;
+    private long nextWriteNanos = System.nanoTime();
 
     Outbox(Channel channel, QueueBudget budget) {
         this.channel = channel;
@@ -108,6 +111,25 @@ final class Outbox {
             openChunk.writeBytes(frame, offset, length);
             offset += length;
         }
+    }
+
+    /** Sets the least time between the writes of small batches. Only for an outbox that one event loop owns and fills. */
+    void setWriteInterval(long nanos) {
+        writeIntervalNanos = nanos;
+    }
+
+    private void endPass() {
+        if (writeIntervalNanos > 0) {
+            long nowNanos = System.nanoTime();
+            long delayNanos = Math.min(Math.max(0, nextWriteNanos - nowNanos), writeIntervalNanos);
+            nextWriteNanos = nowNanos + delayNanos + writeIntervalNanos;
+            if (delayNanos > 0) {
+                // The flush stays pending meanwhile, so no further pass gets here.
+                channel.eventLoop().schedule(flushTask, delayNanos, TimeUnit.NANOSECONDS);
+                return;
+            }
+        }
+        startFlush();
     }
 
     private void startFlush() {
