@@ -30,7 +30,7 @@ class FaultCommandsTest {
     @Test
     void checkHistoryRejectsAnInterruptedRecord() throws IOException {
         Files.writeString(directory.resolve("events.jsonl"), """
-                {"type":"start","version":1,"seed":1,"host_count":2,"replica_count":3,"guess_limit":32,"querier_guess_limit":8}
+                {"type":"start","version":2,"seed":1,"host_count":2,"replica_count":3,"charge_limit":8,"querier_charge_limit":4}
                 """);
 
         assertBadInput(runCommand("check-history", directory), "has no end event");

@@ -56,7 +56,7 @@ class LabCommandsTest {
                     "--host-setting=budget.public_threshold=7",
                     "--jvm-option=-XX:TieredStopAtLevel=1",
                     "--jvm-option=-XX:ActiveProcessorCount=2");
-            assertThat(processes.findValuesAsText("kind")).containsExactly("host", "host", "log");
+            assertThat(processes.findValuesAsText("kind")).containsExactly("host", "host", "log", "relay", "relay");
             assertThat(processes.findValuesAsText("leader")).containsExactly("false", "false", "true");
             assertThat(processes.findValuesAsText("state")).containsOnly("running");
             assertThat(Path.of(processes.get(0).get("data_directory").asText())).isNotEmptyDirectory();

@@ -75,7 +75,7 @@ class TopologyFilesTest {
     @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
             3|x|-1; 'x' is not an ASN
             3|4|1; relationship '1'
-            3 4 -1; '3 4 -1' is not a link
+            3|4; '3|4' is not a link
             3|3|0; AS3 is linked to itself
             0|3|0; AS0 cannot have a link
             2|1|0; AS2 and AS1 have both a peering and a transit link
