@@ -1,5 +1,6 @@
 package org.hopproof.net;
 
+import java.util.concurrent.atomic.AtomicLong;
 import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
@@ -11,17 +12,18 @@ import java.util.concurrent.locks.LockSupport;
  * and the wake-up that it causes cost more than several questions, so a loop that polls as fast as it can spends most
  * of its time on them. A loop that was idle for the interval, or has tasks to run, polls at once.
  *
- * <p>The interval grows with the number of sockets that the last poll found ready, which bounds a relay's packet rate.
+ * <p>The interval can grow with the number of sockets that the last poll found ready, which bounds a relay's packet rate.
  */
 final class PacedIoHandler implements IoHandler {
-    private static final long NANOS_PER_EVENT = 100_000;
-    private static final long MAX_INTERVAL_NANOS = 4_000_000;
+    private static final long MAX_INTERVAL_NANOS = 8_000_000;
 
     private final IoHandler delegate;
     private final long intervalNanos;
+    private final AtomicLong nanosPerEvent;
     private long nextPollNanos = System.nanoTime();
 
-    PacedIoHandler(IoHandler delegate, long intervalNanos) {
+    PacedIoHandler(IoHandler delegate, long intervalNanos, AtomicLong nanosPerEvent) {
+        this.nanosPerEvent = nanosPerEvent;
         this.delegate = delegate;
         this.intervalNanos = intervalNanos;
     }
@@ -36,7 +38,7 @@ final class PacedIoHandler implements IoHandler {
         long startNanos = System.nanoTime();
         int eventCount = delegate.run(context);
         nextPollNanos =
-                startNanos + Math.max(intervalNanos, Math.min(MAX_INTERVAL_NANOS, eventCount * NANOS_PER_EVENT));
+                startNanos + Math.max(intervalNanos, Math.min(MAX_INTERVAL_NANOS, eventCount * nanosPerEvent.get()));
         return eventCount;
     }
 

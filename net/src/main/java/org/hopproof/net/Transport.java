@@ -1,5 +1,6 @@
 package org.hopproof.net;
 
+import java.util.concurrent.atomic.AtomicLong;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -48,6 +49,7 @@ public final class Transport implements AutoCloseable {
     private final EventLoopGroup group;
     private final List<EventLoop> eventLoops = new ArrayList<>();
     private final Interceptor interceptor;
+    private final AtomicLong pollNanosPerEvent = new AtomicLong();
 
     public Transport(String threadName, int threadCount, Interceptor interceptor) {
         this(threadName, threadCount, interceptor, 0);
@@ -58,7 +60,7 @@ public final class Transport implements AutoCloseable {
         return createPaced(threadName, threadCount, POLL_INTERVAL, interceptor);
     }
 
-    /** Creates event loops that poll at most once in {@code minInterval}, and less often when many sockets are busy. */
+    /** Creates event loops that poll at most once in {@code minInterval}. */
     public static Transport createPaced(
             String threadName, int threadCount, Duration minInterval, Interceptor interceptor) {
         return new Transport(threadName, threadCount, interceptor, minInterval.toNanos());
@@ -72,8 +74,13 @@ public final class Transport implements AutoCloseable {
                 new DefaultThreadFactory(threadName, true),
                 pollIntervalNanos == 0
                         ? factory
-                        : executor -> new PacedIoHandler(factory.newHandler(executor), pollIntervalNanos));
+                        : executor -> new PacedIoHandler(factory.newHandler(executor), pollIntervalNanos, pollNanosPerEvent));
         group.forEach(executor -> eventLoops.add((EventLoop) executor));
+    }
+
+    /** Makes a paced event loop wait {@code nanos} for each socket that its last poll found ready, up to 8 ms. */
+    public void setPollNanosPerEvent(long nanos) {
+        pollNanosPerEvent.set(nanos);
     }
 
     public List<EventLoop> getEventLoops() {

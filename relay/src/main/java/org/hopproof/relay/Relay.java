@@ -34,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Relay implements AutoCloseable {
     private static final int CONNECT_TICK_MILLIS = 200;
+    private static final long POLL_NANOS_PER_SOCKET = 5_000;
+    private static final long MAX_POLL_NANOS_PER_EVENT = 300_000;
 
     /** Past this number of connections without a hello, the oldest is closed. */
     private static final int MAX_HANDSHAKE_COUNT = 2048;
@@ -71,7 +73,7 @@ public final class Relay implements AutoCloseable {
         channels.add(serverChannel);
         connectTicks = transport
                 .getNextEventLoop()
-                .scheduleWithFixedDelay(this::connectSharedRelays, 0, CONNECT_TICK_MILLIS, TimeUnit.MILLISECONDS);
+                .scheduleWithFixedDelay(this::runTick, 0, CONNECT_TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     public Address getAddress() {
@@ -102,6 +104,13 @@ public final class Relay implements AutoCloseable {
     public void close() {
         connectTicks.cancel(false);
         channels.close().awaitUninterruptibly();
+    }
+
+    /** The more sockets an event loop has, the smaller its packets would be, so the longer it lets batches form. */
+    private void runTick() {
+        long socketCount = channels.size() / transport.getEventLoops().size();
+        transport.setPollNanosPerEvent(Math.min(MAX_POLL_NANOS_PER_EVENT, POLL_NANOS_PER_SOCKET * socketCount));
+        connectSharedRelays();
     }
 
     private void acceptConnection(Channel channel, SslContext tls) {

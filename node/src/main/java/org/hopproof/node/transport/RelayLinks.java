@@ -39,7 +39,7 @@ final class RelayLinks {
     private static final int MAX_SILENT_TICKS = 3;
 
     /** Bounds the packets that a relay gets from each host. A link with a round trip under 1 ms does not wait. */
-    private static final int WRITE_INTERVAL_MILLIS = 4;
+    private static final int WRITE_INTERVAL_MILLIS = 8;
 
     private final Context context;
     private final EventLoop eventLoop;
