@@ -22,7 +22,7 @@ class ArchitectureTest {
             Pattern.compile("<artifactId>hopproof-(?!parent)(.+)</artifactId>");
     private static final JavaClasses CLASSES = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
-.withImportOption(location -> !location.contains("-tests.jar"))
+            .withImportOption(location -> !location.contains("-tests.jar"))
             .importPackages("org.hopproof");
 
     private static List<String> findInPom(Path directory, Pattern element) throws IOException {

@@ -57,7 +57,8 @@ class LabCommandsTest {
                     "--jvm-option=-XX:TieredStopAtLevel=1",
                     "--jvm-option=-XX:ActiveProcessorCount=2");
             assertThat(processes.findValuesAsText("kind")).containsExactly("host", "host", "log", "relay", "relay");
-            assertThat(processes.findValuesAsText("leader")).containsExactly("false", "false", "true", "false", "false");
+            assertThat(processes.findValuesAsText("leader"))
+                    .containsExactly("false", "false", "true", "false", "false");
             assertThat(processes.findValuesAsText("state")).containsOnly("running");
             assertThat(Path.of(processes.get(0).get("data_directory").asText())).isNotEmptyDirectory();
             assertThat(runLabCommand("status", "--as=AS64501").findValuesAsText("name"))

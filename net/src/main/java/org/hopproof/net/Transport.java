@@ -1,6 +1,5 @@
 package org.hopproof.net;
 
-import java.util.concurrent.atomic.AtomicLong;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -29,6 +28,7 @@ import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /** A group of event loops through which a process opens every TCP socket. Thread-safe. */
@@ -74,7 +74,8 @@ public final class Transport implements AutoCloseable {
                 new DefaultThreadFactory(threadName, true),
                 pollIntervalNanos == 0
                         ? factory
-                        : executor -> new PacedIoHandler(factory.newHandler(executor), pollIntervalNanos, pollNanosPerEvent));
+                        : executor ->
+                                new PacedIoHandler(factory.newHandler(executor), pollIntervalNanos, pollNanosPerEvent));
         group.forEach(executor -> eventLoops.add((EventLoop) executor));
     }
 
