@@ -38,7 +38,7 @@ public final class EndpointWorker {
     private static final int THREAD_COUNT = 2;
 
     /** Keeps a relay's handshakes below the number at which it closes the oldest. */
-    private static final int MAX_CONNECTING_COUNT = 256;
+    private static final int MAX_CONNECTING_COUNT = 512;
 
     /** The worker runs the ASNs from {@code firstAsn} to before {@code endAsn}, of {@code hostCount} in all workers. */
     record Assignment(

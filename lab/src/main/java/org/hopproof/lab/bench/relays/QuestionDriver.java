@@ -24,8 +24,8 @@ import org.hopproof.node.transport.QuestionSender;
  * provers, because the first question of a pair costs both ends a key agreement. Runs one phase at a time, on that loop.
  */
 final class QuestionDriver implements AnswerListener {
-    private static final int PROVERS_PER_HOST = 4;
-    private static final int MAX_CONTACT_WINDOW = 8;
+    private static final int PROVERS_PER_HOST = 2;
+    private static final int MAX_CONTACT_WINDOW = 32;
 
     /** Tags wrap here, far above the questions that can be outstanding within their timeout. */
     private static final int TAG_COUNT = 1 << 20;
