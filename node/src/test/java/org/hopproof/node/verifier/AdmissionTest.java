@@ -57,6 +57,18 @@ class AdmissionTest {
         assertThat(decidedCount).isEqualTo(14 * 10 * CAPACITY);
     }
 
+    @ParameterizedTest
+    @CsvSource({"40, 10", "50, 30", "55, 30", "65, 10"})
+    void constantDelayOfRelaysIsNotTakenForCongestion(int batchingMillis, int updatesPerMilli) {
+        federation.serviceMicros = 0;
+        federation.batchingMillis = batchingMillis;
+
+        offerLoad(updatesPerMilli, 2_000);
+        federation.advanceTime(VerifierSession.TIME_LIMIT_MILLIS);
+
+        assertThat(decidedCount).isEqualTo(arrivalTimes.size());
+    }
+
     @Test
     void silentProversDoNotHoldOtherPaths() {
         IntStream.rangeClosed(1, SIDE_COUNT / 2).forEach(asn -> federation.provers.get(asn).behavior = Behavior.STALLS);

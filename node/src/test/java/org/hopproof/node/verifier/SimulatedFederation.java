@@ -46,6 +46,9 @@ final class SimulatedFederation implements Clock {
     /** The time that the provers together need for one question. */
     long serviceMicros;
 
+    /** A delay that no load changes, and that the transport reports as queueing. */
+    int batchingMillis;
+
     long nowMillis = 1_000;
     private final List<EmbeddedChannel> channels =
             Stream.generate(EmbeddedChannel::new).limit(2).toList();
@@ -171,7 +174,7 @@ final class SimulatedFederation implements Clock {
                 return Reason.NONE;
             }
             busyUntilMicros = Math.max(busyUntilMicros, 1_000 * nowMillis) + serviceMicros;
-            int delayMillis = (int) (busyUntilMicros / 1_000 - nowMillis);
+            int delayMillis = (int) (busyUntilMicros / 1_000 - nowMillis) + batchingMillis;
             boolean hasToken = SimulatedProver.hasValidToken(question);
             boolean isRefused = prover.behavior == Behavior.BLOCKS
                     || (!hasToken

@@ -11,8 +11,14 @@ package org.hopproof.node.verifier.evaluation;
  * short wait, so that the admitted ones have time for two rounds, and none is held, so that none is evaluated twice.
  */
 final class AdmissionController {
-    /** The queueing that a question may meet. */
-    private static final int TARGET_DELAY_MILLIS = 35;
+    /**
+     * The queueing that a question may meet: the most that leaves time for two rounds. A delay above it shrinks the
+     * window even if this loop does not cause it, so it must exceed the batching in the relays of a large federation.
+     */
+    private static final int TARGET_DELAY_MILLIS = 70;
+
+    /** Below this delay the window does not wait for the rate to be measured. */
+    private static final int SLOW_DELAY_MILLIS = 60;
 
     private static final int OVERLOAD_MILLIS = 100;
     private static final int OVERLOAD_WAIT_MILLIS = 30;
@@ -67,7 +73,7 @@ final class AdmissionController {
 
     /** Returns whether replies are slow in general, and not only from one prover. */
     boolean isTransportSlow() {
-        return queueDelayMillis >= TARGET_DELAY_MILLIS / 2;
+        return queueDelayMillis >= SLOW_DELAY_MILLIS;
     }
 
     boolean isWindowFull(long inFlightCount) {
