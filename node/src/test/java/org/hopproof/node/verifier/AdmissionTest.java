@@ -58,7 +58,7 @@ class AdmissionTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"40, 10", "50, 30", "55, 30", "65, 10"})
+    @CsvSource({"40, 10", "50, 30", "55, 30", "65, 30", "75, 10"})
     void constantDelayOfRelaysIsNotTakenForCongestion(int batchingMillis, int updatesPerMilli) {
         federation.serviceMicros = 0;
         federation.batchingMillis = batchingMillis;

@@ -17,8 +17,10 @@ final class AdmissionController {
      */
     private static final int TARGET_DELAY_MILLIS = 70;
 
-    /** Below this delay the window does not wait for the rate to be measured. */
-    private static final int SLOW_DELAY_MILLIS = 60;
+    /** The transport is slow from when its delay exceeds this, until it falls below {@link #FAST_DELAY_MILLIS}. */
+    private static final int SLOW_DELAY_MILLIS = 85;
+
+    private static final int FAST_DELAY_MILLIS = 60;
 
     private static final int OVERLOAD_MILLIS = 100;
     private static final int OVERLOAD_WAIT_MILLIS = 30;
@@ -26,7 +28,7 @@ final class AdmissionController {
     /** Enough for full batches. */
     private static final int MIN_WINDOW_SIZE = 256;
 
-    /** While the delay is low, a burst may start at 100,000 questions a second before its rate has been measured. */
+    /** Unless the transport is slow, a burst may start at 100,000 questions a second before its rate has been measured. */
     private static final int INITIAL_QUESTIONS_PER_MILLI = 100;
 
     /** Below this queue delay the window is not enforced: it is then filled by a silent prover, and not by load. */
@@ -43,6 +45,7 @@ final class AdmissionController {
     private double recentMillis;
     private long windowSize = Long.MAX_VALUE;
     private int queueDelayMillis;
+    private boolean isTransportSlow;
     private float roundTripMillis;
 
     void recordRoundTrip(int millis) {
@@ -52,6 +55,7 @@ final class AdmissionController {
     /** Records the transport's queue delay and the total number of questions that have ended. */
     void recordProgress(int delayMillis, long endedQuestionCount, long nowMillis) {
         queueDelayMillis = delayMillis;
+        isTransportSlow = delayMillis >= (isTransportSlow ? FAST_DELAY_MILLIS : SLOW_DELAY_MILLIS);
         long elapsedMillis = nowMillis - progressMillis;
         double spanMillis = roundTripMillis + TARGET_DELAY_MILLIS;
         if (elapsedMillis > spanMillis || recentAnswerCount == 0) {
@@ -73,7 +77,7 @@ final class AdmissionController {
 
     /** Returns whether replies are slow in general, and not only from one prover. */
     boolean isTransportSlow() {
-        return queueDelayMillis >= SLOW_DELAY_MILLIS;
+        return isTransportSlow;
     }
 
     boolean isWindowFull(long inFlightCount) {
