@@ -73,10 +73,13 @@ The collusion benchmark at 200 networks found no violation after the fixes, and 
 proven. It covers latency, policy changes and resets. I read that the empty reply message depends on no relation but
 `provider`, and did not measure it. Standbys were tested on real ledgers and replicating hosts, not on the lab.
 
+Fixed afterwards: a forged route with 512 candidate tokens occupied a link's one question in flight for 128 round trips
+(G4), and many routes with one forged token each did the same. A queue for each link, shared by all event loops, would
+only have reordered the wait. Now doubtful candidates are tried outside the link's query, all at once (`TokenSearcher`).
+That costs one more round trip for a route with over four candidates, or on a link that was asked with invalid ones.
+
 Left open:
 
-- G4: a forged route with 512 candidate tokens occupies a link's one question in flight for 128 round trips. Found by
-  reading. Letting another route's candidates go first needs a queue for each link that all event loops share.
 - G5: two hosts can each charge one subject before they have exchanged it.
 - G2: two commits at the same moment hint at a new peering. The log is public, and a change must take effect within 30 s.
 - Two members can spend a network's budget, and a leak with stripped communities is then not proven there.

@@ -54,7 +54,7 @@ class LinkTokenTest extends SimulationTestBase {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, 1", "1, 0", "3, 3", "20, 20"})
+    @CsvSource({"0, 1", "1, 0", "3, 3", "20, 20", "30, 0"})
     void realTokenIsUsedAmongForgedOnes(int countBefore, int countAfter) {
         exhaustBudgets();
         Update update = createPath(PEERING_PATH);
@@ -66,6 +66,40 @@ class LinkTokenTest extends SimulationTestBase {
         attachForgedTokens(update, countAfter);
 
         assertThat(router.verifyUpdate(update).verdict).isEqualTo(Verdict.VALID);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "1, 512, EXHAUSTED, 0", "1, 512, EXHAUSTED, 1", "1, 512, ANSWERS, 0", "1, 512, ANSWERS, 1",
+        "100, 1, EXHAUSTED, 0", "100, 1, EXHAUSTED, 1", "100, 1, ANSWERS, 0", "100, 1, ANSWERS, 1",
+        "100, 1, FLOODED, 0", "100, 1, FLOODED, 1"
+    })
+    void forgedTokensDoNotDelayAnHonestRouteOverTheSameLink(
+            int routeCount, int tokenCount, Behavior behavior, int forgerLoopIndex) {
+        for (SimulatedProver prover : federation.provers.values()) {
+            prover.behavior = behavior;
+            prover.roundTripMillis = 15;
+        }
+        Router forger = new Router(verifier.createClient("forger"), forgerLoopIndex);
+        for (int route = 0; route < routeCount; route++) {
+            Update forged = createPath(PEERING_PATH);
+            for (int index = 0; index < tokenCount; index++) {
+                LinkTokens.attachToken(forged, WEST, LinkTokens.EXPORT_MARKER, 1 + route * tokenCount + index);
+            }
+            forger.session.verify(route, forged, false);
+        }
+        federation.advanceTime(1);
+
+        assertThat(router.verifyUpdate(createTaggedPath(PEERING_PATH)).verdict).isEqualTo(Verdict.VALID);
+    }
+
+    @Test
+    void leakWithTheMostForgedTokensIsProvenInTime() {
+        federation.provers.values().forEach(prover -> prover.roundTripMillis = 30);
+        Update leak = createPath(LEAKED_PATH);
+        attachForgedTokens(leak, 512 / (2 * LEAKED_PATH.length));
+
+        assertThat(router.verifyUpdate(leak).leakProven).isTrue();
     }
 
     @Test

@@ -20,8 +20,8 @@ import org.hopproof.node.verifier.cache.LinkState;
  * that query. A not_provider answer leaves its hop unproven, so the query asks the other end at once.
  *
  * <p>A question with link tokens tells the prover to refuse unless one is valid, so a forged token spends no budget.
- * The query then tries the remaining candidates, and last a question without a token, which the client's {@link
- * SubjectLimit} must grant.
+ * The query then sends a question without a token, which the client's {@link SubjectLimit} must grant. Candidates
+ * that could occupy the link for longer pass a {@link TokenSearcher} first.
  */
 public final class AnswerFetcher implements AnswerListener {
     /** The requests that wait for answers, on any event loop. */
@@ -40,7 +40,7 @@ public final class AnswerFetcher implements AnswerListener {
     private static final int MAX_QUERY_COUNT = 1 << 15;
 
     /** How long a failed question is not repeated. Longer than the deadline, so that no request asks in a loop. */
-    private static final int FAILURE_CACHE_MILLIS = 250;
+    static final int FAILURE_CACHE_MILLIS = 250;
 
     /** A network has one neighbor on each side of it. */
     private static final int MAX_SUBJECTS_PER_PROVER = 2;
@@ -48,6 +48,7 @@ public final class AnswerFetcher implements AnswerListener {
     private final int loopIndex;
     private final LogReader log;
     private final QuestionSender sender;
+    private final TokenSearcher searcher;
     private final Waiters waiters;
     private final FetchCounters counters = new FetchCounters();
     private final Pool<LinkQuery> queries = new Pool<>(LinkQuery::new);
@@ -67,6 +68,7 @@ public final class AnswerFetcher implements AnswerListener {
         this.log = log;
         this.waiters = waiters;
         sender = senderFactory.apply(this);
+        searcher = new TokenSearcher(log, sender, waiters, counters);
     }
 
     public FetchCounters getCounters() {
@@ -135,11 +137,19 @@ public final class AnswerFetcher implements AnswerListener {
             return Reason.NONE;
         }
         Reason failure = getRecentFailure(link, end);
-        boolean mayTokensPass = failure == Reason.BUDGET_EXCEEDED
-                ? hasNewTokens
-                : !linkTokens.isEmpty() && (link.getWord(end) & LinkEnd.FAILED_WITHOUT_TOKEN) != 0;
+        boolean mayTokensPass = hasNewTokens && hasFailedForLackOfToken(link.getWord(end));
+        if (request.mayWait && (failure == Reason.NONE || mayTokensPass) && needsSearch(link, end, linkTokens)) {
+            TokenSearcher.Search search = searcher.awaitSearch(request, link, end, linkTokens);
+            if (search == null) {
+                return Reason.NONE;
+            }
+            if (search.failure != Reason.NONE) {
+                return reportFailure(request, search.failure);
+            }
+            mayTokensPass &= search.acceptedTokens.length > 0;
+        }
         if (failure != Reason.NONE && !mayTokensPass) {
-            request.lacksLinkToken |= failure == Reason.BUDGET_EXCEEDED && linkTokens.isEmpty();
+            request.lacksLinkToken |= failure == Reason.BUDGET_EXCEEDED && (linkTokens.isEmpty() || hasNewTokens);
             return reportFailure(request, failure);
         }
         if (!request.mayWait) {
@@ -170,7 +180,10 @@ public final class AnswerFetcher implements AnswerListener {
         return startQuestion(request, endIndex, query, end);
     }
 
-    /** Returns whether the path has link tokens for {@code hop} that the link's last questions did not carry. */
+    /**
+     * Returns whether the path has link tokens for {@code hop} that the link's last questions did not carry and that
+     * may be valid. It may make {@code request} wait for a search of them.
+     */
     public boolean hasNewLinkTokens(AnswerRequest request, int hop) {
         int sender = request.path.asns[hop];
         int receiver = request.path.asns[hop + 1];
@@ -182,7 +195,13 @@ public final class AnswerFetcher implements AnswerListener {
             int end = LinkState.getEnd(sender, receiver) ^ side;
             loadLinkTokens(request.path, 2 * hop + side, loadedLink, end, linkTokens);
             if (!linkTokens.isEmpty() && hashTokens(linkTokens) != loadedLink.getTokenHash(end)) {
-                return true;
+                if (!request.mayWait || !needsSearch(loadedLink, end, linkTokens)) {
+                    return true;
+                }
+                TokenSearcher.Search search = searcher.awaitSearch(request, loadedLink, end, linkTokens);
+                if (search != null && (search.acceptedTokens.length > 0 || search.failure != Reason.NONE)) {
+                    return true;
+                }
             }
         }
         return false;
@@ -195,6 +214,9 @@ public final class AnswerFetcher implements AnswerListener {
         int handleCount = 0;
         long sum = 0;
         for (int index = 0; index < count; index++) {
+            if (TokenSearcher.isSearchTag(tags[index])) {
+                continue;
+            }
             LinkQuery query = queries.get(tags[index] >> 1);
             LinkQuery.End asked = query.getEnd(tags[index] & 1);
             sum += query.link.key + asked.linkTokens.elements()[0] + query.getEnd(~tags[index] & 1).epoch;
@@ -202,6 +224,9 @@ public final class AnswerFetcher implements AnswerListener {
             handleCount += Math.min(1, asked.waiters.size());
         }
         for (int index = 0; index < count; index++) {
+            if (TokenSearcher.isSearchTag(tags[index])) {
+                continue;
+            }
             LinkQuery query = queries.get(tags[index] >> 1);
             int proverIndex = query.link.getIndex(tags[index] & 1);
             byte[] root = directory.getRoot(proverIndex);
@@ -213,6 +238,10 @@ public final class AnswerFetcher implements AnswerListener {
 
     @Override
     public void onAnswer(int tag, long answerToken, byte[] bytes, int offset, int openingLength) {
+        if (TokenSearcher.isSearchTag(tag)) {
+            searcher.handleOutcome(tag, Reason.NONE);
+            return;
+        }
         LinkQuery query = queries.get(tag >> 1);
         int end = tag & 1;
         LinkQuery.End asked = endQuestion(query, end);
@@ -228,7 +257,7 @@ public final class AnswerFetcher implements AnswerListener {
             }
             counters.verifiedAnswerCount++;
             query.link.setAnswerToken(end, answerToken);
-            query.link.setTokenHash(end, hashTokens(asked.linkTokens));
+            query.link.setTokenHash(end, asked.tokenHash);
             if (asked.hasClaim) {
                 completeClaims(query, end);
             }
@@ -239,19 +268,21 @@ public final class AnswerFetcher implements AnswerListener {
 
     @Override
     public void onFailure(int tag, Reason reason) {
+        if (TokenSearcher.isSearchTag(tag)) {
+            searcher.handleOutcome(tag, reason);
+            return;
+        }
         LinkQuery query = queries.get(tag >> 1);
         int end = tag & 1;
         LinkQuery.End asked = endQuestion(query, end);
         try {
             if (reason == Reason.BUDGET_EXCEEDED && asked.requiresToken) {
+                asked.wereTokensRefused = true;
                 // A remembered link token that was refused is forgotten.
                 query.link.setAnswerToken(end, query.link.getAnswerToken(end));
                 if (hasLeaf(query.link, end) && sendQuestion(query, end) == Reason.NONE) {
                     return;
                 }
-            }
-            if (reason == Reason.BUDGET_EXCEEDED) {
-                query.link.setTokenHash(end, hashTokens(asked.linkTokens));
             }
             storeFailure(query, end, reason);
         } finally {
@@ -304,11 +335,15 @@ public final class AnswerFetcher implements AnswerListener {
 
     /** Returns 0 only for no tokens. A collision needs knowledge of the real token, or costs one attempt. */
     private static int hashTokens(LongArrayList tokens) {
-        long hash = 0;
+        return tokens.isEmpty() ? 0 : (int) mixTokens(0, tokens) | 1;
+    }
+
+    static long mixTokens(long seed, LongArrayList tokens) {
+        long hash = seed;
         for (int index = 0; index < tokens.size(); index++) {
             hash = HashCommon.mix(hash + tokens.getLong(index));
         }
-        return tokens.isEmpty() ? 0 : (int) hash | 1;
+        return hash;
     }
 
     private static Reason reportFailure(AnswerRequest request, Reason reason) {
@@ -343,22 +378,51 @@ public final class AnswerFetcher implements AnswerListener {
                 : Reason.NONE;
     }
 
-    /** Lets the query ask {@code end} by itself, with the tokens of the first request that has any. */
-    private static void offerEnd(LinkQuery query, int end, AnswerRequest request, int endIndex) {
+    private static boolean hasFailedForLackOfToken(long word) {
+        return LinkEnd.getFailure(word) == Reason.BUDGET_EXCEEDED || (word & LinkEnd.FAILED_WITHOUT_TOKEN) != 0;
+    }
+
+    /** Returns whether {@code candidates} exceed one question, or the link has already been asked with invalid ones. */
+    private static boolean needsSearch(LinkState link, int end, LongArrayList candidates) {
+        if (candidates.size() > Question.LINK_TOKEN_COUNT) {
+            return true;
+        }
+        long word = link.getWord(end);
+        boolean hadInvalidTokens = (word & LinkEnd.WITHHELD) != 0
+                ? link.getTokenHash(0) != 0 || link.getTokenHash(1) != 0
+                : link.getTokenHash(end) != 0 && hasFailedForLackOfToken(word);
+        return hadInvalidTokens && !candidates.isEmpty();
+    }
+
+    /** Lets the query ask {@code end} by itself, with the tokens of the first request that has usable ones. */
+    private void offerEnd(LinkQuery query, int end, AnswerRequest request, int endIndex) {
         LinkQuery.End offered = query.getEnd(end);
-        if (!offered.isInFlight && offered.linkTokens.isEmpty() && isSubjectAllowed(request.path, endIndex)) {
-            offered.isAllowed = true;
-            loadLinkTokens(request.path, endIndex, query.link, end, offered.linkTokens);
-            if (!offered.linkTokens.isEmpty()) {
-                query.link.offerLinkToken(end, offered.linkTokens.getLong(0));
+        LongArrayList candidates = offered.linkTokens;
+        if (offered.isInFlight || !candidates.isEmpty() || !isSubjectAllowed(request.path, endIndex)) {
+            return;
+        }
+        loadLinkTokens(request.path, endIndex, query.link, end, linkTokens);
+        if (needsSearch(query.link, end, linkTokens)) {
+            TokenSearcher.Search search = searcher.findSearch(query.querier, query.link, end, linkTokens);
+            if (search == null || !search.isFinished() || search.failure != Reason.NONE) {
+                return;
             }
+            candidates.addElements(0, search.acceptedTokens);
+        } else {
+            candidates.addElements(0, linkTokens.elements(), 0, linkTokens.size());
+        }
+        offered.isAllowed = true;
+        offered.tokenHash = hashTokens(linkTokens);
+        if (!candidates.isEmpty()) {
+            query.link.offerLinkToken(end, candidates.getLong(0));
         }
     }
 
     private Reason startQuestion(AnswerRequest request, int endIndex, LinkQuery query, int end) {
         LinkQuery.End asked = query.getEnd(end);
         asked.linkTokens.clear();
-        asked.sentTokenCount = 0;
+        asked.tokenHash = 0;
+        asked.wereTokensRefused = false;
         offerEnd(query, end, request, endIndex);
         offerEnd(query, 1 - end, request, endIndex ^ 1);
         query.isLeakSuspected |= request.isLeakSuspected;
@@ -391,22 +455,18 @@ public final class AnswerFetcher implements AnswerListener {
         return failure;
     }
 
-    /** Sends the next candidates, or none if all were sent. {@link Reason#BUDGET_EXCEEDED} means the subject limit. */
+    /** Sends the candidates unless they were refused. {@link Reason#BUDGET_EXCEEDED} means the subject limit. */
     private Reason sendQuestion(LinkQuery query, int end) {
         Directory directory = log.getDirectory();
         LinkState link = query.link;
         LinkQuery.End asked = query.getEnd(end);
-        int tokenCount = Math.min(Question.LINK_TOKEN_COUNT, asked.linkTokens.size() - asked.sentTokenCount);
-        question.querier = query.querier.asn();
-        question.prover = link.getAsn(end);
-        question.subject = link.getAsn(1 - end);
-        question.proverEpoch = directory.getEpoch(link.getIndex(end));
-        question.subjectEpoch = directory.getEpoch(link.getIndex(1 - end));
+        int tokenCount = asked.wereTokensRefused ? 0 : asked.linkTokens.size();
+        LinkQuery.describeQuestion(question, query.querier, link, end, directory);
         question.answerToken = link.getAnswerToken(end);
         question.requiresToken = tokenCount > 0;
         for (int index = 0; index < Question.LINK_TOKEN_COUNT; index++) {
             question.linkTokens[index] =
-                    index < tokenCount ? asked.linkTokens.getLong(asked.sentTokenCount + index) : 0;
+                    index < tokenCount ? asked.linkTokens.getLong(index) : 0;
         }
         // A subject that the prover has answered before is free.
         if (tokenCount == 0 && question.answerToken == 0 && asked.reservation == null && !isCorroborated(query)) {
@@ -422,7 +482,6 @@ public final class AnswerFetcher implements AnswerListener {
         Reason failure = sender.sendQuestion(directory, link.getIndex(end), question, query.id << 1 | end);
         if (failure == Reason.NONE) {
             asked.subjectEpoch = question.subjectEpoch;
-            asked.sentTokenCount += tokenCount;
             asked.requiresToken = tokenCount > 0;
             asked.wasSentWithoutToken |= tokenCount == 0;
             asked.hasClaim = false;
@@ -460,20 +519,13 @@ public final class AnswerFetcher implements AnswerListener {
         if (LinkEnd.getCurrentAnswer(query.link.getWord(1 - end), log.getDirectory()) == Answer.PROVIDER) {
             return;
         }
-        // An answer token may have got the answer, although the valid link token has not been sent yet.
-        if (asked.sentTokenCount < asked.linkTokens.size()
-                && !asked.isReleased()
-                && !other.isReleased()
-                && sendQuestion(query, end) == Reason.NONE) {
-            return;
-        }
         if (other.hasClaim && other.epoch == asked.subjectEpoch && other.subjectEpoch == asked.epoch) {
             checker.openClaims(query);
         } else if (!other.isInFlight
                 && other.isAllowed
                 && hasLeaf(query.link, 1 - end)
                 && getRecentFailure(query.link, 1 - end) == Reason.NONE) {
-            other.sentTokenCount = 0;
+            other.wereTokensRefused = false;
             if (sendQuestion(query, 1 - end) == Reason.UNREACHABLE) {
                 storeFailure(query, 1 - end, Reason.UNREACHABLE);
             }
@@ -484,7 +536,11 @@ public final class AnswerFetcher implements AnswerListener {
         counters.failedQuestionCounts[reason.ordinal()]++;
         LinkQuery.End asked = query.getEnd(end);
         long word = LinkEnd.addFailure(query.link.getWord(end), asked.epoch, reason) & ~LinkEnd.FAILED_WITHOUT_TOKEN;
-        query.link.setWord(end, word | (asked.linkTokens.isEmpty() ? LinkEnd.FAILED_WITHOUT_TOKEN : 0));
+        word |= asked.linkTokens.isEmpty() || asked.wereTokensRefused ? LinkEnd.FAILED_WITHOUT_TOKEN : 0;
+        query.link.setWord(end, word);
+        if (hasFailedForLackOfToken(word)) {
+            query.link.setTokenHash(end, asked.tokenHash);
+        }
         query.link.failureMillis = (int) log.getNowMillis();
     }
 

@@ -2,6 +2,8 @@ package org.hopproof.node.verifier.fetch;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.hopproof.core.commitment.PeerClaimOpener;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.node.transport.Question;
 import org.hopproof.node.verifier.cache.LinkState;
 import org.jspecify.annotations.Nullable;
 
@@ -19,14 +21,17 @@ final class LinkQuery {
         /** Handles of this event loop's requests that wait for this end. */
         final LongArrayList waiters = new LongArrayList(2);
 
-        /** The candidates for the link token. */
+        /** The candidates for the link token; they fit in one question. */
         final LongArrayList linkTokens = new LongArrayList(1);
 
         /** The limit that counts the subject, after a question without a token. */
         @Nullable
         SubjectLimit reservation;
 
-        int sentTokenCount;
+        /** The hash of all the route's candidates, including those that a search has excluded. */
+        int tokenHash;
+
+        boolean wereTokensRefused;
 
         /** Whether a route allows this question; see {@link AnswerFetcher#isSubjectAllowed}. */
         boolean isAllowed;
@@ -40,6 +45,8 @@ final class LinkQuery {
 
         void reset() {
             linkTokens.clear();
+            tokenHash = 0;
+            wereTokensRefused = false;
             isAllowed = false;
             wasSentWithoutToken = false;
             hasClaim = false;
@@ -59,6 +66,15 @@ final class LinkQuery {
 
     LinkQuery(int id) {
         this.id = id;
+    }
+
+    /** Sets the fields of {@code question} that do not depend on tokens. */
+    static void describeQuestion(Question question, Querier querier, LinkState link, int end, Directory directory) {
+        question.querier = querier.asn();
+        question.prover = link.getAsn(end);
+        question.subject = link.getAsn(1 - end);
+        question.proverEpoch = directory.getEpoch(link.getIndex(end));
+        question.subjectEpoch = directory.getEpoch(link.getIndex(1 - end));
     }
 
     End getEnd(int end) {
