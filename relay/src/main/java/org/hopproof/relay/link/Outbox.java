@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The frames on their way into one connection. Any event loop may add; the frames of one pass of that loop leave in one
  * write. While the connection keeps up they are only appended to a buffer, and otherwise they wait in a {@link
- * FairQueue}. Thread-safe.
+ * FairQueue}. Unsent bytes count against the {@link QueueBudget}, in whole chunks. Thread-safe.
  */
 final class Outbox {
     private static final int CHUNK_LENGTH = 32 * 1024;
@@ -51,12 +51,17 @@ final class Outbox {
     };
 
     private final Channel channel;
+    private final QueueBudget budget;
     private final FairQueue backlog;
     private final Runnable flushTask = this::flushFrames;
     private List<ByteBuf> chunks = new ArrayList<>();
     private List<ByteBuf> spareChunks = new ArrayList<>();
     private @Nullable ByteBuf openChunk;
     private int bufferedBytes;
+
+    /** {@link #bufferedBytes} and the bytes of the writes that have not completed. */
+    private int unsentBytes;
+
     private boolean isFlushPending;
     private boolean isFlushing;
     private boolean isClosed;
@@ -65,6 +70,7 @@ final class Outbox {
 
     Outbox(Channel channel, QueueBudget budget) {
         this.channel = channel;
+        this.budget = budget;
         backlog = new FairQueue(budget);
         channel.config().setWriteBufferWaterMark(WATER_MARK);
         channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_SOCKET_BYTES);
@@ -79,7 +85,7 @@ final class Outbox {
                 return;
             }
             int previousBytes = bufferedBytes;
-            if (bufferedBytes < MAX_BUFFERED_BYTES && backlog.isEmpty() && channel.isWritable()) {
+            if (bufferedBytes < MAX_BUFFERED_BYTES && backlog.isEmpty() && mayBuffer()) {
                 appendFrame(frame);
             } else {
                 backlog.offerFrame(flowId, ByteBufUtil.getBytes(frame));
@@ -99,9 +105,33 @@ final class Outbox {
         }
     }
 
+    /** The first chunk needs no budget, so that connections that stall cannot stop those that keep up. */
+    private boolean mayBuffer() {
+        return channel.isWritable() && (unsentBytes < CHUNK_LENGTH || budget.getUsedBytes() < budget.limitBytes / 2);
+    }
+
+    private void addUnsentBytes(int byteCount) {
+        int chunkCount = (unsentBytes + byteCount) / CHUNK_LENGTH - unsentBytes / CHUNK_LENGTH;
+        unsentBytes += byteCount;
+        if (chunkCount != 0) {
+            budget.usedBytes.addAndGet((long) chunkCount * CHUNK_LENGTH);
+        }
+    }
+
+    private void completeWrite(int byteCount) {
+        synchronized (this) {
+            addUnsentBytes(-byteCount);
+            if (backlog.isEmpty()) {
+                return;
+            }
+        }
+        flushFrames();
+    }
+
     private void appendFrame(ByteBuf frame) {
         int end = frame.writerIndex();
         bufferedBytes += frame.readableBytes();
+        addUnsentBytes(frame.readableBytes());
         for (int offset = frame.readerIndex(); offset < end; ) {
             if (openChunk == null || !openChunk.isWritable()) {
                 openChunk = channel.alloc().ioBuffer(CHUNK_LENGTH, CHUNK_LENGTH);
@@ -154,7 +184,10 @@ final class Outbox {
                 if (spareChunks.isEmpty()) {
                     return;
                 }
-                spareChunks.forEach(channel::write);
+                for (ByteBuf chunk : spareChunks) {
+                    int byteCount = chunk.readableBytes();
+                    channel.write(chunk).addListener(written -> completeWrite(byteCount));
+                }
                 spareChunks.clear();
                 channel.flush();
             } while (hasBacklog && channel.isWritable());
@@ -166,7 +199,7 @@ final class Outbox {
     /** Moves the frames to write into {@link #spareChunks}, and returns whether more wait. */
     private synchronized boolean takeChunks() {
         isFlushPending = false;
-        while (bufferedBytes < FLUSH_BYTES && channel.isWritable()) {
+        while (bufferedBytes < FLUSH_BYTES && mayBuffer()) {
             byte[] frame = backlog.pollFrame();
             if (frame == null) {
                 break;
@@ -184,6 +217,8 @@ final class Outbox {
     synchronized void close() {
         isClosed = true;
         backlog.clear();
+        addUnsentBytes(-bufferedBytes);
+        bufferedBytes = 0;
         chunks.forEach(ByteBuf::release);
         chunks.clear();
         openChunk = null;

@@ -3,7 +3,7 @@ package org.hopproof.relay.link;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 
-/** The memory that all {@link FairQueue}s of a host or a relay may hold together. Thread-safe. */
+/** The memory that all queues and write buffers of a host or a relay may hold together. Thread-safe. */
 public final class QueueBudget {
     private static final int HEAP_DIVISOR = 8;
 
