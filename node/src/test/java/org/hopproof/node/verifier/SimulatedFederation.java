@@ -184,7 +184,7 @@ final class SimulatedFederation implements Clock {
             inFlightCount++;
             addReply(delayMillis + prover.roundTripMillis, () -> {
                 queueDelayMillis = --inFlightCount == 0 ? 0 : delayMillis;
-                if (prover.behavior == Behavior.FLOODED && !hasToken) {
+                if (prover.behavior == Behavior.FLOODED && !hasToken && !isRefused) {
                     listener.onFailure(tag, Reason.OVERLOADED);
                 } else if (isRefused) {
                     listener.onFailure(tag, Reason.BUDGET_EXCEEDED);
