@@ -18,9 +18,10 @@ import org.hopproof.node.prover.ProverStatus;
  * The totals of a host's configured BGP and BMP routers.
  *
  * @param lostSessionCount the established sessions that have ended since the host started
+ * @param firstAsMismatchCount the BMP updates since then whose first AS is not their peer
  * @param unlistedNeighborCount the neighbors that these routers have and their network's policy lacks
  */
-public record RouterSummary(int establishedCount, int downCount, long lostSessionCount, int unlistedNeighborCount) {
+public record RouterSummary(int establishedCount, int downCount, long lostSessionCount, long firstAsMismatchCount, int unlistedNeighborCount) {
     static RouterSummary read(Host host, List<RouterStatus> routers) {
         int establishedCount =
                 (int) routers.stream().filter(RouterStatus::isEstablished).count();
@@ -35,6 +36,7 @@ public record RouterSummary(int establishedCount, int downCount, long lostSessio
                 establishedCount,
                 routers.size() - establishedCount,
                 routers.stream().mapToLong(RouterStatus::lostSessionCount).sum(),
+                routers.stream().mapToLong(RouterStatus::firstAsMismatchCount).sum(),
                 unlistedCount);
     }
 

@@ -72,6 +72,10 @@ record StatusEndpoints(Host host, NodeServices services, EventLoopMonitor eventL
                 .filter(router -> !router.isEstablished())
                 .forEach(router -> warnings.add("the router at " + router.address() + " has no "
                         + router.protocol().toUpperCase(Locale.ROOT) + " session"));
+        routers.stream()
+                .filter(router -> router.firstAsMismatchCount() > 0)
+                .forEach(router -> warnings.add(router.firstAsMismatchCount() + " updates from the router at "
+                        + router.address() + " got no verdict, because their first AS is not the peer; see the log"));
         List<Long> unlisted =
                 RouterSummary.findUnlistedNeighbors(request.getNode().getProver(), routers);
         if (!unlisted.isEmpty() && request.getAccess() == Access.OPERATOR) {

@@ -53,8 +53,9 @@ class OutboxTest {
         List<Connection> stalled = Stream.generate(Connection::new).limit(100).toList();
         stalled.forEach(connection -> connection.sendFrames(64));
 
-        long writtenBytes =
-                stalled.stream().mapToLong(connection -> connection.writtenBytes).sum();
+        long writtenBytes = stalled.stream()
+                .mapToLong(connection -> connection.writtenBytes)
+                .sum();
         assertThat(writtenBytes).isLessThan(BUDGET_BYTES + stalled.size() * (32L << 10));
         assertThat(budget.getUsedBytes()).isBetween(BUDGET_BYTES / 2L, BUDGET_BYTES + stalled.size() * (32L << 10));
         Connection idle = new Connection();
@@ -63,7 +64,10 @@ class OutboxTest {
 
         stalled.forEach(Connection::completeWrites);
         assertThat(budget.getUsedBytes()).isZero();
-        assertThat(stalled.stream().mapToLong(connection -> connection.writtenBytes).sum() / FRAME_LENGTH)
+        assertThat(stalled.stream()
+                                .mapToLong(connection -> connection.writtenBytes)
+                                .sum()
+                        / FRAME_LENGTH)
                 .isEqualTo(64 * stalled.size() - budget.getDroppedCount());
     }
 }

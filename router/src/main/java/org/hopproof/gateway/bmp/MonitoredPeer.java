@@ -96,6 +96,7 @@ final class MonitoredPeer {
         if (role == Role.UNSPECIFIED && !isListed.test(peerAsn)) {
             route.role = Role.ROUTE_SERVER;
         } else {
+            connection.countFirstAsMismatch();
             connection.logWarning("malformed_path: a path from the peer " + Asn.format(peerAsn) + " starts with "
                     + Asn.format(route.path[0]) + "; its routes get no verdict");
         }

@@ -22,6 +22,7 @@ public final class ConfiguredRouter {
     private final List<RouterConnection> connections = new ArrayList<>();
     private int establishedCount;
     private long lostSessionCount;
+    private long firstAsMismatchCount;
     private Instant since = Instant.now();
 
     public ConfiguredRouter(String protocol, InetAddress address, ListenerSettings settings, RouterContext context) {
@@ -63,6 +64,10 @@ public final class ConfiguredRouter {
         }
     }
 
+    synchronized void countFirstAsMismatch() {
+        firstAsMismatchCount++;
+    }
+
     public synchronized RouterStatus getStatus() {
         Map<Long, Long> routeCounts = new TreeMap<>();
         connections.forEach(connection -> connection.neighbors.addCountsTo(routeCounts));
@@ -73,6 +78,7 @@ public final class ConfiguredRouter {
                 establishedCount > 0,
                 since,
                 lostSessionCount,
+                firstAsMismatchCount,
                 routeCounts.values().stream().mapToLong(Long::longValue).sum(),
                 routeCounts.entrySet().stream()
                         .map(entry -> NeighborCounts.createNeighbor(entry.getKey(), entry.getValue()))

@@ -155,6 +155,10 @@ public abstract class RouterConnection extends ChannelInboundHandlerAdapter {
         router.warnings.logWarning(router.describeSession(), warning);
     }
 
+    public final void countFirstAsMismatch() {
+        router.countFirstAsMismatch();
+    }
+
     protected final void markEstablished(String event) {
         isEstablished = true;
         router.addEstablishedSession();

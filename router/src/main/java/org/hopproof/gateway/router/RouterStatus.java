@@ -11,6 +11,7 @@ import org.hopproof.core.path.Role;
  * @param asn the network that the router belongs to
  * @param since when {@code isEstablished} last changed, or else when the listener started
  * @param lostSessionCount the established sessions that have ended since the listener started
+ * @param firstAsMismatchCount the BMP updates since then that got no verdict, because their first AS is not the peer
  * @param routeCount the watched routes
  * @param neighbors the neighbors from which the router holds a route, ordered by ASN
  */
@@ -21,6 +22,7 @@ public record RouterStatus(
         boolean isEstablished,
         Instant since,
         long lostSessionCount,
+        long firstAsMismatchCount,
         long routeCount,
         List<Neighbor> neighbors) {
     /**

@@ -20,6 +20,7 @@ import org.hopproof.gateway.bgp.message.Family;
 import org.hopproof.gateway.bgp.message.MalformedMessageException;
 import org.hopproof.gateway.bgp.message.OpenMessage;
 import org.hopproof.gateway.bgp.message.TestMessages;
+import org.hopproof.gateway.router.ConfiguredRouter;
 import org.hopproof.gateway.router.ManualVerifier;
 import org.hopproof.gateway.router.RouterMemory;
 import org.junit.jupiter.api.Test;
@@ -31,12 +32,13 @@ class BmpSessionTest {
     private static final String ROUTE = encodeUpdate("", encodePath(64501, 64500), PREFIX);
 
     private final ManualVerifier verifier = new ManualVerifier();
+    private ConfiguredRouter router;
     private final EmbeddedChannel channel = new EmbeddedChannel(createSession());
 
     private BmpSession createSession() {
         BmpSettings settings = new BmpSettings(ASN, null, List.of("127.0.0.1"), null);
-        return new BmpSession(
-                settings, asn -> asn == CUSTOMER, verifier.createRouter(settings, RouterMemory.createForHeap()));
+        router = verifier.createRouter(settings, RouterMemory.createForHeap());
+        return new BmpSession(settings, asn -> asn == CUSTOMER, router);
     }
 
     /** The peer's address is derived from its ASN. */
@@ -140,6 +142,7 @@ class BmpSessionTest {
     void namesAListedPeerThatDoesNotLeadThePathAsTheNeighbor() {
         sendUpdate(0, CUSTOMER, ROUTE);
         assertThat(new NormalizedPath().loadUpdate(getLastAnnouncement())).contains("the neighbor is AS64502");
+        assertThat(router.getStatus().firstAsMismatchCount()).isEqualTo(1);
     }
 
     @Test
