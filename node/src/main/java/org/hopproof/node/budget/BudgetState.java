@@ -192,6 +192,11 @@ public final class BudgetState {
                 settingsOverride);
     }
 
+    /** Returns this state with the reset of {@code other} if that is later, and otherwise the same object. */
+    public BudgetState mergeReset(BudgetState other) {
+        return other.resetMillis > resetMillis ? withReset(other.resetMillis) : this;
+    }
+
     BudgetState withBlocks(boolean isBlocked, int... queriers) {
         int[] updated = isBlocked
                 ? IntStream.concat(IntStream.of(blockedQueriers), IntStream.of(queriers))

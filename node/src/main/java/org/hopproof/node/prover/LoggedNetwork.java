@@ -117,7 +117,7 @@ record LoggedNetwork(Directory directory, int index) {
     /** Makes the pending secrets current if the log holds them. Otherwise it returns the same object. */
     StoredNetwork promoteSecrets(StoredNetwork network) {
         NetworkSecrets pending = network.pendingSecrets();
-        return pending != null && isLogged(pending) ? network.withSecrets(pending, null) : network;
+        return pending != null && isLogged(pending) ? network.withSecrets(pending.mergeReset(network.secrets()), null) : network;
     }
 
     /** Returns {@code network} with the given pending change in place of any other, under the current fence. */
@@ -153,7 +153,9 @@ record LoggedNetwork(Directory directory, int index) {
                 && (isLogged(secrets)
                         || secrets.version().sequence()
                                 > merged.secrets().version().sequence())) {
-            merged = merged.withSecrets(secrets, null);
+            merged = merged.withSecrets(secrets.mergeReset(merged.secrets()), null);
+        } else {
+            merged = merged.withSecrets(merged.secrets().mergeReset(secrets), merged.pendingSecrets());
         }
         StoredCommitment current = findCurrentRow(remote);
         if (current != null && !hasCurrentTree) {

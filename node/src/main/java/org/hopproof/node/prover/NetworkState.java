@@ -311,11 +311,12 @@ final class NetworkState {
             if (request instanceof ChangeRequest.OfPolicy change) {
                 return preparePolicy(change.policy().get(), logged, round, request);
             }
+            NetworkSecrets updated = ((ChangeRequest.OfSecrets) request).update().apply(network.secrets());
+            if (network.secrets().differsOnlyInReset(updated)) {
+                return new Change(this, network.withSecrets(updated, network.pendingSecrets()), null, request);
+            }
             isTakeoverNeeded = !isCommitter(logged, round);
-            return isTakeoverNeeded
-                    ? null
-                    : prepareSecrets(
-                            ((ChangeRequest.OfSecrets) request).update().apply(network.secrets()), 0, logged, request);
+            return isTakeoverNeeded ? null : prepareSecrets(updated, 0, logged, request);
         } catch (RuntimeException e) {
             request.result().completeExceptionally(e);
             return null;
@@ -360,6 +361,8 @@ final class NetworkState {
 
     /** Applies a change that is now on disk. A new tree is answerable before its root is appended. */
     void applyChange(Change change, Round round) {
+        NetworkSecrets pending = change.network().pendingSecrets();
+        boolean hasNewPending = !Objects.equals(pending, prover.getNetwork().pendingSecrets());
         setSaved(change.network());
         prover.copyToPartners();
         pendingSinceNanos = null;
@@ -368,7 +371,7 @@ final class NetworkState {
             recommitTimer.reset();
         }
         if (change.request() != null) {
-            requests.activate(change.request(), change.tree(), round);
+            requests.activate(change.request(), change.tree(), hasNewPending ? pending : null, round);
         }
     }
 

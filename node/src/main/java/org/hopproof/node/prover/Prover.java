@@ -44,7 +44,7 @@ public final class Prover {
     private volatile @Nullable Fingerprint committerHost;
     private volatile List<Partner> partners;
     private volatile boolean isLastChangeReplicated;
-    private NetworkSecrets.@Nullable Version appliedVersion;
+    private @Nullable NetworkSecrets appliedSecrets;
 
     Prover(
             StoredNetwork network,
@@ -236,13 +236,13 @@ public final class Prover {
     void applyLog(@Nullable Fingerprint loggedCommitter, boolean isBehindLog) {
         committerHost = loggedCommitter;
         NetworkSecrets secrets = network.secrets();
-        if (!isBehindLog && !secrets.version().equals(appliedVersion)) {
+        if (!isBehindLog && !secrets.equals(appliedSecrets)) {
             getBudget().setState(BudgetState.decode(secrets.budgetState()));
             getBudget()
                     .setShare(
                             Math.max(0, secrets.findHostPosition(partnerTable.getLocalFingerprint())),
                             Math.max(1, secrets.hosts().size()));
-            appliedVersion = secrets.version();
+            appliedSecrets = secrets;
         }
         if (isOutdated != isBehindLog) {
             isOutdated = isBehindLog;

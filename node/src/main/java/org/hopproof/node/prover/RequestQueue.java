@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 final class RequestQueue {
     private record Waiting(ChangeRequest request, long arrivalNanos) {}
 
-    /** Both {@code tree} and {@code secrets} are null for a change of customers. */
+    /** Both {@code tree} and {@code secrets} are null for a change of customers and for a budget reset. */
     private record Active(
             ChangeRequest request,
             @Nullable CommittedPolicy tree,
@@ -47,10 +47,8 @@ final class RequestQueue {
     }
 
     /** Starts to track {@code request}, whose change is on disk. */
-    void activate(ChangeRequest request, @Nullable CommittedPolicy tree, Round round) {
+    void activate(ChangeRequest request, @Nullable CommittedPolicy tree, @Nullable NetworkSecrets secrets, Round round) {
         waiting.removeIf(entry -> entry.request().equals(request));
-        NetworkSecrets secrets =
-                request instanceof ChangeRequest.OfSecrets ? prover.getNetwork().pendingSecrets() : null;
         active = new Active(request, tree, secrets, round.nowNanos());
         isInEffect = tree == null && secrets == null;
     }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The state of a network that grants access. The log records each change of it, so that a host can tell an outdated
- * copy from the current one. Immutable.
+ * copy from the current one. The exception is a reset of the budget: a copy that lacks one grants less. Immutable.
  *
  * @param nextKeys the keys of a rotation that is not finished
  * @param budgetState the encoded {@link BudgetState}
@@ -111,6 +111,22 @@ public record NetworkSecrets(
     public NetworkSecrets withBudgetState(BudgetState state) {
         return new NetworkSecrets(
                 version, keys, nextKeys, routerCredentialHash, operatorCredentialHash, state.encode(), hosts);
+    }
+
+    /** Returns these secrets with the later budget reset of the two; the same object if they have it already. */
+    public NetworkSecrets mergeReset(NetworkSecrets other) {
+        if (Arrays.equals(budgetState, other.budgetState)) {
+            return this;
+        }
+        BudgetState state = BudgetState.decode(budgetState);
+        BudgetState merged = state.mergeReset(BudgetState.decode(other.budgetState));
+        return merged.equals(state) ? this : withBudgetState(merged);
+    }
+
+    /** Returns whether {@code updated} has a later budget reset and no other change. */
+    public boolean differsOnlyInReset(NetworkSecrets updated) {
+        NetworkSecrets merged = mergeReset(updated);
+        return !merged.equals(this) && Arrays.equals(Binary.encode(merged::writeTo), Binary.encode(updated::writeTo));
     }
 
     /** A list of one host becomes the empty list. */

@@ -242,6 +242,22 @@ class StandbyTest extends ProverTestBase {
         assertThat(fixture.log.getDirectory().getHeight()).isEqualTo(height);
     }
 
+    @Test
+    void resetAtAStandbyRefillsEachHostOnceAndOutdatesNoCopy() {
+        long firstCount = exhaustBudget(first, 100);
+        assertThat(firstCount).isPositive();
+        long sequence = fixture.log.getDirectory().getSecuritySequence(fixture.log.getDirectory().findIndex(1));
+
+        second.getProver(1).getBudget().reset().join();
+        waitUntil(() -> first.getProver(1).getBudget().createReport().spentGuessCount() == 0);
+
+        assertThat(fixture.log.getDirectory().getSecuritySequence(fixture.log.getDirectory().findIndex(1)))
+                .isEqualTo(sequence);
+        assertThat(exhaustBudget(first, 100)).isEqualTo(firstCount);
+        second.getProver(1).getBudget().rotateTokenKey(Duration.ZERO).join();
+        assertThat(exhaustBudget(first, 100)).isZero();
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"empty", "old", "older than the standby"})
     void catchesUpFromItsPartnerWithoutALostChangeOrARefill(String diskAge) throws IOException {
