@@ -291,7 +291,7 @@ class MemberCommandsTest {
         ClientProfile profile = ClientProfile.load(target.resolve("router.toml"));
         assertThat(moved.getStatus().epoch()).isEqualTo(1);
         assertThat(moved.authenticate(profile.credential())).isEqualTo(Access.ROUTER);
-        assertThat(log.getDirectory().getHostIndex(log.getDirectory().findIndex(ASN)))
+        assertThat(log.getDirectory().getCommitterIndex(log.getDirectory().findIndex(ASN)))
                 .isEqualTo(1)
                 .isEqualTo(log.getDirectory().findHostIndex(profile.hostFingerprint()));
     }

@@ -34,11 +34,6 @@ public final class VerdictRules {
         return sender == Answer.PEER && receiver == Answer.PEER ? HopType.PEER : HopType.UNLISTED;
     }
 
-    /** Returns whether the verifier's commitment or the stated {@code role} could select the downstream procedure. */
-    public static boolean selectsDownstream(Role role, Relation neighborRelation) {
-        return isCommittedDownstream(role, neighborRelation) || isStatedDownstream(role, neighborRelation);
-    }
-
     /** Returns whether the verifier's commitment or the stated {@code role} could select the upstream procedure. */
     public static boolean selectsUpstream(Role role, Relation neighborRelation) {
         return !isCommittedDownstream(role, neighborRelation) || !isStatedDownstream(role, neighborRelation);

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * Each fault is in force when its method returns. Thread-safe.
  */
 public final class Lab implements Cluster, AutoCloseable {
-    /** Stands for every process in {@link #block}, {@link #delay} and {@link #heal}. */
+    /** Stands for every process in {@link #blockTraffic}, {@link #delayTraffic} and {@link #heal}. */
     public static final String ANY_PROCESS = "*";
 
     private final LabFiles files;
@@ -306,13 +306,13 @@ public final class Lab implements Cluster, AutoCloseable {
     }
 
     /** Holds back what {@code from} sends to {@code to}, and new connections between them, until {@link #heal}. Hosts talk to relays, not to each other. */
-    public void block(String from, String to) throws IOException {
+    public void blockTraffic(String from, String to) throws IOException {
         Faults.Rule rule = new Faults.Rule(checkPattern(from), checkPattern(to), true, 0);
         group.changeFaults(faults -> faults.withRules(List.of(rule)));
     }
 
     /** Delays what {@code from} sends to {@code to}, until {@link #heal}. Of several delays the longest applies. */
-    public void delay(String from, String to, int delayMillis) throws IOException {
+    public void delayTraffic(String from, String to, int delayMillis) throws IOException {
         Faults.Rule rule = new Faults.Rule(checkPattern(from), checkPattern(to), false, delayMillis);
         group.changeFaults(faults -> faults.withRules(List.of(rule)));
     }

@@ -51,7 +51,7 @@ final class FlawedProvers implements Provers {
     }
 
     @Override
-    public List<LinkObservation> askBothEnds(List<Suspicion> suspicions) {
+    public List<LinkObservation> queryBothEnds(List<Suspicion> suspicions) {
         return suspicions.stream().map(this::observeLink).toList();
     }
 

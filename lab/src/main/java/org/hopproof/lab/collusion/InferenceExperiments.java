@@ -49,7 +49,7 @@ final class InferenceExperiments {
                             testbed.getQuerier(index % colluderCount), prover, testbed.drawNonNeighbor(prover));
                 })
                 .toList();
-        List<LinkObservation> observations = provers.askBothEnds(Stream.of(providerLinks, peerings, wrongSuspicions)
+        List<LinkObservation> observations = provers.queryBothEnds(Stream.of(providerLinks, peerings, wrongSuspicions)
                 .flatMap(List::stream)
                 .toList());
         InferenceScore score = new InferenceScore();
@@ -96,7 +96,7 @@ final class InferenceExperiments {
                     .forEach(subject ->
                             watched.add(new Suspicion(testbed.getQuerier(watched.size() % groupSize), asn, subject)));
         }
-        List<LinkObservation> before = provers.askBothEnds(watched);
+        List<LinkObservation> before = provers.queryBothEnds(watched);
         for (int index = 0; index < watched.size(); index += groupSize) {
             provers.replacePeer(
                     watched.get(index).prover(),
@@ -104,7 +104,7 @@ final class InferenceExperiments {
                     watched.get(index + 1).subject());
             provers.resetBudget(watched.get(index).prover());
         }
-        List<LinkObservation> after = provers.askBothEnds(watched);
+        List<LinkObservation> after = provers.queryBothEnds(watched);
         InferenceScore score = new InferenceScore();
         for (int index = 0; index < watched.size(); index++) {
             score.addPair(

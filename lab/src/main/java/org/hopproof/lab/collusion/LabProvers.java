@@ -40,7 +40,7 @@ final class LabProvers implements Provers {
     }
 
     @Override
-    public List<LinkObservation> askBothEnds(List<Suspicion> suspicions) {
+    public List<LinkObservation> queryBothEnds(List<Suspicion> suspicions) {
         testbed.client.syncDirectory();
         List<Question> questions = suspicions.stream()
                 .flatMap(suspicion -> Stream.of(suspicion, suspicion.reverse()))

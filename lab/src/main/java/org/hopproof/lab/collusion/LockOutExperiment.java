@@ -43,7 +43,7 @@ final class LockOutExperiment {
         int[] openProvers = policies.stream().mapToInt(Policy::asn).toArray();
         long learnedCount = 0;
         for (int rank = 0; rank < testbed.largestProviders.length && openProvers.length > 0; rank++) {
-            List<Reply> replies = askProvers(openProvers, testbed.getQuerier(rank), testbed.largestProviders[rank]);
+            List<Reply> replies = queryProvers(openProvers, testbed.getQuerier(rank), testbed.largestProviders[rank]);
             learnedCount += replies.stream().filter(LabProvers::isProvider).count();
             openProvers = replies.stream()
                     .filter(Reply::isAnswered)
@@ -59,7 +59,7 @@ final class LockOutExperiment {
                                 .sum()));
     }
 
-    private List<Reply> askProvers(int[] provers, int querier, int subject) {
+    private List<Reply> queryProvers(int[] provers, int querier, int subject) {
         List<Question> questions = IntStream.of(provers)
                 .mapToObj(prover -> testbed.client.createQuestion(querier, prover, subject))
                 .toList();

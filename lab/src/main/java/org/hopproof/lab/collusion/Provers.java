@@ -23,7 +23,7 @@ interface Provers {
     record LinkObservation(Observation proverEnd, Observation subjectEnd, boolean isPeeringProven) {}
 
     /** Asks both ends of each suspected link about the other, without the link's tokens. */
-    List<LinkObservation> askBothEnds(List<Suspicion> suspicions);
+    List<LinkObservation> queryBothEnds(List<Suspicion> suspicions);
 
     void resetBudget(int asn) throws IOException;
 

@@ -213,7 +213,7 @@ public final class Directory {
     }
 
     /** Returns the index of the network's committer, or -1. */
-    public int getHostIndex(int index) {
+    public int getCommitterIndex(int index) {
         return networks[index].slots().getCommitterIndex();
     }
 
@@ -225,11 +225,6 @@ public final class Directory {
     /** Returns the number that a commit must cite. It rises whenever another host becomes the committer. */
     public int getCommitterFence(int index) {
         return networks[index].slots().fence();
-    }
-
-    /** Returns how many times a host was put into one of the network's slots: 1 after its first binding. */
-    public int getBindingCount(int index) {
-        return networks[index].slots().bindingCount();
     }
 
     /** Returns the network's opaque security sequence number. It only rises, until a revocation resets it to 0. */

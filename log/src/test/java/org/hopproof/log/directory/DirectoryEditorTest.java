@@ -60,7 +60,7 @@ class DirectoryEditorTest {
 
         assertThat(List.of(64500, ASN, OTHER_ASN, 1)).map(directory::findIndex).containsExactly(0, 1, 2, -1);
         assertThat(directory.getMemberCount()).isEqualTo(2);
-        assertThat(directory.getHostIndex(0)).isEqualTo(-1);
+        assertThat(directory.getCommitterIndex(0)).isEqualTo(-1);
         assertThatThrownBy(() -> log.listAsns(0)).isInstanceOf(BadInputException.class);
     }
 
@@ -94,7 +94,7 @@ class DirectoryEditorTest {
         assertThat(Binary.encode(before::writeTo)).isEqualTo(encoded);
         assertThat(List.of(
                         before.getEpoch(1),
-                        before.getHostIndex(1),
+                        before.getCommitterIndex(1),
                         before.findIndex(7),
                         before.findHostIndex(HOST.fingerprint())))
                 .containsExactly(0, -1, -1, -1);
@@ -145,9 +145,9 @@ class DirectoryEditorTest {
 
         assertThat(append(first).isAccepted()).isFalse();
         Directory directory = log.getDirectory();
-        assertThat(directory.getHostFingerprint(directory.getHostIndex(1))).isEqualTo(OTHER_HOST.fingerprint());
-        assertThat(List.of(directory.getHostedCount(0), directory.getHostedCount(1), directory.getBindingCount(1)))
-                .containsExactly(0, 1, 2);
+        assertThat(directory.getHostFingerprint(directory.getCommitterIndex(1))).isEqualTo(OTHER_HOST.fingerprint());
+        assertThat(List.of(directory.getHostedCount(0), directory.getHostedCount(1)))
+                .containsExactly(0, 1);
     }
 
     @Test
@@ -174,7 +174,7 @@ class DirectoryEditorTest {
         Command revocation = createRevocation();
         append(createBinding(HOST));
         assertThat(append(revocation)).isEqualTo(Outcome.APPLIED);
-        assertThat(List.of(log.getDirectory().getEpoch(1), log.getDirectory().getHostIndex(1)))
+        assertThat(List.of(log.getDirectory().getEpoch(1), log.getDirectory().getCommitterIndex(1)))
                 .containsExactly(0, -1);
         assertThat(append(admission).isAccepted()).isFalse();
 

@@ -34,10 +34,6 @@ final class EpochSet {
         return all;
     }
 
-    boolean hasSuperseded() {
-        return !superseded.isEmpty();
-    }
-
     /** Sets the tree that is on disk and not yet in the log; null if a takeover has voided it. */
     void setPending(@Nullable CommittedPolicy committed) {
         pending = committed;

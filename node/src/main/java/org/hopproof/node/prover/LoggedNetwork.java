@@ -49,7 +49,7 @@ record LoggedNetwork(Directory directory, int index) {
 
     @Nullable
     Fingerprint findCommitter() {
-        int hostIndex = directory.getHostIndex(index);
+        int hostIndex = directory.getCommitterIndex(index);
         return hostIndex < 0 ? null : directory.getHostFingerprint(hostIndex);
     }
 

@@ -278,8 +278,8 @@ public final class ProverGroup implements QuestionHandler, Closeable {
     private long findMovedCheckpoint(Directory directory) throws IOException {
         return store.loadMoveRequests().stream()
                 .mapToInt(directory::findIndex)
-                .filter(index -> index >= 0 && directory.getHostIndex(index) >= 0)
-                .mapToLong(index -> directory.getLedgerSequence(directory.getHostIndex(index)))
+                .filter(index -> index >= 0 && directory.getCommitterIndex(index) >= 0)
+                .mapToLong(index -> directory.getLedgerSequence(directory.getCommitterIndex(index)))
                 .max()
                 .orElse(0);
     }

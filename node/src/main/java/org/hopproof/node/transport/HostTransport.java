@@ -113,7 +113,7 @@ public final class HostTransport implements AutoCloseable {
             streamServingHosts(directory).forEach(hostIndex -> isReachable[hostIndex] = isReachable(hostIndex));
         }
         long unreachableCount = IntStream.range(0, directory.getSize())
-                .filter(index -> directory.getHostIndex(index) >= 0
+                .filter(index -> directory.getCommitterIndex(index) >= 0
                         && IntStream.range(0, Directory.SLOT_COUNT)
                                 .map(slot -> directory.getHostIndex(index, slot))
                                 .noneMatch(hostIndex -> hostIndex >= 0 && isReachable[hostIndex]))

@@ -118,7 +118,7 @@ final class RelayLinks {
     void suspectRoute(int localRelay, int remoteRelay, int nowMillis) {
         RelayLink link = findLinkTo(localRelay);
         if (link != null && nowMillis - link.heardMillis > RECENT_MILLIS) {
-            link.suspect();
+            link.markSuspect();
         }
         if (nowMillis - heardMillisByRelay.getOrDefault(remoteRelay, nowMillis - 2 * RECENT_MILLIS) > RECENT_MILLIS) {
             suspectRemote(remoteRelay, nowMillis);
@@ -234,7 +234,7 @@ final class RelayLinks {
             return isSuspect && suspectFrameCount == getReceivedFrameCount();
         }
 
-        private void suspect() {
+        private void markSuspect() {
             if (!isSuspect()) {
                 isSuspect = true;
                 suspectFrameCount = getReceivedFrameCount();

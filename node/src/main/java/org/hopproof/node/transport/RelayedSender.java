@@ -336,7 +336,7 @@ final class RelayedSender implements QuestionSender {
         int handle = destination.attempts.findHandle(id);
         destination.attempts.removeAttempt(id);
         if (reason == Reason.UNREACHABLE || reason == Reason.OVERLOADED) {
-            askOtherHost(handle);
+            retryAtOtherHost(handle);
         }
         boolean isFinal = !pending.isComplete(handle) && pending.getAttemptCount(handle) == 1;
         int tag = isFinal ? pending.completeQuestion(handle) : -1;
@@ -346,7 +346,7 @@ final class RelayedSender implements QuestionSender {
         }
     }
 
-    private void askOtherHost(int handle) {
+    private void retryAtOtherHost(int handle) {
         Destination other = pending.isComplete(handle)
                 ? null
                 : chooseDestination(
@@ -366,7 +366,7 @@ final class RelayedSender implements QuestionSender {
                 attempts.setRelays(id, AttemptRing.UNSENT, AttemptRing.UNSENT);
                 queueFlush(destination);
                 if (asksOtherHost) {
-                    askOtherHost(handle);
+                    retryAtOtherHost(handle);
                 }
             }
         }

@@ -115,22 +115,22 @@ final class BudgetFixture implements AutoCloseable, Clock {
     int spendBudget() {
         for (int chargeCount = 0; ; ) {
             int asn = nextNonNeighbor.getAndIncrement();
-            if (!ask(asn, asn).isAnswered()) {
+            if (!sendQuestion(asn, asn).isAnswered()) {
                 return chargeCount;
             }
             chargeCount += INITIAL_STATE.isChargeable(asn) ? 1 : 0;
         }
     }
 
-    Reply ask(int querier, int subject) {
-        return ask(querier, subject, 0, 0);
+    Reply sendQuestion(int querier, int subject) {
+        return sendQuestion(querier, subject, 0, 0);
     }
 
-    Reply askWithLinkToken(int querier, int subject) {
-        return ask(querier, subject, getLinkToken(subject), 0);
+    Reply sendQuestionWithLinkToken(int querier, int subject) {
+        return sendQuestion(querier, subject, getLinkToken(subject), 0);
     }
 
-    Reply ask(int querier, int subject, long linkToken, long answerToken) {
+    Reply sendQuestion(int querier, int subject, long linkToken, long answerToken) {
         Question question = createQuestion(querier, subject);
         question.setLinkToken(linkToken);
         question.answerToken = answerToken;

@@ -38,7 +38,7 @@ class BudgetTest extends BudgetTestBase {
         IntStream.concat(
                         IntStream.of(BudgetFixture.POLICY.getNeighbors()),
                         IntStream.range(1000, 2000).filter(asn -> !INITIAL_STATE.isChargeable(asn)))
-                .forEach(subject -> assertThat(fixture.ask(QUERIER, subject))
+                .forEach(subject -> assertThat(fixture.sendQuestion(QUERIER, subject))
                         .matches(reply -> reply.isAnswered() && !reply.awaitedCheckpoint()));
         assertThat(fixture.getSpentChargeCount()).isZero();
         assertThat(fixture.group.getLedgerVersion()).isEqualTo(version);
@@ -62,10 +62,10 @@ class BudgetTest extends BudgetTestBase {
         fixture.start(BudgetSettings.DEFAULT);
         assertThat(fixture.spendBudget()).isEqualTo(CHARGE_LIMIT);
         for (int subject : EVERY_RELATION) {
-            assertThat(fixture.ask(QUERIER, subject).refusal()).isEqualTo(Refusal.BUDGET_EXCEEDED);
+            assertThat(fixture.sendQuestion(QUERIER, subject).refusal()).isEqualTo(Refusal.BUDGET_EXCEEDED);
         }
         assertThat(fixture.getStatus()).isEqualTo(Status.EXHAUSTED);
-        assertThat(fixture.askWithLinkToken(QUERIER, PEER).release()).isEqualTo(Release.SEED);
+        assertThat(fixture.sendQuestionWithLinkToken(QUERIER, PEER).release()).isEqualTo(Release.SEED);
     }
 
     @Test
@@ -99,10 +99,10 @@ class BudgetTest extends BudgetTestBase {
     void oneQuerierClosesOnlyItsOwnLimit() throws IOException {
         fixture.start(BudgetSettings.DEFAULT);
         assertThat(IntStream.of(CHARGEABLE)
-                        .filter(subject -> fixture.ask(QUERIER, subject).isAnswered()))
+                        .filter(subject -> fixture.sendQuestion(QUERIER, subject).isAnswered()))
                 .hasSize(4);
-        assertThat(fixture.ask(QUERIER, PROVIDER).isAnswered()).isFalse();
-        assertThat(fixture.ask(QUERIER + 1, PROVIDER).isAnswered()).isTrue();
+        assertThat(fixture.sendQuestion(QUERIER, PROVIDER).isAnswered()).isFalse();
+        assertThat(fixture.sendQuestion(QUERIER + 1, PROVIDER).isAnswered()).isTrue();
         assertThat(fixture.budget.createReport().queriers())
                 .containsExactly(new BudgetReport.Querier(
                         QUERIER,
@@ -113,21 +113,21 @@ class BudgetTest extends BudgetTestBase {
     @Test
     void twoSubjectsExhaustNoQuerierLimit() throws IOException {
         fixture.start(new BudgetSettings(32, 1, 1000, null));
-        fixture.ask(QUERIER, CHARGEABLE[0]);
-        fixture.ask(QUERIER, CHARGEABLE[1]);
-        assertThat(fixture.ask(QUERIER, PROVIDER).isAnswered()).isTrue();
+        fixture.sendQuestion(QUERIER, CHARGEABLE[0]);
+        fixture.sendQuestion(QUERIER, CHARGEABLE[1]);
+        assertThat(fixture.sendQuestion(QUERIER, PROVIDER).isAnswered()).isTrue();
     }
 
     @Test
     void paidSubjectStaysFreeAcrossResetsRestartsAndWindows() throws IOException {
         fixture.start(BudgetSettings.DEFAULT);
-        IntStream.range(1, 50).forEach(querier -> fixture.ask(querier, CHARGEABLE[0]));
+        IntStream.range(1, 50).forEach(querier -> fixture.sendQuestion(querier, CHARGEABLE[0]));
         assertThat(fixture.getSpentChargeCount()).isEqualTo(1);
         fixture.budget.reset().join();
         fixture.advanceTime(Duration.ofDays(400));
         fixture.restart();
         fixture.restart();
-        assertThat(fixture.ask(QUERIER, CHARGEABLE[0]).isAnswered()).isTrue();
+        assertThat(fixture.sendQuestion(QUERIER, CHARGEABLE[0]).isAnswered()).isTrue();
         assertThat(fixture.getSpentChargeCount()).isZero();
     }
 
@@ -139,7 +139,7 @@ class BudgetTest extends BudgetTestBase {
         fixture.budget.reset().join();
         fixture.advanceTime(Duration.ofDays(400));
         fixture.restart();
-        assertThat(fixture.ask(QUERIER, CHARGEABLE[0]).isAnswered()).isTrue();
+        assertThat(fixture.sendQuestion(QUERIER, CHARGEABLE[0]).isAnswered()).isTrue();
         assertThat(fixture.getSpentChargeCount()).isZero();
     }
 
@@ -164,33 +164,33 @@ class BudgetTest extends BudgetTestBase {
         fixture.start(new BudgetSettings(32, 16, 10, null));
         for (int querier = 1; querier <= 13; querier++) {
             for (int subject : EVERY_RELATION) {
-                fixture.ask(querier, subject);
+                fixture.sendQuestion(querier, subject);
             }
-            fixture.ask(querier % 9 + 1, PROVIDER + 1);
+            fixture.sendQuestion(querier % 9 + 1, PROVIDER + 1);
         }
         fixture.advanceTime(Duration.ofDays(29));
         fixture.spendBudget();
         fixture.restart();
         assertThat(IntStream.of(EVERY_RELATION)
-                        .filter(subject -> fixture.ask(QUERIER, subject).isAnswered()))
+                        .filter(subject -> fixture.sendQuestion(QUERIER, subject).isAnswered()))
                 .containsExactly(PROVIDER);
-        assertThat(fixture.ask(QUERIER, PROVIDER + 1).isAnswered()).isFalse();
+        assertThat(fixture.sendQuestion(QUERIER, PROVIDER + 1).isAnswered()).isFalse();
         fixture.advanceTime(Duration.ofDays(1));
         assertThat(IntStream.of(EVERY_RELATION))
-                .noneMatch(subject -> fixture.ask(QUERIER, subject).isAnswered());
+                .noneMatch(subject -> fixture.sendQuestion(QUERIER, subject).isAnswered());
     }
 
     /** 300 honest verifiers have asked about the peer, on routes that lost their tokens. */
     @Test
     void coalitionCannotCountTheOthersWhoAskedAboutALink() throws IOException {
         fixture.start(BudgetSettings.DEFAULT);
-        IntStream.range(0, 300).forEach(index -> fixture.ask(50_000 + index, PEER));
+        IntStream.range(0, 300).forEach(index -> fixture.sendQuestion(50_000 + index, PEER));
         for (int colluder = 10_000; colluder < 11_050; colluder++) {
-            fixture.ask(colluder, PEER);
-            fixture.ask(colluder, FREE_NON_NEIGHBOR);
+            fixture.sendQuestion(colluder, PEER);
+            fixture.sendQuestion(colluder, FREE_NON_NEIGHBOR);
         }
         fixture.spendBudget();
-        assertThat(fixture.ask(QUERIER, PEER)).isEqualTo(fixture.ask(QUERIER, FREE_NON_NEIGHBOR));
+        assertThat(fixture.sendQuestion(QUERIER, PEER)).isEqualTo(fixture.sendQuestion(QUERIER, FREE_NON_NEIGHBOR));
     }
 
     @Test
@@ -224,28 +224,28 @@ class BudgetTest extends BudgetTestBase {
     @Test
     void guessLimitOfZeroAnswersOnlyLinkTokens() throws IOException {
         fixture.start(new BudgetSettings(32, 16, 1, null));
-        long answerToken = fixture.ask(QUERIER, PROVIDER).answerToken();
+        long answerToken = fixture.sendQuestion(QUERIER, PROVIDER).answerToken();
         fixture.budget.setSettings(new BudgetSettings(0, 16, 1, null)).join();
         fixture.restart();
-        assertThat(fixture.ask(QUERIER, PROVIDER, 0, answerToken).isAnswered()).isFalse();
-        assertThat(fixture.askWithLinkToken(QUERIER, PROVIDER).isAnswered()).isTrue();
+        assertThat(fixture.sendQuestion(QUERIER, PROVIDER, 0, answerToken).isAnswered()).isFalse();
+        assertThat(fixture.sendQuestionWithLinkToken(QUERIER, PROVIDER).isAnswered()).isTrue();
         fixture.budget.setSettings(null).join();
-        assertThat(fixture.ask(QUERIER, PEER).isAnswered()).isTrue();
+        assertThat(fixture.sendQuestion(QUERIER, PEER).isAnswered()).isTrue();
     }
 
     @Test
     void disclosureLimitHoldsWithTokensAndAcrossRestarts() throws IOException {
         fixture.start(new BudgetSettings(32, 16, 1000, 2));
-        assertThat(fixture.ask(QUERIER, 12).awaitedCheckpoint()).isFalse();
+        assertThat(fixture.sendQuestion(QUERIER, 12).awaitedCheckpoint()).isFalse();
         assertThat(IntStream.of(CUSTOMER, PROVIDER, PEER))
-                .allMatch(subject -> fixture.askWithLinkToken(QUERIER, subject).isAnswered());
+                .allMatch(subject -> fixture.sendQuestionWithLinkToken(QUERIER, subject).isAnswered());
         fixture.restart();
         assertThat(IntStream.of(2, 12, CUSTOMER))
-                .noneMatch(subject -> fixture.askWithLinkToken(QUERIER, subject).isAnswered());
+                .noneMatch(subject -> fixture.sendQuestionWithLinkToken(QUERIER, subject).isAnswered());
         assertThat(IntStream.of(2, PEER, CUSTOMER, FREE_NON_NEIGHBOR))
-                .noneMatch(subject -> fixture.ask(QUERIER, subject).isAnswered());
-        assertThat(fixture.ask(QUERIER, PROVIDER).isAnswered()).isTrue();
-        assertThat(fixture.askWithLinkToken(QUERIER, PEER).isAnswered()).isTrue();
+                .noneMatch(subject -> fixture.sendQuestion(QUERIER, subject).isAnswered());
+        assertThat(fixture.sendQuestion(QUERIER, PROVIDER).isAnswered()).isTrue();
+        assertThat(fixture.sendQuestionWithLinkToken(QUERIER, PEER).isAnswered()).isTrue();
     }
 
     @Test
@@ -254,11 +254,11 @@ class BudgetTest extends BudgetTestBase {
         fixture.budget.setBlocked(-5, true).join();
         fixture.budget.reset().join();
         fixture.restart();
-        assertThat(fixture.askWithLinkToken(-5, PEER).isAnswered()).isFalse();
+        assertThat(fixture.sendQuestionWithLinkToken(-5, PEER).isAnswered()).isFalse();
         assertThat(fixture.budget.createReport().blockedQueriers()).containsExactly(4_294_967_291L);
         fixture.budget.setBlocked(-5, false).join();
         fixture.restart();
-        assertThat(fixture.ask(-5, PEER).isAnswered()).isTrue();
+        assertThat(fixture.sendQuestion(-5, PEER).isAnswered()).isTrue();
     }
 
     @Test

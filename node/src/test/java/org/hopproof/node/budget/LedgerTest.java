@@ -47,8 +47,8 @@ class LedgerTest extends BudgetTestBase {
             fixture.restart();
             fixture.advanceTime(Duration.ofDays(100));
             assertThat(fixture.getStatus()).isEqualTo(Status.LEDGER_LOST);
-            assertThat(fixture.ask(QUERIER, PROVIDER).isAnswered()).isFalse();
-            assertThat(fixture.askWithLinkToken(QUERIER, PEER).isAnswered()).isTrue();
+            assertThat(fixture.sendQuestion(QUERIER, PROVIDER).isAnswered()).isFalse();
+            assertThat(fixture.sendQuestionWithLinkToken(QUERIER, PEER).isAnswered()).isTrue();
         }
         fixture.budget.reset().join();
         fixture.restart();
@@ -59,7 +59,7 @@ class LedgerTest extends BudgetTestBase {
     void chargeIsOnDiskAndInTheLogBeforeItsAnswer() throws IOException {
         fixture.start(BudgetSettings.DEFAULT);
         for (int index = 0; index < CHARGE_LIMIT; index++) {
-            fixture.ask(CHARGEABLE[index], CHARGEABLE[index]);
+            fixture.sendQuestion(CHARGEABLE[index], CHARGEABLE[index]);
             assertThat(fixture.loggedCheckpoint).hasValue(index + 1);
             assertThat(LedgerFiles.recoverContent(fixture.directory).entries())
                     .extracting(LedgerEntry::subject)
@@ -75,15 +75,15 @@ class LedgerTest extends BudgetTestBase {
         fixture.budget.admit(
                 BudgetFixture.createQuestion(QUERIER, CHARGEABLE[0]), BudgetFixture.POLICY, false, admission);
         for (int subject : new int[] {PROVIDER, PEER, FREE_NON_NEIGHBOR, CHARGEABLE[0], CHARGEABLE[1]}) {
-            assertThat(fixture.ask(QUERIER + 1, subject).refusal()).isEqualTo(Refusal.UNAVAILABLE);
+            assertThat(fixture.sendQuestion(QUERIER + 1, subject).refusal()).isEqualTo(Refusal.UNAVAILABLE);
         }
         assertThat(admission.checkpoint).isCompletedExceptionally();
         assertThat(fixture.getStatus()).isEqualTo(Status.CHECKPOINT_OVERDUE);
-        assertThat(fixture.askWithLinkToken(QUERIER, PEER).isAnswered()).isTrue();
+        assertThat(fixture.sendQuestionWithLinkToken(QUERIER, PEER).isAnswered()).isTrue();
 
         fixture.isLogAvailable = true;
         waitUntil(() -> fixture.getStatus() == Status.OPEN);
-        assertThat(fixture.ask(QUERIER, CHARGEABLE[0]).isAnswered()).isTrue();
+        assertThat(fixture.sendQuestion(QUERIER, CHARGEABLE[0]).isAnswered()).isTrue();
         assertThat(fixture.getSpentChargeCount()).isEqualTo(1);
     }
 
@@ -103,7 +103,7 @@ class LedgerTest extends BudgetTestBase {
     @Test
     void tornLastPageLosesNothingAndLocksNothing() throws IOException {
         fixture.start(BudgetSettings.DEFAULT);
-        fixture.ask(QUERIER, CHARGEABLE[0]);
+        fixture.sendQuestion(QUERIER, CHARGEABLE[0]);
         fixture.advanceTime(Duration.ofMinutes(2));
         fixture.close();
         byte[] journal = Files.readAllBytes(fixture.directory.resolve(LedgerFiles.JOURNAL_NAME));
@@ -120,8 +120,8 @@ class LedgerTest extends BudgetTestBase {
     @Test
     void corruptAcknowledgedPageCountsAsSpent() throws IOException {
         fixture.start(BudgetSettings.DEFAULT);
-        fixture.ask(QUERIER, CHARGEABLE[0]);
-        fixture.ask(QUERIER, CHARGEABLE[1]);
+        fixture.sendQuestion(QUERIER, CHARGEABLE[0]);
+        fixture.sendQuestion(QUERIER, CHARGEABLE[1]);
         corruptPage(0);
         assertSpentUntilReset();
     }
@@ -138,7 +138,7 @@ class LedgerTest extends BudgetTestBase {
         fixture.start(BudgetSettings.DEFAULT);
         copyLedger(fixture.directory, backup);
         fixture.budget.reset().join();
-        fixture.ask(QUERIER, CHARGEABLE[0]);
+        fixture.sendQuestion(QUERIER, CHARGEABLE[0]);
         fixture.close();
         copyLedger(backup, fixture.directory);
         assertSpentUntilReset();
@@ -162,7 +162,7 @@ class LedgerTest extends BudgetTestBase {
             }
         }
         for (int subject : new int[] {PROVIDER, PEER, CUSTOMER, 999}) {
-            assertThat(fixture.ask(QUERIER, subject).refusal()).isEqualTo(Refusal.UNAVAILABLE);
+            assertThat(fixture.sendQuestion(QUERIER, subject).refusal()).isEqualTo(Refusal.UNAVAILABLE);
         }
         assertThatThrownBy(() -> fixture.budget.reset().join()).hasCauseInstanceOf(IOException.class);
         assertThat(fixture.budget.createReport().parseStatus()).isEqualTo(Status.LEDGER_FAILED);

@@ -56,10 +56,10 @@ class MigrationTest extends BudgetTestBase {
             fixture.restart();
             assertThat(IntStream.of(77, 78))
                     .noneMatch(
-                            querier -> fixture.askWithLinkToken(querier, PEER).isAnswered());
-            assertThat(fixture.ask(QUERIER, PEER, PEER_LINK_TOKEN, 0).release()).isEqualTo(Release.SEED);
+                            querier -> fixture.sendQuestionWithLinkToken(querier, PEER).isAnswered());
+            assertThat(fixture.sendQuestion(QUERIER, PEER, PEER_LINK_TOKEN, 0).release()).isEqualTo(Release.SEED);
             assertThat(IntStream.range(1000, 1008))
-                    .allMatch(subject -> fixture.ask(QUERIER, subject).isAnswered());
+                    .allMatch(subject -> fixture.sendQuestion(QUERIER, subject).isAnswered());
             BudgetReport report = fixture.budget.createReport();
             assertThat(report.settings()).isEqualTo(new BudgetSettings(32, 8, 2, null));
             assertThat(report.spentGuessCount()).isEqualTo(8);

@@ -66,35 +66,35 @@ class SharedBudgetTest extends BudgetTestBase {
 
     @Test
     void subjectsAndAnswerTokensOfOneHostAreFreeOnTheOther() {
-        long answerToken = fixture.ask(QUERIER, CHARGEABLE[0]).answerToken();
+        long answerToken = fixture.sendQuestion(QUERIER, CHARGEABLE[0]).answerToken();
         standby.group.mergeFreeSubjects(exportLedger(fixture)).join();
         long version = standby.group.getLedgerVersion();
         standby.group.mergeFreeSubjects(exportLedger(fixture)).join();
-        assertThat(standby.ask(QUERIER + 1, CHARGEABLE[0]).isAnswered()).isTrue();
+        assertThat(standby.sendQuestion(QUERIER + 1, CHARGEABLE[0]).isAnswered()).isTrue();
         assertThat(standby.group.getLedgerVersion()).isEqualTo(version);
         assertThat(standby.budget.createReport().queriers())
                 .isEqualTo(fixture.budget.createReport().queriers());
         assertThat(standby.spendBudget()).isEqualTo(CHARGE_LIMIT / 2);
-        assertThat(standby.ask(QUERIER, CHARGEABLE[0], 0, answerToken).isAnswered())
+        assertThat(standby.sendQuestion(QUERIER, CHARGEABLE[0], 0, answerToken).isAnswered())
                 .isTrue();
     }
 
     @Test
     void emptyDiskResumesOnlyFromACurrentCopyAndRefillsNothing() throws IOException {
-        standby.ask(QUERIER, CHARGEABLE[0]);
+        standby.sendQuestion(QUERIER, CHARGEABLE[0]);
         byte[] staleCopy = exportLedger(standby);
-        standby.ask(QUERIER, CHARGEABLE[1]);
+        standby.sendQuestion(QUERIER, CHARGEABLE[1]);
         byte[] currentCopy = exportLedger(standby);
         standby.wallMillis.addAndGet(Duration.ofDays(20).toMillis());
         restartStandbyOnAnEmptyDisk();
 
         standby.group.restoreLedger(staleCopy).join();
         standby.group.restoreLedger(exportLedger(standby)).join();
-        assertThat(standby.ask(QUERIER, PROVIDER).refusal()).isEqualTo(Refusal.UNAVAILABLE);
+        assertThat(standby.sendQuestion(QUERIER, PROVIDER).refusal()).isEqualTo(Refusal.UNAVAILABLE);
         standby.group.restoreLedger(currentCopy).join();
         standby.restart();
         standby.budget.setShare(1, 2);
-        assertThat(standby.ask(QUERIER, CHARGEABLE[0]).isAnswered()).isTrue();
+        assertThat(standby.sendQuestion(QUERIER, CHARGEABLE[0]).isAnswered()).isTrue();
         assertThat(standby.spendBudget()).isEqualTo(CHARGE_LIMIT / 2 - 2);
     }
 
@@ -102,7 +102,7 @@ class SharedBudgetTest extends BudgetTestBase {
     void newStandbyStartsWithTheSpentFractionOfItsPartner() throws IOException {
         fixture.budget.setShare(0, 1);
         fixture.budget.reset().join();
-        IntStream.range(0, 4).forEach(index -> fixture.ask(QUERIER, CHARGEABLE[index]));
+        IntStream.range(0, 4).forEach(index -> fixture.sendQuestion(QUERIER, CHARGEABLE[index]));
         fixture.budget.setShare(0, 2);
         restartStandbyOnAnEmptyDisk();
         standby.group.restoreLedger(exportLedger(fixture)).join();
@@ -112,7 +112,7 @@ class SharedBudgetTest extends BudgetTestBase {
     @Test
     void removalOfAStandbyRefillsNothing() throws IOException {
         int chargeCount = standby.spendBudget();
-        fixture.ask(QUERIER, CHARGEABLE[0]);
+        fixture.sendQuestion(QUERIER, CHARGEABLE[0]);
         fixture.budget.setShare(0, 1);
         fixture.restart();
         assertThat(chargeCount + 1 + fixture.spendBudget()).isEqualTo(CHARGE_LIMIT);
@@ -126,15 +126,15 @@ class SharedBudgetTest extends BudgetTestBase {
         fixture.budget.setShare(0, 3);
         standby.budget.setShare(2, 3);
         for (BudgetFixture host : List.of(fixture, standby)) {
-            host.ask(QUERIER, CHARGEABLE[0]);
-            host.ask(QUERIER, CHARGEABLE[1]);
+            host.sendQuestion(QUERIER, CHARGEABLE[0]);
+            host.sendQuestion(QUERIER, CHARGEABLE[1]);
         }
-        assertThat(standby.ask(QUERIER, PROVIDER).refusal()).isEqualTo(Refusal.UNAVAILABLE);
-        assertThat(standby.ask(QUERIER, CHARGEABLE[2]).refusal()).isEqualTo(Refusal.UNAVAILABLE);
-        assertThat(fixture.ask(QUERIER, PROVIDER).isAnswered()).isTrue();
+        assertThat(standby.sendQuestion(QUERIER, PROVIDER).refusal()).isEqualTo(Refusal.UNAVAILABLE);
+        assertThat(standby.sendQuestion(QUERIER, CHARGEABLE[2]).refusal()).isEqualTo(Refusal.UNAVAILABLE);
+        assertThat(fixture.sendQuestion(QUERIER, PROVIDER).isAnswered()).isTrue();
 
         fixture.spendBudget();
-        assertThat(fixture.ask(QUERIER, PROVIDER).refusal()).isEqualTo(Refusal.BUDGET_EXCEEDED);
+        assertThat(fixture.sendQuestion(QUERIER, PROVIDER).refusal()).isEqualTo(Refusal.BUDGET_EXCEEDED);
     }
 
     @Test
@@ -149,7 +149,7 @@ class SharedBudgetTest extends BudgetTestBase {
 
     @Test
     void truncatedExportIsRejected() {
-        fixture.ask(QUERIER, CHARGEABLE[0]);
+        fixture.sendQuestion(QUERIER, CHARGEABLE[0]);
         byte[] export = exportLedger(fixture);
         for (int length = 0; length < export.length; length++) {
             byte[] truncated = Arrays.copyOf(export, length);

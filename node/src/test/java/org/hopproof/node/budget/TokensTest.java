@@ -21,10 +21,10 @@ class TokensTest extends BudgetTestBase {
         fixture.start(BudgetSettings.DEFAULT);
         fixture.spendBudget();
         long token = fixture.getLinkToken(PEER);
-        assertThat(fixture.ask(QUERIER, PEER, token, 0).isAnswered()).isTrue();
-        assertThat(fixture.ask(QUERIER, PROVIDER, token, 0).isAnswered()).isFalse();
+        assertThat(fixture.sendQuestion(QUERIER, PEER, token, 0).isAnswered()).isTrue();
+        assertThat(fixture.sendQuestion(QUERIER, PROVIDER, token, 0).isAnswered()).isFalse();
         for (int bit = 0; bit < Long.SIZE; bit++) {
-            assertThat(fixture.ask(QUERIER, PEER, token ^ (1L << bit), 0).isAnswered())
+            assertThat(fixture.sendQuestion(QUERIER, PEER, token ^ (1L << bit), 0).isAnswered())
                     .isFalse();
         }
     }
@@ -32,14 +32,14 @@ class TokensTest extends BudgetTestBase {
     @Test
     void answerTokenIsBoundToQuerierAndSubject() throws IOException {
         fixture.start(BudgetSettings.DEFAULT);
-        long token = fixture.ask(QUERIER, PEER).answerToken();
+        long token = fixture.sendQuestion(QUERIER, PEER).answerToken();
         fixture.spendBudget();
         fixture.restart();
-        assertThat(fixture.ask(QUERIER, PEER, 0, token).isAnswered()).isTrue();
-        assertThat(fixture.ask(QUERIER + 1, PEER, 0, token).isAnswered()).isFalse();
-        assertThat(fixture.ask(QUERIER, PROVIDER, 0, token).isAnswered()).isFalse();
+        assertThat(fixture.sendQuestion(QUERIER, PEER, 0, token).isAnswered()).isTrue();
+        assertThat(fixture.sendQuestion(QUERIER + 1, PEER, 0, token).isAnswered()).isFalse();
+        assertThat(fixture.sendQuestion(QUERIER, PROVIDER, 0, token).isAnswered()).isFalse();
         for (int bit = 0; bit < Long.SIZE; bit++) {
-            assertThat(fixture.ask(QUERIER, PEER, 0, token ^ (1L << bit)).isAnswered())
+            assertThat(fixture.sendQuestion(QUERIER, PEER, 0, token ^ (1L << bit)).isAnswered())
                     .isFalse();
         }
     }
@@ -49,13 +49,13 @@ class TokensTest extends BudgetTestBase {
         fixture.start(BudgetSettings.DEFAULT);
         int[] subjects = {PROVIDER, PEER, CUSTOMER, 999};
         long[] tokens = IntStream.of(subjects)
-                .mapToLong(subject -> fixture.ask(QUERIER, subject).answerToken())
+                .mapToLong(subject -> fixture.sendQuestion(QUERIER, subject).answerToken())
                 .toArray();
         for (int day = 1; day <= 30; day++) {
             fixture.advanceTime(Duration.ofDays(1));
             fixture.spendBudget();
             for (int index = 0; index < subjects.length; index++) {
-                Reply reply = fixture.ask(QUERIER, subjects[index], 0, tokens[index]);
+                Reply reply = fixture.sendQuestion(QUERIER, subjects[index], 0, tokens[index]);
                 assertThat(reply.isAnswered()).isEqualTo(day < 30 || subjects[index] == PROVIDER);
                 tokens[index] = reply.answerToken();
             }
@@ -69,10 +69,10 @@ class TokensTest extends BudgetTestBase {
         fixture.budget.rotateTokenKey(Duration.ofHours(2)).join();
         fixture.restart();
         fixture.advanceTime(Duration.ofHours(1));
-        assertThat(fixture.ask(QUERIER, PEER, oldToken, 0).isAnswered()).isTrue();
+        assertThat(fixture.sendQuestion(QUERIER, PEER, oldToken, 0).isAnswered()).isTrue();
         fixture.advanceTime(Duration.ofHours(1));
-        assertThat(fixture.ask(QUERIER, PEER, oldToken, 0).isAnswered()).isFalse();
-        assertThat(fixture.ask(QUERIER, PEER, fixture.getLinkToken(PEER), 0).isAnswered())
+        assertThat(fixture.sendQuestion(QUERIER, PEER, oldToken, 0).isAnswered()).isFalse();
+        assertThat(fixture.sendQuestion(QUERIER, PEER, fixture.getLinkToken(PEER), 0).isAnswered())
                 .isTrue();
     }
 

@@ -71,8 +71,8 @@ class PeerClaimTest extends ProverTestBase {
     }
 
     private void assertPeeringOpens(TestHost host, int first, int second) {
-        Reply firstReply = host.ask(first, second);
-        Reply secondReply = host.ask(second, first);
+        Reply firstReply = host.sendQuestion(first, second);
+        Reply secondReply = host.sendQuestion(second, first);
         assertThat(fixture.verifyReply(firstReply)).isFalse();
         assertThat(fixture.verifyReply(secondReply)).isFalse();
         assertThat(openClaims(repeatWithLinkToken(host, firstReply), secondReply))
@@ -92,8 +92,8 @@ class PeerClaimTest extends ProverTestBase {
     @Test
     void withholdsPadsUnlessACandidateIsTheLinkToken() throws IOException {
         TestHost host = fixture.startHost(withPeers(1, 2, 3), withPeers(2, 1));
-        Reply first = host.ask(1, 2);
-        Reply second = host.ask(2, 1);
+        Reply first = host.sendQuestion(1, 2);
+        Reply second = host.sendQuestion(2, 1);
         long token = getLinkToken(host, 1, 2);
         assertThat(openClaims(first, second)).isEqualTo(PeerClaimOpener.WITHHELD);
         assertThat(Arrays.copyOfRange(first.peerFields(), PeerClaims.RELEASED_VALUE_OFFSET, PeerClaims.FIELDS_LENGTH))
@@ -110,23 +110,23 @@ class PeerClaimTest extends ProverTestBase {
         TestHost host = fixture.startHost(withPeers(1, 2), withPeers(2, 1));
         BudgetSettings open = BudgetSettings.of(null, null, null, null, true);
         host.getProver(1).getBudget().setSettings(open).join();
-        Reply share = host.ask(1, 2);
-        Reply withheld = host.ask(2, 1);
+        Reply share = host.sendQuestion(1, 2);
+        Reply withheld = host.sendQuestion(2, 1);
         assertThat(openClaims(share, withheld)).isEqualTo(PeerClaimOpener.WITHHELD);
         share.peerFields()[0] = (byte) PeerClaims.Release.SEED.ordinal();
         assertThat(openClaims(share, withheld)).isZero();
-        assertThat(openClaims(host.ask(1, 2), repeatWithLinkToken(host, withheld)))
+        assertThat(openClaims(host.sendQuestion(1, 2), repeatWithLinkToken(host, withheld)))
                 .isEqualTo(BOTH_ARE_PEERS);
 
         host.getProver(2).getBudget().setSettings(open).join();
-        assertThat(openClaims(host.ask(1, 2), host.ask(2, 1))).isEqualTo(BOTH_ARE_PEERS);
+        assertThat(openClaims(host.sendQuestion(1, 2), host.sendQuestion(2, 1))).isEqualTo(BOTH_ARE_PEERS);
     }
 
     @Test
     void answerTokenReleasesPadsOnlyIfItInheritsALinkToken() throws IOException {
         TestHost host = fixture.startHost(withPeers(1, 2), withPeers(2, 1));
-        Reply first = host.ask(1, 2);
-        Reply second = host.ask(2, 1);
+        Reply first = host.sendQuestion(1, 2);
+        Reply second = host.sendQuestion(2, 1);
         long inheritingToken = repeatWithLinkToken(host, first).answerToken();
         assertThat(openClaims(repeatWithAnswerToken(host, first, inheritingToken), second))
                 .isEqualTo(BOTH_ARE_PEERS);
@@ -139,17 +139,17 @@ class PeerClaimTest extends ProverTestBase {
     @Test
     void padsDoNotOpenTheAnswerToAnotherQuerierOrEpoch() throws IOException {
         TestHost host = fixture.startHost(withPeers(1, 2), withPeers(2, 1));
-        Reply released = repeatWithLinkToken(host, host.ask(1, 2));
-        assertThat(openClaims(released, host.ask(QUERIER - 1, 2, 1, 1, 1))).isEqualTo(PeerClaimOpener.FIRST_IS_PEER);
-        assertThat(openClaims(released, host.ask(QUERIER, 2, 1, 1, 2))).isEqualTo(PeerClaimOpener.FIRST_IS_PEER);
+        Reply released = repeatWithLinkToken(host, host.sendQuestion(1, 2));
+        assertThat(openClaims(released, host.sendQuestion(QUERIER - 1, 2, 1, 1, 1))).isEqualTo(PeerClaimOpener.FIRST_IS_PEER);
+        assertThat(openClaims(released, host.sendQuestion(QUERIER, 2, 1, 1, 2))).isEqualTo(PeerClaimOpener.FIRST_IS_PEER);
     }
 
     @Test
     void oneSidedClaimOpensOnlyWithTheClaimantsToken() throws IOException {
         TestHost host = fixture.startHost(withPeers(1, 2), new Policy(2, NONE, NONE, asns(1)));
-        Reply customerClaim = repeatWithLinkToken(host, host.ask(2, 1));
-        assertThat(openClaims(customerClaim, host.ask(1, 2))).isZero();
-        assertThat(openClaims(customerClaim, repeatWithLinkToken(host, host.ask(1, 2))))
+        Reply customerClaim = repeatWithLinkToken(host, host.sendQuestion(2, 1));
+        assertThat(openClaims(customerClaim, host.sendQuestion(1, 2))).isZero();
+        assertThat(openClaims(customerClaim, repeatWithLinkToken(host, host.sendQuestion(1, 2))))
                 .isEqualTo(PeerClaimOpener.SECOND_IS_PEER);
     }
 
@@ -162,13 +162,13 @@ class PeerClaimTest extends ProverTestBase {
     @ValueSource(ints = {2, 3, 4})
     void hasFieldsThatDependOnTheSameInputsForEveryRelation(int subject) throws IOException {
         TestHost host = startHostWithEachRelation();
-        byte[] fields = host.ask(1, subject).peerFields();
-        assertThat(host.ask(1, subject).peerFields()).isEqualTo(fields);
-        assertMaskedKeysDiffer(fields, host.ask(QUERIER - 1, 1, 1, subject, 1).peerFields());
-        assertMaskedKeysDiffer(fields, host.ask(QUERIER, 1, 1, subject, 2).peerFields());
+        byte[] fields = host.sendQuestion(1, subject).peerFields();
+        assertThat(host.sendQuestion(1, subject).peerFields()).isEqualTo(fields);
+        assertMaskedKeysDiffer(fields, host.sendQuestion(QUERIER - 1, 1, 1, subject, 1).peerFields());
+        assertMaskedKeysDiffer(fields, host.sendQuestion(QUERIER, 1, 1, subject, 2).peerFields());
 
         host.restartFrom(host.readStoreFile());
-        assertThat(host.ask(1, subject).peerFields()).isEqualTo(fields);
+        assertThat(host.sendQuestion(1, subject).peerFields()).isEqualTo(fields);
     }
 
     @ParameterizedTest
@@ -176,9 +176,9 @@ class PeerClaimTest extends ProverTestBase {
     void changesItsFieldsForEveryRelationWhenEitherEndRotatesKeys(int subject) throws IOException {
         TestHost host = startHostWithEachRelation();
         for (int rotating : asns(subject, 1)) {
-            byte[] fields = host.ask(QUERIER, 1, 1, subject, 1).peerFields();
+            byte[] fields = host.sendQuestion(QUERIER, 1, 1, subject, 1).peerFields();
             requestRotation(host, rotating);
-            waitUntil(() -> !Arrays.equals(host.ask(QUERIER, 1, 1, subject, 1).peerFields(), fields));
+            waitUntil(() -> !Arrays.equals(host.sendQuestion(QUERIER, 1, 1, subject, 1).peerFields(), fields));
         }
     }
 

@@ -24,7 +24,7 @@ class ProverBudgetTest extends ProverTestBase {
                 .filter(host.getProver(1).getBudget().getState()::isChargeable)
                 .limit(24)
                 .mapToObj(subject -> CompletableFuture.supplyAsync(
-                        () -> host.ask(subject, 1, 1, subject, 0), task -> new Thread(task).start()))
+                        () -> host.sendQuestion(subject, 1, 1, subject, 0), task -> new Thread(task).start()))
                 .toList();
         return replies.stream().map(CompletableFuture::join).toList();
     }
@@ -35,7 +35,7 @@ class ProverBudgetTest extends ProverTestBase {
         Budget budget = host.getProver(1).getBudget();
         fixture.log.setAvailable(false);
         assertThat(sendChargeableBurst(host)).extracting(Reply::refusal).containsOnly(Refusal.UNAVAILABLE);
-        assertThat(host.ask(1, 2).refusal()).isEqualTo(Refusal.UNAVAILABLE);
+        assertThat(host.sendQuestion(1, 2).refusal()).isEqualTo(Refusal.UNAVAILABLE);
         assertThat(budget.createReport().queriers()).hasSize(1);
 
         fixture.log.setAvailable(true);
@@ -56,6 +56,6 @@ class ProverBudgetTest extends ProverTestBase {
                 .join();
         TestHost host = fixture.startHost(withProviders(1, 2));
         host.getProver(1).setPolicy(withProviders(1, 2)).join();
-        assertThat(fixture.verifyReply(host.ask(1, 2))).isTrue();
+        assertThat(fixture.verifyReply(host.sendQuestion(1, 2))).isTrue();
     }
 }

@@ -210,11 +210,11 @@ final class ProverFixture implements AutoCloseable {
         }
 
         /** Asks with the log's current epochs. */
-        Reply ask(int prover, int subject) {
-            return ask(QUERIER, prover, getLoggedEpoch(prover), subject, getLoggedEpoch(subject));
+        Reply sendQuestion(int prover, int subject) {
+            return sendQuestion(QUERIER, prover, getLoggedEpoch(prover), subject, getLoggedEpoch(subject));
         }
 
-        Reply ask(int querier, int prover, int proverEpoch, int subject, int subjectEpoch) {
+        Reply sendQuestion(int querier, int prover, int proverEpoch, int subject, int subjectEpoch) {
             Question question = new Question();
             question.querier = querier;
             question.prover = prover;

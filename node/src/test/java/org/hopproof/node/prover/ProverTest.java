@@ -30,7 +30,7 @@ class ProverTest extends ProverTestBase {
     void provesEachSubjectOfTheInitialPolicy() throws IOException {
         TestHost host = fixture.startHost(new Policy(1, asns(2, 300), asns(3), asns(4, 300)));
         for (int subject : asns(2, 3, 4, 5, 300, 599, 1)) {
-            assertThat(fixture.verifyReply(host.ask(1, subject))).isEqualTo(subject == 2 || subject == 300);
+            assertThat(fixture.verifyReply(host.sendQuestion(1, subject))).isEqualTo(subject == 2 || subject == 300);
         }
     }
 
@@ -56,8 +56,8 @@ class ProverTest extends ProverTestBase {
         assertThat(host.getProver(1).setPolicy(withProviders(1, 3)).join()).isEqualTo(2);
         assertThat(fixture.getLoggedEpoch(1)).isEqualTo(2);
         assertThat(host.getProver(1).getPolicy()).isEqualTo(withProviders(1, 3));
-        assertThat(fixture.verifyReply(host.ask(1, 2))).isFalse();
-        assertThat(fixture.verifyReply(host.ask(1, 3))).isTrue();
+        assertThat(fixture.verifyReply(host.sendQuestion(1, 2))).isFalse();
+        assertThat(fixture.verifyReply(host.sendQuestion(1, 3))).isTrue();
     }
 
     @Test
@@ -87,18 +87,18 @@ class ProverTest extends ProverTestBase {
         host.restartFrom(host.readStoreFile());
         assertThat(host.getProver(1).getPolicy()).isEqualTo(changed);
         assertThat(fixture.getLoggedEpoch(1)).isEqualTo(1);
-        assertThat(fixture.verifyReply(host.ask(1, 500))).isFalse();
+        assertThat(fixture.verifyReply(host.sendQuestion(1, 500))).isFalse();
     }
 
     @Test
     void answersASupersededEpochFor60Seconds() throws IOException {
         TestHost host = fixture.startHost(withProviders(1, 2));
-        byte[] opening = host.ask(1, 2).opening();
+        byte[] opening = host.sendQuestion(1, 2).opening();
         host.getProver(1).setPolicy(withProviders(1, 3)).join();
-        assertThat(host.ask(QUERIER, 1, 1, 2, 0).opening()).isEqualTo(opening);
+        assertThat(host.sendQuestion(QUERIER, 1, 1, 2, 0).opening()).isEqualTo(opening);
 
         fixture.advanceClock(Duration.ofSeconds(60));
-        waitUntil(() -> host.ask(QUERIER, 1, 1, 2, 0).refusal() == Refusal.UNAVAILABLE);
+        waitUntil(() -> host.sendQuestion(QUERIER, 1, 1, 2, 0).refusal() == Refusal.UNAVAILABLE);
     }
 
     @Test
@@ -108,16 +108,16 @@ class ProverTest extends ProverTestBase {
         for (int subject : asns(2, 3, 4, 599)) {
             assertThat(committed.computeEntry(subject)).isEqualTo(committed.findEntry(subject));
         }
-        assertThat(fixture.verifyReply(host.ask(1, 400))).isFalse();
+        assertThat(fixture.verifyReply(host.sendQuestion(1, 400))).isFalse();
         assertThat(committed.findEntry(400)).isNull();
     }
 
     @Test
     void refusesProvidersAndNonNeighborsAlikeOnceTheQuerierIsAtItsLimit() throws IOException {
         TestHost host = fixture.startHost(withProviders(1, 2));
-        IntStream.range(100, 300).forEach(subject -> host.ask(1, subject));
-        assertThat(host.ask(1, 2).refusal()).isEqualTo(Refusal.BUDGET_EXCEEDED);
-        assertThat(host.ask(1, 400).refusal()).isEqualTo(Refusal.BUDGET_EXCEEDED);
+        IntStream.range(100, 300).forEach(subject -> host.sendQuestion(1, subject));
+        assertThat(host.sendQuestion(1, 2).refusal()).isEqualTo(Refusal.BUDGET_EXCEEDED);
+        assertThat(host.sendQuestion(1, 400).refusal()).isEqualTo(Refusal.BUDGET_EXCEEDED);
     }
 
     @Test
@@ -125,12 +125,12 @@ class ProverTest extends ProverTestBase {
         TestHost host = fixture.startHost(withProviders(1, 2));
         fixture.log.listAsns(700);
         assertThat(List.of(
-                        host.ask(QUERIER, 9, 1, 2, 0),
-                        host.ask(QUERIER, 1, 0, 2, 0),
-                        host.ask(QUERIER, 1, 2, 2, 0),
-                        host.ask(QUERIER, 1, 1, 700, 0),
-                        host.ask(QUERIER, 1, 1, -1, 0),
-                        host.ask(QUERIER, 1, 1, 2, 1)))
+                        host.sendQuestion(QUERIER, 9, 1, 2, 0),
+                        host.sendQuestion(QUERIER, 1, 0, 2, 0),
+                        host.sendQuestion(QUERIER, 1, 2, 2, 0),
+                        host.sendQuestion(QUERIER, 1, 1, 700, 0),
+                        host.sendQuestion(QUERIER, 1, 1, -1, 0),
+                        host.sendQuestion(QUERIER, 1, 1, 2, 1)))
                 .allMatch(reply -> reply.refusal() == Refusal.UNAVAILABLE);
     }
 
@@ -150,7 +150,7 @@ class ProverTest extends ProverTestBase {
         fixture.log.listAsns(900);
         fixture.log.listAsns(901);
         host.getProver(1).setPolicy(withProviders(1, 2, 900)).join();
-        assertThat(host.ask(1, 900).refusal()).isEqualTo(Refusal.UNAVAILABLE);
+        assertThat(host.sendQuestion(1, 900).refusal()).isEqualTo(Refusal.UNAVAILABLE);
         assertThat(fixture.getLoggedEpoch(1)).isEqualTo(1);
 
         waitUntil(() -> {
@@ -162,8 +162,8 @@ class ProverTest extends ProverTestBase {
         host.getProver(1).setPolicy(withProviders(1, 2, 900)).join();
         assertThat(List.of(fixture.getLoggedEpoch(1), fixture.getLoggedEpoch(2)))
                 .containsOnly(2);
-        assertThat(fixture.verifyReply(host.ask(1, 900))).isTrue();
-        assertThat(fixture.verifyReply(host.ask(2, 901))).isFalse();
+        assertThat(fixture.verifyReply(host.sendQuestion(1, 900))).isTrue();
+        assertThat(fixture.verifyReply(host.sendQuestion(2, 901))).isFalse();
     }
 
     @Test
@@ -171,7 +171,7 @@ class ProverTest extends ProverTestBase {
         TestHost host = fixture.startHost(withProviders(1, 2));
         fixture.log.listAsns(-2);
         host.getProver(1).setPolicy(withProviders(1, -2)).join();
-        assertThat(fixture.verifyReply(host.ask(1, -2))).isTrue();
+        assertThat(fixture.verifyReply(host.sendQuestion(1, -2))).isTrue();
     }
 
     @Test
@@ -183,7 +183,7 @@ class ProverTest extends ProverTestBase {
 
         fixture.admitNetworks(1);
         host.waitForState(1, State.READY);
-        assertThat(fixture.verifyReply(host.ask(1, 2))).isTrue();
+        assertThat(fixture.verifyReply(host.sendQuestion(1, 2))).isTrue();
     }
 
     @Test
@@ -193,7 +193,7 @@ class ProverTest extends ProverTestBase {
                 .appendAll(List.of(Commands.revoke(fixture.log.getDirectory(), fixture.log.getFederationKey(), 1)))
                 .join();
         host.waitForState(1, State.NOT_ADMITTED);
-        assertThat(host.ask(QUERIER, 1, 1, 2, 0).refusal()).isEqualTo(Refusal.UNAVAILABLE);
+        assertThat(host.sendQuestion(QUERIER, 1, 1, 2, 0).refusal()).isEqualTo(Refusal.UNAVAILABLE);
 
         fixture.admitNetworks(1);
         host.waitForState(1, State.NO_POLICY);

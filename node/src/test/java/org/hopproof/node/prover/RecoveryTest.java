@@ -59,7 +59,7 @@ class RecoveryTest extends ProverTestBase {
     private void assertProves(TestHost host, int epoch, Policy policy) {
         assertThat(fixture.getLoggedEpoch(1)).isEqualTo(epoch);
         assertThat(host.getProver(1).getPolicy()).isEqualTo(policy);
-        assertThat(fixture.verifyReply(host.ask(1, policy.providers()[0]))).isTrue();
+        assertThat(fixture.verifyReply(host.sendQuestion(1, policy.providers()[0]))).isTrue();
     }
 
     private static void executeSql(TestHost host, String sql) throws SQLException {
@@ -124,7 +124,7 @@ class RecoveryTest extends ProverTestBase {
         appended.join();
 
         assertThat(fixture.getLoggedEpoch(1)).isEqualTo(2);
-        assertThat(fixture.verifyReply(host.ask(1, 3))).isTrue();
+        assertThat(fixture.verifyReply(host.sendQuestion(1, 3))).isTrue();
         assertThat(result).isNotDone();
         host.stop();
         assertThatThrownBy(result::join)
@@ -168,7 +168,7 @@ class RecoveryTest extends ProverTestBase {
                     .hasCauseInstanceOf(ProverUnavailableException.class)
                     .hasMessageContaining("disk is full");
         }
-        assertThat(host.ask(QUERIER, 1, 2, 3, 0).refusal()).isEqualTo(Refusal.UNAVAILABLE);
+        assertThat(host.sendQuestion(QUERIER, 1, 2, 3, 0).refusal()).isEqualTo(Refusal.UNAVAILABLE);
         assertProves(host, 1, OLD_POLICY);
         host.restartFrom(host.readStoreFile());
         assertProves(host, 1, OLD_POLICY);
@@ -190,8 +190,8 @@ class RecoveryTest extends ProverTestBase {
 
         Prover prover = host.getProver(1);
         assertThat(prover.getStatus().state()).isEqualTo(State.COMMITMENT_LOST);
-        assertThat(host.ask(QUERIER, 1, 1, 2, 0).refusal()).isEqualTo(Refusal.UNAVAILABLE);
-        assertThat(host.ask(QUERIER, 1, 2, 3, 0).refusal()).isEqualTo(Refusal.UNAVAILABLE);
+        assertThat(host.sendQuestion(QUERIER, 1, 1, 2, 0).refusal()).isEqualTo(Refusal.UNAVAILABLE);
+        assertThat(host.sendQuestion(QUERIER, 1, 2, 3, 0).refusal()).isEqualTo(Refusal.UNAVAILABLE);
         assertThatThrownBy(prover.updatePolicy(policy -> policy)::join).hasMessageContaining("hopproof policy set");
         assertThat(fixture.getLoggedEpoch(1)).isEqualTo(2);
 
@@ -272,7 +272,7 @@ class RecoveryTest extends ProverTestBase {
 
         Prover prover = host.getProver(1);
         assertThat(prover.getStatus().state()).isEqualTo(State.SECRETS_OUTDATED);
-        assertThat(host.ask(1, 2).refusal()).isEqualTo(Refusal.UNAVAILABLE);
+        assertThat(host.sendQuestion(1, 2).refusal()).isEqualTo(Refusal.UNAVAILABLE);
         assertThat(prover.authenticate(fixture.networks.get(1).operatorCredential()))
                 .isNull();
         assertThatThrownBy(prover.getBudget().reset()::join).hasMessageContaining("rotate all");
@@ -283,7 +283,7 @@ class RecoveryTest extends ProverTestBase {
         host.waitForState(1, State.READY);
         assertThat(prover.authenticate("operator")).isEqualTo(Access.OPERATOR);
         assertThat(prover.getBudget().findLinkToken(2)).isNotEqualTo(oldToken);
-        assertThat(host.ask(1, 2).refusal()).isEqualTo(Refusal.BUDGET_EXCEEDED);
+        assertThat(host.sendQuestion(1, 2).refusal()).isEqualTo(Refusal.BUDGET_EXCEEDED);
     }
 
     @Test
@@ -308,10 +308,10 @@ class RecoveryTest extends ProverTestBase {
         host.getProver(1).setPolicy(OLD_POLICY).join();
         assertProves(host, 1, OLD_POLICY);
         fixture.advanceClock(Duration.ofSeconds(25));
-        assertThat(host.ask(1, 2).refusal()).isEqualTo(Refusal.UNAVAILABLE);
+        assertThat(host.sendQuestion(1, 2).refusal()).isEqualTo(Refusal.UNAVAILABLE);
 
         host.syncFailure = null;
-        waitUntil(() -> host.ask(1, 2).refusal() == null);
+        waitUntil(() -> host.sendQuestion(1, 2).refusal() == null);
     }
 
     @Test
@@ -348,7 +348,7 @@ class RecoveryTest extends ProverTestBase {
                         fixture.log.getDirectory(), 1, fixture.networks.get(1).keys(), NetworkKeys.generate())))
                 .join();
         host.waitForState(1, State.KEYS_LOST);
-        assertThat(host.ask(1, 2).refusal()).isEqualTo(Refusal.UNAVAILABLE);
+        assertThat(host.sendQuestion(1, 2).refusal()).isEqualTo(Refusal.UNAVAILABLE);
     }
 
     @Test
@@ -366,8 +366,8 @@ class RecoveryTest extends ProverTestBase {
         try (NodeStore store = NodeStore.open(target.dataDirectory)) {
             waitUntil(() -> hasNoMoveRequest(store));
         }
-        assertThat(source.ask(1, 2).refusal()).isEqualTo(Refusal.UNAVAILABLE);
-        assertThat(target.ask(1, 2).refusal()).isEqualTo(Refusal.BUDGET_EXCEEDED);
+        assertThat(source.sendQuestion(1, 2).refusal()).isEqualTo(Refusal.UNAVAILABLE);
+        assertThat(target.sendQuestion(1, 2).refusal()).isEqualTo(Refusal.BUDGET_EXCEEDED);
 
         target.getProver(1).getBudget().reset().join();
         assertProves(target, 1, OLD_POLICY);
@@ -382,7 +382,7 @@ class RecoveryTest extends ProverTestBase {
 
         host.syncFailure = new RpcException(RpcException.Code.DENIED, "not admitted");
         host.waitForState(1, State.ACCESS_DENIED);
-        assertThat(host.ask(1, 2).refusal()).isEqualTo(Refusal.UNAVAILABLE);
+        assertThat(host.sendQuestion(1, 2).refusal()).isEqualTo(Refusal.UNAVAILABLE);
 
         host.syncFailure = null;
         host.waitForState(1, State.READY);

@@ -141,7 +141,7 @@ class StandbyTest extends ProverTestBase {
         waitUntil(() -> host.getProver(1).getStatus().epoch() == fixture.getLoggedEpoch(1)
                 && host.getProver(1).getPolicy().equals(policy)
                 && host.getProver(1).getBudget().createReport().parseStatus() != BudgetReport.Status.LEDGER_LOST);
-        assertThat(fixture.verifyReply(host.ask(1, policy.providers()[0]))).isTrue();
+        assertThat(fixture.verifyReply(host.sendQuestion(1, policy.providers()[0]))).isTrue();
     }
 
     private static int getSpentCount(TestHost host) {
@@ -152,7 +152,7 @@ class StandbyTest extends ProverTestBase {
     private int exhaustBudget(TestHost host, int firstSubject) {
         int before = getSpentCount(host);
         int epoch = fixture.getLoggedEpoch(1);
-        IntStream.range(firstSubject, firstSubject + 200).forEach(subject -> host.ask(subject, 1, epoch, subject, 0));
+        IntStream.range(firstSubject, firstSubject + 200).forEach(subject -> host.sendQuestion(subject, 1, epoch, subject, 0));
         return getSpentCount(host) - before;
     }
 
@@ -162,7 +162,7 @@ class StandbyTest extends ProverTestBase {
         assertThat(first.getProver(1).setPolicy(policy).join()).isEqualTo(2);
         assertThat(first.getProver(1).isReplicated()).isTrue();
         assertThat(second.getProver(1).getPolicy()).isEqualTo(policy);
-        assertThat(second.ask(1, 3).opening()).isEqualTo(first.ask(1, 3).opening());
+        assertThat(second.sendQuestion(1, 3).opening()).isEqualTo(first.sendQuestion(1, 3).opening());
 
         assertThat(second.getProver(1).setPolicy(withProviders(1, 6)).join()).isEqualTo(3);
         assertThat(first.getProver(1).getPolicy()).isEqualTo(withProviders(1, 6));
@@ -171,7 +171,7 @@ class StandbyTest extends ProverTestBase {
                 .containsExactly(false, true);
 
         first.getProver(1).getBudget().setBlocked(QUERIER, true).join();
-        assertThat(second.ask(1, 6).refusal()).isEqualTo(Refusal.BUDGET_EXCEEDED);
+        assertThat(second.sendQuestion(1, 6).refusal()).isEqualTo(Refusal.BUDGET_EXCEEDED);
     }
 
     @Test
@@ -215,11 +215,11 @@ class StandbyTest extends ProverTestBase {
         assertThat(first.group.countUnreplicated()).isEqualTo(1);
         assertThatThrownBy(second.getProver(1).updatePolicy(policy -> policy)::join)
                 .hasMessageContaining("behind the log");
-        assertThat(second.ask(1, 3).refusal()).isEqualTo(Refusal.UNAVAILABLE);
+        assertThat(second.sendQuestion(1, 3).refusal()).isEqualTo(Refusal.UNAVAILABLE);
 
         submitRequest(first, SecretsRequest.replaceCredential(Access.ROUTER, "replacement"));
         waitUntil(() -> second.getProver(1).authenticate(fixture.networks.get(1).routerCredential()) == null);
-        assertThat(second.ask(QUERIER, 1, 1, 2, 0).refusal()).isEqualTo(Refusal.UNAVAILABLE);
+        assertThat(second.sendQuestion(QUERIER, 1, 1, 2, 0).refusal()).isEqualTo(Refusal.UNAVAILABLE);
 
         setPartitioned(false);
         waitUntilProves(second, withProviders(1, 3));
@@ -277,7 +277,7 @@ class StandbyTest extends ProverTestBase {
                 && first.getProver(1).getBudget().createReport().parseStatus() != BudgetReport.Status.LEDGER_LOST);
         assertThat(first.getProver(1).getPolicy()).isEqualTo(policy);
         assertThat(first.getProver(1).getBudget().findLinkToken(3)).isEqualTo(token);
-        assertThat(first.ask(1, 400).refusal()).isEqualTo(Refusal.BUDGET_EXCEEDED);
+        assertThat(first.sendQuestion(1, 400).refusal()).isEqualTo(Refusal.BUDGET_EXCEEDED);
         assertThat(fixture.getLoggedEpoch(1)).isEqualTo(2);
     }
 
@@ -291,7 +291,7 @@ class StandbyTest extends ProverTestBase {
                 .containsExactlyInAnyOrderElementsOf(
                         first.getProver(1).getBudget().createReport().queriers());
         for (TestHost host : List.of(first, second)) {
-            assertThat(host.ask(1, 2).refusal()).isEqualTo(Refusal.BUDGET_EXCEEDED);
+            assertThat(host.sendQuestion(1, 2).refusal()).isEqualTo(Refusal.BUDGET_EXCEEDED);
         }
     }
 
@@ -304,15 +304,15 @@ class StandbyTest extends ProverTestBase {
         assertThat(third.getProver(1).getBudget().createReport().parseStatus())
                 .isEqualTo(BudgetReport.Status.EXHAUSTED);
         // Its share is 2 charges, so it sends the querier to another host.
-        assertThat(third.ask(1, 550).refusal()).isEqualTo(Refusal.UNAVAILABLE);
-        assertThat(first.ask(1, 550).refusal()).isEqualTo(Refusal.BUDGET_EXCEEDED);
+        assertThat(third.sendQuestion(1, 550).refusal()).isEqualTo(Refusal.UNAVAILABLE);
+        assertThat(first.sendQuestion(1, 550).refusal()).isEqualTo(Refusal.BUDGET_EXCEEDED);
     }
 
     @Test
     void removedHostLeavesTheDirectoryAndStopsAnswering() throws IOException {
         submitRequest(second, SecretsRequest.removeHost(first.fingerprint));
         first.waitForState(1, State.MOVED);
-        assertThat(first.ask(1, 2).refusal()).isEqualTo(Refusal.UNAVAILABLE);
+        assertThat(first.sendQuestion(1, 2).refusal()).isEqualTo(Refusal.UNAVAILABLE);
         Directory directory = fixture.log.getDirectory();
         assertThat(directory.getHostedCount(directory.findHostIndex(first.fingerprint)))
                 .isZero();

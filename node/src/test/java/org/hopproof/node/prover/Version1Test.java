@@ -56,7 +56,7 @@ class Version1Test extends ProverTestBase {
         assertThat(Json.MAPPER.writeValueAsString(prover.getBudget().exportLinkTokens()))
                 .contains("1:3902538330:2452977700");
         prover.getBudget().reset().join();
-        assertThat(fixture.verifyReply(host.ask(1, 3))).isTrue();
+        assertThat(fixture.verifyReply(host.sendQuestion(1, 3))).isTrue();
     }
 
     @Test

@@ -41,7 +41,7 @@ public final class FairQueue {
         return byteCount > 0 && flows.containsKey(flowId);
     }
 
-    /** Returns false, and counts a drop, if there is no room for {@code frame}. */
+    /** Returns false, and counts a drop, if {@code frame} exceeds a limit. */
     public boolean offerFrame(int flowId, byte[] frame) {
         Flow flow = flows.get(flowId);
         int cost = frame.length + ENTRY_OVERHEAD_BYTES;

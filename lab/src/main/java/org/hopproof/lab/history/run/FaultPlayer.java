@@ -230,10 +230,7 @@ final class FaultPlayer {
         }
     }
 
-    /**
-     * A store from before a budget reset refuses everything, so its operator restores the secrets of a later backup.
-     * The policies and the ledger stay old or lost.
-     */
+    /** Restores the secrets of a later backup, with its budget resets. The policies and the ledger stay old or lost. */
     private void restoreSecrets(String host, List<StoredNetwork> backups) throws IOException {
         new ProcessDirectory(lab.getDirectory().resolve(host)).restoreLostKeys();
         try (NodeStore store = NodeStore.open(lab.getDataDirectory(host))) {
@@ -287,9 +284,9 @@ final class FaultPlayer {
         if (kind == FaultKind.PARTITION) {
             lab.isolate(process);
         } else if (kind == FaultKind.ONE_WAY_PARTITION) {
-            lab.block(sender, receiver);
+            lab.blockTraffic(sender, receiver);
         } else {
-            lab.delay(sender, receiver, random.nextInt(20, 600));
+            lab.delayTraffic(sender, receiver, random.nextInt(20, 600));
         }
     }
 
