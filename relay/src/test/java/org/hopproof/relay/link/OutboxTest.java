@@ -60,7 +60,7 @@ class OutboxTest {
         assertThat(budget.getUsedBytes()).isBetween(BUDGET_BYTES / 2L, BUDGET_BYTES + stalled.size() * (32L << 10));
         Connection idle = new Connection();
         idle.sendFrames(4);
-        assertThat(idle.writtenBytes).isEqualTo(4 * FRAME_LENGTH);
+        assertThat(idle.writtenBytes).isEqualTo(4L * FRAME_LENGTH);
 
         stalled.forEach(Connection::completeWrites);
         assertThat(budget.getUsedBytes()).isZero();
@@ -68,6 +68,6 @@ class OutboxTest {
                                 .mapToLong(connection -> connection.writtenBytes)
                                 .sum()
                         / FRAME_LENGTH)
-                .isEqualTo(64 * stalled.size() - budget.getDroppedCount());
+                .isEqualTo(64L * stalled.size() - budget.getDroppedCount());
     }
 }
