@@ -97,7 +97,10 @@ final class Metrics {
         Map<String, Integer> states = Map.of("established", routers.establishedCount(), "down", routers.downCount());
         series.addGauge("router_sessions", "Configured BGP and BMP routers, by state.", "state", states);
         series.addCounter("router_sessions_lost", "Established sessions that ended.", routers.lostSessionCount());
-        series.addCounter("first_as_mismatches", "BMP updates that do not start with their peer.", routers.firstAsMismatchCount());
+        series.addCounter(
+                "first_as_mismatches",
+                "BMP updates that do not start with their peer.",
+                routers.firstAsMismatchCount());
         series.addGauge(
                 "unlisted_neighbors", "Routers' neighbors that the policy lacks.", routers.unlistedNeighborCount());
     }

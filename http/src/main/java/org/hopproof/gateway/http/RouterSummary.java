@@ -21,7 +21,12 @@ import org.hopproof.node.prover.ProverStatus;
  * @param firstAsMismatchCount the BMP updates since then whose first AS is not their peer
  * @param unlistedNeighborCount the neighbors that these routers have and their network's policy lacks
  */
-public record RouterSummary(int establishedCount, int downCount, long lostSessionCount, long firstAsMismatchCount, int unlistedNeighborCount) {
+public record RouterSummary(
+        int establishedCount,
+        int downCount,
+        long lostSessionCount,
+        long firstAsMismatchCount,
+        int unlistedNeighborCount) {
     static RouterSummary read(Host host, List<RouterStatus> routers) {
         int establishedCount =
                 (int) routers.stream().filter(RouterStatus::isEstablished).count();

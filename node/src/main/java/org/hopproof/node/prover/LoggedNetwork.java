@@ -117,7 +117,9 @@ record LoggedNetwork(Directory directory, int index) {
     /** Makes the pending secrets current if the log holds them. Otherwise it returns the same object. */
     StoredNetwork promoteSecrets(StoredNetwork network) {
         NetworkSecrets pending = network.pendingSecrets();
-        return pending != null && isLogged(pending) ? network.withSecrets(pending.mergeReset(network.secrets()), null) : network;
+        return pending != null && isLogged(pending)
+                ? network.withSecrets(pending.mergeReset(network.secrets()), null)
+                : network;
     }
 
     /** Returns {@code network} with the given pending change in place of any other, under the current fence. */

@@ -311,7 +311,8 @@ final class NetworkState {
             if (request instanceof ChangeRequest.OfPolicy change) {
                 return preparePolicy(change.policy().get(), logged, round, request);
             }
-            NetworkSecrets updated = ((ChangeRequest.OfSecrets) request).update().apply(network.secrets());
+            NetworkSecrets updated =
+                    ((ChangeRequest.OfSecrets) request).update().apply(network.secrets());
             if (network.secrets().differsOnlyInReset(updated)) {
                 return new Change(this, network.withSecrets(updated, network.pendingSecrets()), null, request);
             }

@@ -47,7 +47,8 @@ final class RequestQueue {
     }
 
     /** Starts to track {@code request}, whose change is on disk. */
-    void activate(ChangeRequest request, @Nullable CommittedPolicy tree, @Nullable NetworkSecrets secrets, Round round) {
+    void activate(
+            ChangeRequest request, @Nullable CommittedPolicy tree, @Nullable NetworkSecrets secrets, Round round) {
         waiting.removeIf(entry -> entry.request().equals(request));
         active = new Active(request, tree, secrets, round.nowNanos());
         isInEffect = tree == null && secrets == null;

@@ -99,7 +99,8 @@ class BudgetTest extends BudgetTestBase {
     void oneQuerierClosesOnlyItsOwnLimit() throws IOException {
         fixture.start(BudgetSettings.DEFAULT);
         assertThat(IntStream.of(CHARGEABLE)
-                        .filter(subject -> fixture.sendQuestion(QUERIER, subject).isAnswered()))
+                        .filter(subject ->
+                                fixture.sendQuestion(QUERIER, subject).isAnswered()))
                 .hasSize(4);
         assertThat(fixture.sendQuestion(QUERIER, PROVIDER).isAnswered()).isFalse();
         assertThat(fixture.sendQuestion(QUERIER + 1, PROVIDER).isAnswered()).isTrue();
@@ -172,7 +173,8 @@ class BudgetTest extends BudgetTestBase {
         fixture.spendBudget();
         fixture.restart();
         assertThat(IntStream.of(EVERY_RELATION)
-                        .filter(subject -> fixture.sendQuestion(QUERIER, subject).isAnswered()))
+                        .filter(subject ->
+                                fixture.sendQuestion(QUERIER, subject).isAnswered()))
                 .containsExactly(PROVIDER);
         assertThat(fixture.sendQuestion(QUERIER, PROVIDER + 1).isAnswered()).isFalse();
         fixture.advanceTime(Duration.ofDays(1));
@@ -227,8 +229,10 @@ class BudgetTest extends BudgetTestBase {
         long answerToken = fixture.sendQuestion(QUERIER, PROVIDER).answerToken();
         fixture.budget.setSettings(new BudgetSettings(0, 16, 1, null)).join();
         fixture.restart();
-        assertThat(fixture.sendQuestion(QUERIER, PROVIDER, 0, answerToken).isAnswered()).isFalse();
-        assertThat(fixture.sendQuestionWithLinkToken(QUERIER, PROVIDER).isAnswered()).isTrue();
+        assertThat(fixture.sendQuestion(QUERIER, PROVIDER, 0, answerToken).isAnswered())
+                .isFalse();
+        assertThat(fixture.sendQuestionWithLinkToken(QUERIER, PROVIDER).isAnswered())
+                .isTrue();
         fixture.budget.setSettings(null).join();
         assertThat(fixture.sendQuestion(QUERIER, PEER).isAnswered()).isTrue();
     }
@@ -238,14 +242,17 @@ class BudgetTest extends BudgetTestBase {
         fixture.start(new BudgetSettings(32, 16, 1000, 2));
         assertThat(fixture.sendQuestion(QUERIER, 12).awaitedCheckpoint()).isFalse();
         assertThat(IntStream.of(CUSTOMER, PROVIDER, PEER))
-                .allMatch(subject -> fixture.sendQuestionWithLinkToken(QUERIER, subject).isAnswered());
+                .allMatch(subject ->
+                        fixture.sendQuestionWithLinkToken(QUERIER, subject).isAnswered());
         fixture.restart();
         assertThat(IntStream.of(2, 12, CUSTOMER))
-                .noneMatch(subject -> fixture.sendQuestionWithLinkToken(QUERIER, subject).isAnswered());
+                .noneMatch(subject ->
+                        fixture.sendQuestionWithLinkToken(QUERIER, subject).isAnswered());
         assertThat(IntStream.of(2, PEER, CUSTOMER, FREE_NON_NEIGHBOR))
                 .noneMatch(subject -> fixture.sendQuestion(QUERIER, subject).isAnswered());
         assertThat(fixture.sendQuestion(QUERIER, PROVIDER).isAnswered()).isTrue();
-        assertThat(fixture.sendQuestionWithLinkToken(QUERIER, PEER).isAnswered()).isTrue();
+        assertThat(fixture.sendQuestionWithLinkToken(QUERIER, PEER).isAnswered())
+                .isTrue();
     }
 
     @Test

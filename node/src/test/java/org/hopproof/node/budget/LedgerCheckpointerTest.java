@@ -44,7 +44,8 @@ class LedgerCheckpointerTest {
 
             log.setAvailable(false);
             fixture.isLogAvailable = false;
-            assertThat(fixture.sendQuestion(QUERIER, CHARGEABLE[0]).isAnswered()).isFalse();
+            assertThat(fixture.sendQuestion(QUERIER, CHARGEABLE[0]).isAnswered())
+                    .isFalse();
             assertThat(log.getDirectory().getLedgerSequence(0)).isZero();
             log.setAvailable(true);
             waitUntil(TIMEOUT, () -> log.getDirectory().getLedgerSequence(0) > 0);

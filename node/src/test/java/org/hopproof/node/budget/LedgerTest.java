@@ -48,7 +48,8 @@ class LedgerTest extends BudgetTestBase {
             fixture.advanceTime(Duration.ofDays(100));
             assertThat(fixture.getStatus()).isEqualTo(Status.LEDGER_LOST);
             assertThat(fixture.sendQuestion(QUERIER, PROVIDER).isAnswered()).isFalse();
-            assertThat(fixture.sendQuestionWithLinkToken(QUERIER, PEER).isAnswered()).isTrue();
+            assertThat(fixture.sendQuestionWithLinkToken(QUERIER, PEER).isAnswered())
+                    .isTrue();
         }
         fixture.budget.reset().join();
         fixture.restart();
@@ -79,7 +80,8 @@ class LedgerTest extends BudgetTestBase {
         }
         assertThat(admission.checkpoint).isCompletedExceptionally();
         assertThat(fixture.getStatus()).isEqualTo(Status.CHECKPOINT_OVERDUE);
-        assertThat(fixture.sendQuestionWithLinkToken(QUERIER, PEER).isAnswered()).isTrue();
+        assertThat(fixture.sendQuestionWithLinkToken(QUERIER, PEER).isAnswered())
+                .isTrue();
 
         fixture.isLogAvailable = true;
         waitUntil(() -> fixture.getStatus() == Status.OPEN);

@@ -55,9 +55,10 @@ class MigrationTest extends BudgetTestBase {
         for (int startCount = 0; startCount < 2; startCount++) {
             fixture.restart();
             assertThat(IntStream.of(77, 78))
-                    .noneMatch(
-                            querier -> fixture.sendQuestionWithLinkToken(querier, PEER).isAnswered());
-            assertThat(fixture.sendQuestion(QUERIER, PEER, PEER_LINK_TOKEN, 0).release()).isEqualTo(Release.SEED);
+                    .noneMatch(querier ->
+                            fixture.sendQuestionWithLinkToken(querier, PEER).isAnswered());
+            assertThat(fixture.sendQuestion(QUERIER, PEER, PEER_LINK_TOKEN, 0).release())
+                    .isEqualTo(Release.SEED);
             assertThat(IntStream.range(1000, 1008))
                     .allMatch(subject -> fixture.sendQuestion(QUERIER, subject).isAnswered());
             BudgetReport report = fixture.budget.createReport();

@@ -70,7 +70,8 @@ class SharedBudgetTest extends BudgetTestBase {
         standby.group.mergeFreeSubjects(exportLedger(fixture)).join();
         long version = standby.group.getLedgerVersion();
         standby.group.mergeFreeSubjects(exportLedger(fixture)).join();
-        assertThat(standby.sendQuestion(QUERIER + 1, CHARGEABLE[0]).isAnswered()).isTrue();
+        assertThat(standby.sendQuestion(QUERIER + 1, CHARGEABLE[0]).isAnswered())
+                .isTrue();
         assertThat(standby.group.getLedgerVersion()).isEqualTo(version);
         assertThat(standby.budget.createReport().queriers())
                 .isEqualTo(fixture.budget.createReport().queriers());

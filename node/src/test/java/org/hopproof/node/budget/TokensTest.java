@@ -22,9 +22,11 @@ class TokensTest extends BudgetTestBase {
         fixture.spendBudget();
         long token = fixture.getLinkToken(PEER);
         assertThat(fixture.sendQuestion(QUERIER, PEER, token, 0).isAnswered()).isTrue();
-        assertThat(fixture.sendQuestion(QUERIER, PROVIDER, token, 0).isAnswered()).isFalse();
+        assertThat(fixture.sendQuestion(QUERIER, PROVIDER, token, 0).isAnswered())
+                .isFalse();
         for (int bit = 0; bit < Long.SIZE; bit++) {
-            assertThat(fixture.sendQuestion(QUERIER, PEER, token ^ (1L << bit), 0).isAnswered())
+            assertThat(fixture.sendQuestion(QUERIER, PEER, token ^ (1L << bit), 0)
+                            .isAnswered())
                     .isFalse();
         }
     }
@@ -36,10 +38,13 @@ class TokensTest extends BudgetTestBase {
         fixture.spendBudget();
         fixture.restart();
         assertThat(fixture.sendQuestion(QUERIER, PEER, 0, token).isAnswered()).isTrue();
-        assertThat(fixture.sendQuestion(QUERIER + 1, PEER, 0, token).isAnswered()).isFalse();
-        assertThat(fixture.sendQuestion(QUERIER, PROVIDER, 0, token).isAnswered()).isFalse();
+        assertThat(fixture.sendQuestion(QUERIER + 1, PEER, 0, token).isAnswered())
+                .isFalse();
+        assertThat(fixture.sendQuestion(QUERIER, PROVIDER, 0, token).isAnswered())
+                .isFalse();
         for (int bit = 0; bit < Long.SIZE; bit++) {
-            assertThat(fixture.sendQuestion(QUERIER, PEER, 0, token ^ (1L << bit)).isAnswered())
+            assertThat(fixture.sendQuestion(QUERIER, PEER, 0, token ^ (1L << bit))
+                            .isAnswered())
                     .isFalse();
         }
     }
@@ -69,10 +74,13 @@ class TokensTest extends BudgetTestBase {
         fixture.budget.rotateTokenKey(Duration.ofHours(2)).join();
         fixture.restart();
         fixture.advanceTime(Duration.ofHours(1));
-        assertThat(fixture.sendQuestion(QUERIER, PEER, oldToken, 0).isAnswered()).isTrue();
+        assertThat(fixture.sendQuestion(QUERIER, PEER, oldToken, 0).isAnswered())
+                .isTrue();
         fixture.advanceTime(Duration.ofHours(1));
-        assertThat(fixture.sendQuestion(QUERIER, PEER, oldToken, 0).isAnswered()).isFalse();
-        assertThat(fixture.sendQuestion(QUERIER, PEER, fixture.getLinkToken(PEER), 0).isAnswered())
+        assertThat(fixture.sendQuestion(QUERIER, PEER, oldToken, 0).isAnswered())
+                .isFalse();
+        assertThat(fixture.sendQuestion(QUERIER, PEER, fixture.getLinkToken(PEER), 0)
+                        .isAnswered())
                 .isTrue();
     }
 

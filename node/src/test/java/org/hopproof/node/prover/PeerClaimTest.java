@@ -140,8 +140,10 @@ class PeerClaimTest extends ProverTestBase {
     void padsDoNotOpenTheAnswerToAnotherQuerierOrEpoch() throws IOException {
         TestHost host = fixture.startHost(withPeers(1, 2), withPeers(2, 1));
         Reply released = repeatWithLinkToken(host, host.sendQuestion(1, 2));
-        assertThat(openClaims(released, host.sendQuestion(QUERIER - 1, 2, 1, 1, 1))).isEqualTo(PeerClaimOpener.FIRST_IS_PEER);
-        assertThat(openClaims(released, host.sendQuestion(QUERIER, 2, 1, 1, 2))).isEqualTo(PeerClaimOpener.FIRST_IS_PEER);
+        assertThat(openClaims(released, host.sendQuestion(QUERIER - 1, 2, 1, 1, 1)))
+                .isEqualTo(PeerClaimOpener.FIRST_IS_PEER);
+        assertThat(openClaims(released, host.sendQuestion(QUERIER, 2, 1, 1, 2)))
+                .isEqualTo(PeerClaimOpener.FIRST_IS_PEER);
     }
 
     @Test
@@ -164,8 +166,10 @@ class PeerClaimTest extends ProverTestBase {
         TestHost host = startHostWithEachRelation();
         byte[] fields = host.sendQuestion(1, subject).peerFields();
         assertThat(host.sendQuestion(1, subject).peerFields()).isEqualTo(fields);
-        assertMaskedKeysDiffer(fields, host.sendQuestion(QUERIER - 1, 1, 1, subject, 1).peerFields());
-        assertMaskedKeysDiffer(fields, host.sendQuestion(QUERIER, 1, 1, subject, 2).peerFields());
+        assertMaskedKeysDiffer(
+                fields, host.sendQuestion(QUERIER - 1, 1, 1, subject, 1).peerFields());
+        assertMaskedKeysDiffer(
+                fields, host.sendQuestion(QUERIER, 1, 1, subject, 2).peerFields());
 
         host.restartFrom(host.readStoreFile());
         assertThat(host.sendQuestion(1, subject).peerFields()).isEqualTo(fields);
@@ -178,7 +182,8 @@ class PeerClaimTest extends ProverTestBase {
         for (int rotating : asns(subject, 1)) {
             byte[] fields = host.sendQuestion(QUERIER, 1, 1, subject, 1).peerFields();
             requestRotation(host, rotating);
-            waitUntil(() -> !Arrays.equals(host.sendQuestion(QUERIER, 1, 1, subject, 1).peerFields(), fields));
+            waitUntil(() ->
+                    !Arrays.equals(host.sendQuestion(QUERIER, 1, 1, subject, 1).peerFields(), fields));
         }
     }
 

@@ -59,7 +59,8 @@ class RecoveryTest extends ProverTestBase {
     private void assertProves(TestHost host, int epoch, Policy policy) {
         assertThat(fixture.getLoggedEpoch(1)).isEqualTo(epoch);
         assertThat(host.getProver(1).getPolicy()).isEqualTo(policy);
-        assertThat(fixture.verifyReply(host.sendQuestion(1, policy.providers()[0]))).isTrue();
+        assertThat(fixture.verifyReply(host.sendQuestion(1, policy.providers()[0])))
+                .isTrue();
     }
 
     private static void executeSql(TestHost host, String sql) throws SQLException {

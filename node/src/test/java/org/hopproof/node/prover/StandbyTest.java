@@ -141,7 +141,8 @@ class StandbyTest extends ProverTestBase {
         waitUntil(() -> host.getProver(1).getStatus().epoch() == fixture.getLoggedEpoch(1)
                 && host.getProver(1).getPolicy().equals(policy)
                 && host.getProver(1).getBudget().createReport().parseStatus() != BudgetReport.Status.LEDGER_LOST);
-        assertThat(fixture.verifyReply(host.sendQuestion(1, policy.providers()[0]))).isTrue();
+        assertThat(fixture.verifyReply(host.sendQuestion(1, policy.providers()[0])))
+                .isTrue();
     }
 
     private static int getSpentCount(TestHost host) {
@@ -152,7 +153,8 @@ class StandbyTest extends ProverTestBase {
     private int exhaustBudget(TestHost host, int firstSubject) {
         int before = getSpentCount(host);
         int epoch = fixture.getLoggedEpoch(1);
-        IntStream.range(firstSubject, firstSubject + 200).forEach(subject -> host.sendQuestion(subject, 1, epoch, subject, 0));
+        IntStream.range(firstSubject, firstSubject + 200)
+                .forEach(subject -> host.sendQuestion(subject, 1, epoch, subject, 0));
         return getSpentCount(host) - before;
     }
 
@@ -162,7 +164,8 @@ class StandbyTest extends ProverTestBase {
         assertThat(first.getProver(1).setPolicy(policy).join()).isEqualTo(2);
         assertThat(first.getProver(1).isReplicated()).isTrue();
         assertThat(second.getProver(1).getPolicy()).isEqualTo(policy);
-        assertThat(second.sendQuestion(1, 3).opening()).isEqualTo(first.sendQuestion(1, 3).opening());
+        assertThat(second.sendQuestion(1, 3).opening())
+                .isEqualTo(first.sendQuestion(1, 3).opening());
 
         assertThat(second.getProver(1).setPolicy(withProviders(1, 6)).join()).isEqualTo(3);
         assertThat(first.getProver(1).getPolicy()).isEqualTo(withProviders(1, 6));
@@ -246,12 +249,16 @@ class StandbyTest extends ProverTestBase {
     void resetAtAStandbyRefillsEachHostOnceAndOutdatesNoCopy() {
         long firstCount = exhaustBudget(first, 100);
         assertThat(firstCount).isPositive();
-        long sequence = fixture.log.getDirectory().getSecuritySequence(fixture.log.getDirectory().findIndex(1));
+        long sequence = fixture.log
+                .getDirectory()
+                .getSecuritySequence(fixture.log.getDirectory().findIndex(1));
 
         second.getProver(1).getBudget().reset().join();
         waitUntil(() -> first.getProver(1).getBudget().createReport().spentGuessCount() == 0);
 
-        assertThat(fixture.log.getDirectory().getSecuritySequence(fixture.log.getDirectory().findIndex(1)))
+        assertThat(fixture.log
+                        .getDirectory()
+                        .getSecuritySequence(fixture.log.getDirectory().findIndex(1)))
                 .isEqualTo(sequence);
         assertThat(exhaustBudget(first, 100)).isEqualTo(firstCount);
         second.getProver(1).getBudget().rotateTokenKey(Duration.ZERO).join();

@@ -465,8 +465,7 @@ public final class AnswerFetcher implements AnswerListener {
         question.answerToken = link.getAnswerToken(end);
         question.requiresToken = tokenCount > 0;
         for (int index = 0; index < Question.LINK_TOKEN_COUNT; index++) {
-            question.linkTokens[index] =
-                    index < tokenCount ? asked.linkTokens.getLong(index) : 0;
+            question.linkTokens[index] = index < tokenCount ? asked.linkTokens.getLong(index) : 0;
         }
         // A subject that the prover has answered before is free.
         if (tokenCount == 0 && question.answerToken == 0 && asked.reservation == null && !isCorroborated(query)) {

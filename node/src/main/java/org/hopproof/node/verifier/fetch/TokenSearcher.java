@@ -177,7 +177,8 @@ final class TokenSearcher {
     /** A collision with the search of a real token needs knowledge of that token. */
     private long hashSearch(Querier querier, LinkState link, int end, LongArrayList candidates) {
         long hash = HashCommon.mix(HashCommon.mix(link.key) + end);
-        hash = HashCommon.mix(hash + ((long) querier.asn() << 32) + log.getDirectory().getEpoch(link.getIndex(end)));
+        hash = HashCommon.mix(
+                hash + ((long) querier.asn() << 32) + log.getDirectory().getEpoch(link.getIndex(end)));
         return AnswerFetcher.mixTokens(hash, candidates);
     }
 }
