@@ -133,6 +133,14 @@ final class Destination {
         silenceMillis = 0;
     }
 
+    /** A reply on the avoided route shows that it was only slow. Returning to it keeps the batches on one link. */
+    void confirmRoute(int replyLocalRelay, int replyRemoteRelay) {
+        if (replyLocalRelay == avoidedLocalRelay && replyRemoteRelay == avoidedRemoteRelay) {
+            avoidedLocalRelay = -1;
+            avoidedRemoteRelay = -1;
+        }
+    }
+
     void restartTimer() {
         waitMillis = 0;
         retryCount = 0;

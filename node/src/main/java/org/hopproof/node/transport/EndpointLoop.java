@@ -171,7 +171,7 @@ final class EndpointLoop {
         recordReceipt(frame, nowMillis);
         try {
             if (!isQuestions) {
-                return work + sender.receiveReplies(peer, length, nowMillis);
+                return work + sender.receiveReplies(peer, frame, length, nowMillis);
             }
             work += receiver.receiveQuestions(peer, frame, length);
         } catch (RuntimeException e) {

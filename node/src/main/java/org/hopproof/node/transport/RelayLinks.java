@@ -41,6 +41,9 @@ final class RelayLinks {
     /** Bounds the packets that a relay gets from each host. A link with a round trip under 1 ms does not wait. */
     private static final int WRITE_INTERVAL_MILLIS = 8;
 
+    /** A host and two relays in each direction wait about one such interval each. */
+    private static final int BATCHING_STEP_COUNT = 6;
+
     private final Context context;
     private final EventLoop eventLoop;
     private final int slot;
@@ -87,6 +90,12 @@ final class RelayLinks {
             }
         }
         return null;
+    }
+
+    /** Returns how long a question and its reply may wait for batches on their way, before any delay has been measured. */
+    int getBatchingMillis() {
+        RelayLink link = links[0] != null ? links[0] : links[1];
+        return link != null && link.getRoundTripMillis() > 0 ? BATCHING_STEP_COUNT * WRITE_INTERVAL_MILLIS : 0;
     }
 
     boolean hasReadyLink() {

@@ -251,7 +251,7 @@ final class RelayedSender implements QuestionSender {
     }
 
     /** Handles the opened reply message of {@code peer} in the codec's buffer, and returns the number of replies. */
-    int receiveReplies(Peer peer, int length, int nowMillis) {
+    int receiveReplies(Peer peer, ByteBuf header, int length, int nowMillis) {
         byte[] content = loop.buffers.codec.plaintext;
         int replyLength = length < Messages.REPLY_HEADER_LENGTH ? 0 : Messages.readShort(content, 0);
         if (replyLength < Messages.OPENING) {
@@ -260,6 +260,7 @@ final class RelayedSender implements QuestionSender {
         Destination destination = getDestination(peer);
         peer.recordReply(content[Messages.ACCESS_MILLIS] & 0xFF);
         destination.recordReply();
+        destination.confirmRoute(header.getInt(Frames.TARGET_RELAY), header.getInt(Frames.SOURCE_RELAY));
         prefetchOutcomes(destination, content, length, replyLength);
         int count = 0;
         for (int offset = Messages.REPLY_HEADER_LENGTH; offset + replyLength <= length; offset += replyLength) {
@@ -456,7 +457,7 @@ final class RelayedSender implements QuestionSender {
         int previousSilenceMillis = destination.silenceMillis;
         destination.silenceMillis += destination.isReplyDue ? elapsedMillis : 0;
         int roundTripMillis = destination.peer.getRoundTripMillis();
-        int expectedMillis = roundTripMillis + roundTripMillis / 4 + 2 * (int) queueDelayMillis;
+        int expectedMillis = roundTripMillis + roundTripMillis / 4 + Math.max(loop.links.getBatchingMillis(), 2 * (int) queueDelayMillis);
         int retryMillis = MIN_RETRY_MILLIS + expectedMillis;
         if (destination.silenceMillis > SILENCE_TIMEOUT_MILLIS + 2 * expectedMillis) {
             destination.peer.degradeHealth(Health.DOWN);
