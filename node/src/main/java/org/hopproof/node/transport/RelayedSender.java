@@ -457,7 +457,9 @@ final class RelayedSender implements QuestionSender {
         int previousSilenceMillis = destination.silenceMillis;
         destination.silenceMillis += destination.isReplyDue ? elapsedMillis : 0;
         int roundTripMillis = destination.peer.getRoundTripMillis();
-        int expectedMillis = roundTripMillis + roundTripMillis / 4 + Math.max(loop.links.getBatchingMillis(), 2 * (int) queueDelayMillis);
+        int expectedMillis = roundTripMillis
+                + roundTripMillis / 4
+                + Math.max(loop.links.getBatchingMillis(), 2 * (int) queueDelayMillis);
         int retryMillis = MIN_RETRY_MILLIS + expectedMillis;
         if (destination.silenceMillis > SILENCE_TIMEOUT_MILLIS + 2 * expectedMillis) {
             destination.peer.degradeHealth(Health.DOWN);
