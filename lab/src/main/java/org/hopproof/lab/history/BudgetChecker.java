@@ -10,17 +10,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.core.policy.Relation;
 
 /**
- * Checks the questions to one prover against P5. A charge is the first answer about a chargeable non-neighbor. Between
- * two resets, the charges must be within both limits, and a querier that was refused must be refused every subject,
- * neighbor or not. A history is far shorter than the time in which one charge is refilled.
+ * Checks the questions to one prover against P5. A charge is the first answer about a chargeable non-neighbor. In each
+ * period between two resets, the charges must be within both limits.
+ * A history is far shorter than the time in which one charge is refilled.
  *
- * <p>With standbys, each host refuses by itself and learns of a reset in its own time. Then the limits apply to the sum
- * of all periods so far, and a refusal binds no later question.
+ * <p>A querier that was refused must be refused every subject, neighbor or not. With standbys that binds one host only,
+ * and the record does not name the host, so the rule starts once the network's whole limit is paid out.
+ *
+ * <p>A subject is paid for without an answer if the reply is lost, and then stays free. A later period may exceed its
+ * limit by such subjects, but only by as many as the earlier periods fell short of theirs.
  */
 final class BudgetChecker {
     /** Marks a subject that several queriers may have paid for. */
@@ -31,12 +35,13 @@ final class BudgetChecker {
     private final LongSet chargeableSubjects;
     private final int hostCount;
     private final Violations violations;
-    private final Map<Long, Integer> firstRefusalMillis = new HashMap<>();
-    private final Long2LongMap queriersBySubject = new Long2LongOpenHashMap();
-    private final LongSet chargedSubjects = new LongOpenHashSet();
+    private final LongSet answeredSubjects = new LongOpenHashSet();
 
-    /** Subjects that may have been paid for in an earlier period. They stay free. */
-    private final LongSet paidSubjects = new LongOpenHashSet();
+    /** The subjects that may have been paid for before the current period. */
+    private final LongSet earlierSubjects = new LongOpenHashSet();
+
+    /** The most charges of earlier periods that no answer has shown. */
+    private long unseenChargeCount;
 
     private BudgetChecker(
             Event.Start start, Policy policy, long[] chargeableSubjects, int hostCount, Violations violations) {
@@ -72,89 +77,99 @@ final class BudgetChecker {
     }
 
     private void checkPeriods(List<Event.Questions> batches, List<Event.BudgetReset> resets, int endMillis) {
-        for (int period = 0; period <= resets.size(); period++) {
-            Event.BudgetReset opening = period == 0 ? null : resets.get(period - 1);
-            Event.BudgetReset closing = period == resets.size() ? null : resets.get(period);
+        for (int index = 0; index <= resets.size(); index++) {
+            Event.BudgetReset opening = index == 0 ? null : resets.get(index - 1);
+            Event.BudgetReset closing = index == resets.size() ? null : resets.get(index);
+            Period period = new Period();
             batches.stream()
                     .filter(batch -> opening == null || batch.receivedMillis() >= opening.sentMillis())
                     .filter(batch -> closing == null || batch.receivedMillis() < closing.sentMillis())
                     .sorted(Comparator.comparingInt(Event.Questions::sentMillis))
                     .forEach(batch -> {
-                        // A batch that overlaps a reset may have been charged on either side of it.
-                        boolean isAmbiguous =
-                                hostCount == 1 && opening != null && batch.sentMillis() <= opening.receivedMillis();
-                        streamAdmitted(batch).forEach(subject -> {
-                            queriersBySubject.mergeLong(
-                                    subject, batch.querier(), (first, second) -> first == second ? first : SHARED);
-                            if (isAmbiguous) {
-                                paidSubjects.add(subject);
-                            }
-                        });
-                        if (!isAmbiguous) {
-                            checkBatch(batch);
+                        if (opening != null && batch.sentMillis() <= opening.receivedMillis()) {
+                            // A batch that overlaps a reset may have been charged on either side of it.
+                            streamSubjects(batch).forEach(earlierSubjects::add);
+                            LongStream.of(batch.answered()).forEach(answeredSubjects::add);
+                        } else {
+                            period.checkBatch(batch);
                         }
                     });
-            checkLimits(hostCount == 1 ? 1 : period + 1, closing == null ? endMillis : closing.sentMillis());
-            if (hostCount == 1) {
-                paidSubjects.addAll(queriersBySubject.keySet());
-                chargedSubjects.clear();
-                firstRefusalMillis.clear();
-            }
+            period.checkLimits(closing == null ? endMillis : closing.sentMillis());
+            earlierSubjects.addAll(period.queriersBySubject.keySet());
         }
     }
 
-    /** A querier's first refusal may be for the retransmission of the question that took its last charge. */
-    private LongStream streamAdmitted(Event.Questions batch) {
-        LongStream admitted = LongStream.concat(LongStream.of(batch.answered()), LongStream.of(batch.failed()));
-        return batch.sentMillis() <= firstRefusalMillis.getOrDefault(batch.querier(), Integer.MAX_VALUE)
-                ? LongStream.concat(admitted, LongStream.of(batch.refused()))
-                : admitted;
+    private static LongStream streamSubjects(Event.Questions batch) {
+        return Stream.of(batch.answered(), batch.failed(), batch.refused()).flatMapToLong(LongStream::of);
     }
 
-    private void checkBatch(Event.Questions batch) {
-        int refusalMillis = firstRefusalMillis.getOrDefault(batch.querier(), Integer.MAX_VALUE);
-        for (long subject : batch.answered()) {
-            if (policy.getRelation((int) subject) == Relation.NONE
-                    && chargeableSubjects.contains(subject)
-                    && !paidSubjects.contains(subject)) {
-                chargedSubjects.add(subject);
-            }
-            if (hostCount == 1 && refusalMillis < batch.sentMillis()) {
-                violations.addViolation(
-                        Promise.P5,
+    private void addViolation(int timeMillis, String description) {
+        violations.addViolation(
+                Promise.P5, timeMillis, () -> "AS" + Integer.toUnsignedString(policy.asn()) + " " + description);
+    }
+
+    private final class Period {
+        private final Map<Long, Integer> firstRefusalMillis = new HashMap<>();
+        private final Long2LongMap queriersBySubject = new Long2LongOpenHashMap();
+
+        /** The subjects that were certainly paid for in this period. */
+        private final LongSet chargedSubjects = new LongOpenHashSet();
+
+        /** The first answers about {@link #earlierSubjects}. */
+        private int ambiguousCount;
+
+        private int lastChargeMillis;
+
+        void checkBatch(Event.Questions batch) {
+            boolean mustRefuse = hostCount == 1
+                    ? firstRefusalMillis.getOrDefault(batch.querier(), Integer.MAX_VALUE) < batch.sentMillis()
+                    : chargedSubjects.size() >= start.chargeLimit() && lastChargeMillis < batch.sentMillis();
+            if (mustRefuse && batch.answered().length > 0) {
+                addViolation(
                         batch.sentMillis(),
-                        () -> "AS" + batch.prover() + " answered AS" + batch.querier() + " about AS" + subject
-                                + ", although its budget refused that querier "
-                                + (batch.sentMillis() - refusalMillis) + " ms earlier");
+                        "answered AS" + batch.querier() + " about AS" + batch.answered()[0] + " although its budget "
+                                + (hostCount == 1 ? "refused that querier before" : "was spent on every host"));
+            }
+            // A first refusal may be for the retransmission of the question that took the last charge.
+            (mustRefuse ? LongStream.of(batch.answered()) : streamSubjects(batch))
+                    .forEach(subject -> queriersBySubject.mergeLong(
+                            subject, batch.querier(), (first, second) -> first == second ? first : SHARED));
+            for (long subject : batch.answered()) {
+                if (answeredSubjects.add(subject)
+                        && chargeableSubjects.contains(subject)
+                        && policy.getRelation((int) subject) == Relation.NONE) {
+                    if (earlierSubjects.contains(subject)) {
+                        ambiguousCount++;
+                    } else {
+                        chargedSubjects.add(subject);
+                        lastChargeMillis = Math.max(lastChargeMillis, batch.receivedMillis());
+                    }
+                }
+            }
+            if (batch.refused().length > 0) {
+                firstRefusalMillis.merge(batch.querier(), batch.receivedMillis(), Math::min);
             }
         }
-        if (batch.refused().length > 0) {
-            firstRefusalMillis.merge(batch.querier(), batch.receivedMillis(), Math::min);
-        }
-    }
 
-    private void checkLimits(int periodCount, int endMillis) {
-        String name = "AS" + Integer.toUnsignedString(policy.asn());
-        long limit = (long) periodCount * start.chargeLimit();
-        if (chargedSubjects.size() > limit) {
-            violations.addViolation(
-                    Promise.P5,
-                    endMillis,
-                    () -> name + " paid out " + chargedSubjects.size() + " charges; its limit is " + limit);
+        void checkLimits(int endMillis) {
+            long chargeCount = chargedSubjects.size() + Math.max(0, ambiguousCount - unseenChargeCount);
+            if (chargeCount > start.chargeLimit()) {
+                addViolation(endMillis, "paid out " + chargeCount + " charges; its limit is " + start.chargeLimit());
+            }
+            unseenChargeCount =
+                    Math.max(0, unseenChargeCount + start.chargeLimit() - chargedSubjects.size() - ambiguousCount);
+            long querierLimit = (long) hostCount * start.querierChargeLimit();
+            chargedSubjects
+                    .longStream()
+                    .mapToObj(queriersBySubject::get)
+                    .collect(Collectors.groupingBy(querier -> querier, Collectors.counting()))
+                    .forEach((querier, count) -> {
+                        if (querier != SHARED && count > querierLimit) {
+                            addViolation(
+                                    endMillis,
+                                    "paid out " + count + " charges to AS" + querier + "; its limit is " + querierLimit);
+                        }
+                    });
         }
-        long querierLimit = (long) periodCount * hostCount * start.querierChargeLimit();
-        chargedSubjects
-                .longStream()
-                .mapToObj(queriersBySubject::get)
-                .collect(Collectors.groupingBy(querier -> querier, Collectors.counting()))
-                .forEach((querier, count) -> {
-                    if (querier != SHARED && count > querierLimit) {
-                        violations.addViolation(
-                                Promise.P5,
-                                endMillis,
-                                () -> name + " paid out " + count + " charges to AS" + querier + "; its limit is "
-                                        + querierLimit);
-                    }
-                });
     }
 }

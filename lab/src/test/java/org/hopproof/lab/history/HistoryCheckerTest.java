@@ -215,6 +215,38 @@ class HistoryCheckerTest {
         assertThat(findViolations()).isEqualTo(isViolation ? Set.of(Promise.P5) : Set.of());
     }
 
+    @Test
+    void unspentChargesOfStandbysDoNotCarryOverAReset() throws IOException {
+        addStandbys();
+        addResult(1_000, createValid(1));
+        history.writeEvent(new Event.BudgetReset(1, 1_500, 1_510));
+        addQuestions(4, 2_000, LongStream.range(100, 105).toArray(), NONE);
+
+        assertThat(findViolations()).containsExactly(Promise.P5);
+    }
+
+    @Test
+    void answerAboutANeighborAfterAllSharesArePaidOutBreaksP5() throws IOException {
+        addStandbys();
+        addResult(1_000, createValid(1));
+        addQuestions(4, 1_000, LongStream.range(100, 104).toArray(), NONE);
+        addQuestions(10, 2_000, new long[] {2}, NONE);
+
+        assertThat(findViolations()).containsExactly(Promise.P5);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"115, false", "116, true"})
+    void refusedSubjectsAreFreeAfterAResetOnlyUpToTheChargesThatNoAnswerShowed(int subjectEnd, boolean isViolation)
+            throws IOException {
+        addResult(1_000, createValid(1));
+        addQuestions(4, 1_000, new long[] {100, 101, 102}, LongStream.range(110, 200).toArray());
+        history.writeEvent(new Event.BudgetReset(1, 1_500, 1_510));
+        addQuestions(4, 2_000, LongStream.range(110, subjectEnd).toArray(), NONE);
+
+        assertThat(findViolations()).isEqualTo(isViolation ? Set.of(Promise.P5) : Set.of());
+    }
+
     @ParameterizedTest
     @CsvSource({
         "KILL, host-0, 1500, true",

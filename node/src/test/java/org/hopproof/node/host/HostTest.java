@@ -232,7 +232,17 @@ class HostTest {
     }
 
     @Test
-    void burstLargerThanTheWindowIsDecided() throws Exception {
+    void everyUpdateOfABurstThatNeedsAStalledHostGetsAnUndecidedResult() throws Exception {
+        int burstSize = 10_000;
+        federation.replaceProvers(ORIGIN_HOST, honest -> (question, writer) -> {});
+
+        assertThat(router.verifyBurst(Update.of(Role.OBSERVER, WEST, ORIGIN), true, burstSize))
+                .hasSize(burstSize)
+                .allMatch(result -> result.verdict == Verdict.UNKNOWN || result.verdict == Verdict.REFUSED);
+    }
+
+    @Test
+    void burstOfUncachedUpdatesIsDecided() throws Exception {
         TestFederation.waitUntil(() -> router.verifyBurst(Update.of(Role.PROVIDER, EAST, LEAKER), true, 1_000).stream()
                 .allMatch(result -> result.verdict == Verdict.VALID));
     }

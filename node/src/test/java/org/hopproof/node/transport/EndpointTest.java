@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.hopproof.core.crypto.Sha256;
 import org.hopproof.core.verdict.Reason;
@@ -141,14 +142,20 @@ class EndpointTest {
     void hostThatWithholdsItsAnswersGetsOneWindowAndDelaysNoOther() {
         fixture.startHost(THIRD, 2, 3);
         querier.warmUp(THIRD);
-        prover.endpoint.setHandler((question, writer) -> {});
-        List<CompletableFuture<Outcome>> outcomes =
-                querier.sendQuestions(QUERIER, PROVER, new int[RelayedSender.WINDOW_SIZE + 1]);
+        AtomicInteger maxSubject = new AtomicInteger();
+        prover.endpoint.setHandler((question, writer) -> maxSubject.accumulateAndGet(question.subject, Math::max));
+        int windowSize = RelayedSender.WINDOW_SIZE;
+        List<CompletableFuture<Outcome>> outcomes = querier.sendQuestions(
+                QUERIER, PROVER, IntStream.rangeClosed(1, 2 * windowSize).toArray());
 
-        assertThat(outcomes.get(RelayedSender.WINDOW_SIZE).getNow(null).reason())
-                .isEqualTo(Reason.OVERLOADED);
+        assertThat(outcomes.subList(windowSize, outcomes.size()))
+                .allMatch(outcome -> outcome.isDone() && outcome.join().reason() == Reason.OVERLOADED);
         assertThat(querier.fetchOutcome(THIRD, 1)).isEqualTo(answered(1));
-        assertThat(outcomes.get(0).join().reason()).isIn(Reason.TIMEOUT, Reason.UNREACHABLE);
+        assertThat(outcomes.subList(0, windowSize))
+                .extracting(outcome -> outcome.join().reason())
+                .isSubsetOf(Reason.TIMEOUT, Reason.UNREACHABLE);
+        Polling.waitUntil(() -> maxSubject.get() > 0);
+        assertThat(maxSubject.get()).isLessThanOrEqualTo(windowSize);
     }
 
     @Test
