@@ -167,7 +167,8 @@ final class BudgetChecker {
                         if (querier != SHARED && count > querierLimit) {
                             addViolation(
                                     endMillis,
-                                    "paid out " + count + " charges to AS" + querier + "; its limit is " + querierLimit);
+                                    "paid out " + count + " charges to AS" + querier + "; its limit is "
+                                            + querierLimit);
                         }
                     });
         }

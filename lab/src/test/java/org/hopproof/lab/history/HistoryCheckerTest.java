@@ -240,7 +240,8 @@ class HistoryCheckerTest {
     void refusedSubjectsAreFreeAfterAResetOnlyUpToTheChargesThatNoAnswerShowed(int subjectEnd, boolean isViolation)
             throws IOException {
         addResult(1_000, createValid(1));
-        addQuestions(4, 1_000, new long[] {100, 101, 102}, LongStream.range(110, 200).toArray());
+        addQuestions(
+                4, 1_000, new long[] {100, 101, 102}, LongStream.range(110, 200).toArray());
         history.writeEvent(new Event.BudgetReset(1, 1_500, 1_510));
         addQuestions(4, 2_000, LongStream.range(110, subjectEnd).toArray(), NONE);
 
