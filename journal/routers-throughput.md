@@ -35,3 +35,32 @@ The first limit was 8,192 routes without a verdict. Routers send the prefixes of
 for the same answers, so at an 80 ms round trip a table of cold paths could take 1,000,000 / 8,192 × 80 ms, or 10 s
 (computed, not measured). In a shuffled table the same limit allows 8,192 distinct paths at once. The limit now weighs a
 route by whether its path is new: 2,048 paths or 65,536 routes.
+
+## Parsing on its own loop
+
+The goal rose to 1,000,000 routes/s for one session. A `router` loop now frames (Netty's decoder), parses and indexes,
+and hands batches to up to 8 partitions, chosen by the path's hash so that equal paths share an evaluation. Each
+announcement gets a new id, which is reused only after its withdrawal's batch has come back; otherwise a verdict under
+way could reach the route that replaced it. The window and the read size grow with the partitions.
+
+`bench interfaces --rate 1000000 --interface bgp,bmp,bird` at 69de2b5, three runs with new seeds, on an idle virtual
+machine of 32 cores whose CPUs waited 130 to 470 s for their host in each run. No verdict was wrong or missed.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| BGP in strict mode, routes/s | 210,000 | 424,000 | 373,000 |
+| BMP, routes/s | 643,000 | 521,000 | 542,000 |
+| A leak through BIRD in a steady stream, p99.9 | 39 ms | 20 ms | 34 ms |
+| The same during a full table, which takes BIRD 14 s | 71 ms | 43 ms | 49 ms |
+| Updates for prefixes without a leak while the node stops and starts | 0 | 0 | 0 |
+
+**The rate goal is missed**, so at that offered rate the backlog gave a p99.9 of 1.4 to 3.7 s (BGP) and 0.6 to 0.9 s (BMP).
+The earlier figures above had no link tokens, which double a route's size, and no change was measured alone.
+
+- Over BGP the `router` thread was saturated. Strict mode, which the benchmark needs to check each verdict, parses each
+  route's attributes a second time to return them; the default mode returns almost nothing, and was not timed without a
+  router. The warm-up does not run that code either, which may be part of the cost.
+- Over BMP the busiest sample of that thread was under 70%, so the limit is elsewhere, probably the window while the
+  first 40,000 paths wait for answers. Not examined.
+
+A real BIRD passed on 72,000 routes/s, so neither is the limit for one router.

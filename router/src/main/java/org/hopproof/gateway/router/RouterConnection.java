@@ -33,7 +33,7 @@ public abstract class RouterConnection extends ChannelInboundHandlerAdapter {
     /** Reading also stops at this many bytes a partition that the verifier's event loops have not taken yet. */
     private static final int MAX_QUEUED_BYTES = 1 << 19;
 
-    /** More partitions would only make the batches smaller: one loop parses as fast as this many verify. */
+    /** One loop feeds all partitions of a connection, so more of them would mainly make the batches smaller. */
     private static final int MAX_PARTITION_COUNT = 8;
 
     /** The bytes a partition that one turn of the event loop reads, which bounds the delay to other connections. */
