@@ -73,8 +73,9 @@ final class RouterLab implements AutoCloseable {
         runCommand(namespace, "federation revoke --federation lab/log-0/federation.toml " + asn);
     }
 
+    /** Namespaces repeat process ids, so their JVMs would share a statistics file and warn of it in their output. */
     static String runCommand(Namespace namespace, String arguments) throws IOException {
-        return namespace.runScript("'%s/bin/java' -XX:TieredStopAtLevel=1 -XX:+UseSerialGC -cp '%s' %s %s"
+        return namespace.runScript("'%s/bin/java' -XX:TieredStopAtLevel=1 -XX:+UseSerialGC -XX:-UsePerfData -cp '%s' %s %s"
                 .formatted(
                         System.getProperty("java.home"),
                         System.getProperty("java.class.path"),
