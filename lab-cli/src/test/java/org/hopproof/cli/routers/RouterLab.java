@@ -75,12 +75,13 @@ final class RouterLab implements AutoCloseable {
 
     /** Namespaces repeat process ids, so their JVMs would share a statistics file and warn of it in their output. */
     static String runCommand(Namespace namespace, String arguments) throws IOException {
-        return namespace.runScript("'%s/bin/java' -XX:TieredStopAtLevel=1 -XX:+UseSerialGC -XX:-UsePerfData -cp '%s' %s %s"
-                .formatted(
-                        System.getProperty("java.home"),
-                        System.getProperty("java.class.path"),
-                        Main.class.getName(),
-                        arguments));
+        return namespace.runScript(
+                "'%s/bin/java' -XX:TieredStopAtLevel=1 -XX:+UseSerialGC -XX:-UsePerfData -cp '%s' %s %s"
+                        .formatted(
+                                System.getProperty("java.home"),
+                                System.getProperty("java.class.path"),
+                                Main.class.getName(),
+                                arguments));
     }
 
     /** Returns the import and the export token of AS64510 for each neighbor, as BIRD prints them. */
