@@ -58,4 +58,4 @@ dip of the queue ended the overload. It is now 100 ms of refusals at the deadlin
 The target delay was first 35 ms. On 280 machines the relays' batching alone added 40 to 55 ms, so the window shrank to its floor
 while the hosts were 35% busy, and 64% of 1,000,000 updates/s were decided. The target is now 70 ms. The window assumes 100,000
 questions/s until the delay reaches 85 ms, and again once it is below 60. Lowering that assumption gradually from 60 to 80 ms made the
-window oscillate, and the five overload cases failed. A constant delay above 85 ms would still be taken for congestion.
+window oscillate, and at least four overload cases failed. A constant delay above 85 ms would still be taken for congestion.
