@@ -57,3 +57,73 @@ Each round of the warm-up started a new private federation. On one core that lef
 still at work during the first traffic. One federation whose answers are evicted gave 136,000 in 30 s (another machine).
 Leaving C2 out on one core was worse at the start: building the commitment trees without the SHA-256 instructions took
 90 s in place of 25.
+
+## Runs on many machines
+
+All are `mass-reset` for 5 s with 40,000 networks, cold verifiers and link tokens, one run each. No verdict was wrong.
+Shares are of updates decided within 200 ms. [docs/scale.md](../docs/scale.md) has the final figures.
+
+### Rehearsals
+
+| Machines | Build | 100,000/s as first traffic | Most decided in time |
+|---|---|---|---|
+| 13 hosts and 3 relays of 2 cores | JDK cipher, 2 event loops | 98.53% | 182,000/s |
+| The same | BoringSSL, 1 event loop | 99.92% | 206,000/s |
+| 116 hosts of 1 core with standbys, 9 relays | A federation for each warm-up round | 97.97%; one generator 2.4 s late | 233,000/s |
+| The same | Hosts without C2 | 98.64% | |
+| The same | One warm-up federation | 92.7%; generators up to 14 s late, one report missing | |
+
+The first rehearsal also found that a worker needs every host's `host.json` for a phase with faults.
+
+### Batching, on 216 hosts and 60 relays of 2 cores
+
+A trial build changed its settings between phases. In order:
+
+| Host's write interval | Relay's wait for each ready socket, and its limit | Offered | In time | p99.9 | CPU of relays, hosts |
+|---|---|---|---|---|---|
+| 4 ms | 100 µs, 4 ms | 300,000/s, first traffic | 99.04% | 191 ms | 105, 339 s |
+| None | 100 µs, 4 ms | 300,000/s | 99.84% | 188 ms | 98, 325 s |
+| 8 ms | 300 µs, 8 ms | 300,000/s | 99.98% | 150 ms | 77, 272 s |
+| 4 ms, and every loop polls at most every 3 ms | 100 µs, 4 ms | 300,000/s | 99.88% | 190 ms | 92, 250 s |
+| 4 ms | 100 µs, 4 ms | 1,000,000/s; 2,000,000/s | 64.2%; 33.0% | | |
+| 8 ms | 300 µs, 8 ms | 1,000,000/s; 2,000,000/s | 73.7%; 39.6% | | |
+
+The longer waits won, and left the median at 48 ms. They would hurt one machine, so they apply only to a host whose relay
+is a millisecond away and to a relay with many sockets.
+
+At 1,000,000/s the machines were a third busy. The admission window took the batching delay of 45 ms for a queue, and
+stayed at its minimum of 256 questions. With a larger window, 1,000,000/s gave 97.4% and the peak rose from 790,000/s to
+1,500,000/s.
+
+Then 3% of a reset at 300,000/s missed, nearly all in its first second. We suspected the retransmission timer: no delay has
+been measured at the start, so its 33 ms expired for every question, which doubled the traffic and moved it to the second
+relay. With an allowance of 48 ms for batching, and a return to a route whose reply was only late, first traffic went from
+99.04% to 99.82% and a later phase from 97.07% to 99.99%. The admission controller changed in the same build, and the mesh
+no longer ran beside it, so the three effects are not separated.
+
+### Mesh against relays
+
+The same 279 machines ran both, in turn, with the other idle. The mesh is `019f7bf` on 276 hosts. The relays are 216 hosts
+and 60 relays, before the allowance for batching.
+
+| Offered | Mesh | Relays |
+|---|---|---|
+| 300,000/s | 99.86%, 99.97%, 99.99%; median 10 ms | 98.33% (a), 97.05%, 97.07%; median 51 ms |
+| 1,000,000/s | 81.4%, 84.0%, 83.9%; median 100 ms | 92.7% (a), 97.4%, 97.4%; median 75 ms |
+| CPU of hosts and relays at 300,000/s | 397, 391, 386 s | 640 (a), 361, 347 s |
+| The same at 1,000,000/s | 491, 485, 485 s | 666 (a), 522, 504 s |
+
+(a) The mesh's load generators were still preparing on the same machines, and two of the relays' generators started up to
+14 s late, so this run does not count.
+
+At this size and a light load the mesh is the faster one, and the relays save no CPU time in the product's own processes.
+They win past 800,000/s, and only they can work at 40,000 hosts. A federation that lists no shared relay gets a mesh of
+the hosts' own relays, so direct links were not kept.
+
+### Three sites
+
+With 80 ms, 1,500-byte packets and 0.1% loss, the misses were timeouts: 31% of a first reset at 300,000/s, 16% of a later
+one, and 2% at 100,000/s. They fell from second to second, as TCP's windows opened. The median was 127 ms at the lower rate,
+so a lost packet, which stalls its link for a further round trip, is past the deadline for every message behind it. Sending
+each message on two routes, or datagrams with forward error correction between relays, would avoid that and were not tried.
+The socket options of [questioning.md](questioning.md) were kept, and not measured again.
