@@ -31,8 +31,8 @@ None found a violation of P1 to P5 in the product.
 | Seeds 102 to 107 and 109 to 115, on separate 8-core machines | No violation and no miss: docs/fault-testing.md |
 | Seed 101, the same | Failed: a restarted host could not bind its port. The lab chose ports from 16384 to 32767 and assumed that ephemeral ports start at 32768. That machine's log shows outbound connections from ports 21552 and 24932, so one probably held the port. `PortBlock` now reads the kernel's range. With that fix the seed passes (53 faults, 19,179,278 results), but on a machine whose range starts at 32768, so only `PortBlockTest` covers the lower range |
 | Seed 1, 30,000/s, on a shared 32-core machine with a load average near 55 | Failed on progress: 3,192 of 622,390 required updates were decided late in one step. The cause was not isolated; no run on a quiet machine had a late verdict |
-| Seed 5, 5 replicas, shared machine | Passed: 103 faults, 22,066,032 results |
-| Seed 6, `--no-warm-up`, shared machine | Failed on progress before the first fault: 332 of 201,030 missed, 329 of them in one second at the start, on cold JVMs. Every restarted host met the 5 s limit with no miss |
+| Seed 5, 5 replicas, loaded machine | Passed: 103 faults, 22,066,032 results |
+| Seed 6, `--no-warm-up`, loaded machine | Failed on progress before the first fault: 332 of 201,030 missed, 329 of them in one second at the start, on cold JVMs. Every restarted host met the 5 s limit with no miss |
 | Seed 7, 300 networks, 8 rounds of crashes, lost disks, pauses, partitions and log outages, `--no-deadlines` | Passed: 112 faults, 1,110 indeterminate commits |
 
 Seed 6 matters because a host reports ready only after 17 to 24 s of warm-up, which gives the recovery limit that much slack in
@@ -47,4 +47,4 @@ bounds that.
   all routes sampled at whole seconds and the lookup cached, it takes 7 s.
 
 The planted faults share two labs to keep the suite short. The early acknowledgement is not in the lab of the skipped usability
-check, because it would cause the same P4 report. `FaultBenchTest` took 180 s and 168 s in two runs on two cores of the shared machine.
+check, because it would cause the same P4 report. `FaultBenchTest` took 180 s and 168 s in two runs on two cores of the loaded machine.

@@ -86,7 +86,7 @@ than could meet the deadline. A window that follows the measured delay would bou
 # Second round: pacing, backoff and admission
 
 Hosts have 2 cores and `threads=1`. Runs are `mass-reset` for 5 s with 256 routers, without link tokens unless noted. No verdict was wrong, and
-every machine reported. [questioning.md](questioning.md) has this round's runs on 8 and 16 hosts with delay.
+every machine reported. [questioning.md](questioning.md) has the runs on 8 and 16 hosts with delay.
 
 ## Coalescing, on 64 hosts at 200,000/s
 

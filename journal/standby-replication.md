@@ -58,3 +58,10 @@ federation of ten networks with Unknown verdicts for no gain.
 A prompt for a passphrase would break unattended backups, and a key beside the backup protects nothing. The default is a
 random passphrase beside the configuration, which the operator copies once. The price is that a backup is useless to an
 operator who ignores that message and loses the disk.
+
+## Budget resets
+
+A reset first raised the security sequence number like every other change of the budget's state. So the `budget reset` that a
+restore asks for made every backup `secrets_outdated`, although a reset closes nothing. Now the hosts merge the later reset
+time, as they merge customers. That keeps G3: a copy that lacks a reset refills less, a ledger applies each reset time once, and
+a lost ledger ignores resets from before its loss.
