@@ -28,7 +28,7 @@
     </dependency>
     <dependency>
       <groupId>org.hopproof</groupId>
-      <artifactId>hopproof-formats</artifactId>
+      <artifactId>hopproof-net</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>
       <scope>test</scope>

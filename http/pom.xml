@@ -41,15 +41,15 @@
       <version>1.10.0</version>
     </dependency>
     <dependency>
-      <groupId>org.hopproof</groupId>
-      <artifactId>hopproof-formats</artifactId>
-      <version>${project.version}</version>
-      <type>test-jar</type>
+      <groupId>com.fasterxml.jackson.dataformat</groupId>
+      <artifactId>jackson-dataformat-yaml</artifactId>
       <scope>test</scope>
     </dependency>
     <dependency>
-      <groupId>com.fasterxml.jackson.dataformat</groupId>
-      <artifactId>jackson-dataformat-yaml</artifactId>
+      <groupId>org.hopproof</groupId>
+      <artifactId>hopproof-net</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
       <scope>test</scope>
     </dependency>
   </dependencies>

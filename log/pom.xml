@@ -21,5 +21,12 @@
       <artifactId>microraft</artifactId>
       <version>0.9</version>
     </dependency>
+    <dependency>
+      <groupId>org.hopproof</groupId>
+      <artifactId>hopproof-net</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

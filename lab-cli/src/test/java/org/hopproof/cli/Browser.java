@@ -1,6 +1,6 @@
 package org.hopproof.cli;
 
-import static org.hopproof.gateway.Polling.waitUntil;
+import static org.hopproof.net.Polling.waitUntil;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.File;

@@ -1,7 +1,7 @@
 package org.hopproof.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.hopproof.gateway.Polling.waitUntil;
+import static org.hopproof.net.Polling.waitUntil;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpServer;

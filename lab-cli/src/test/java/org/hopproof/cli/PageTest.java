@@ -2,12 +2,12 @@ package org.hopproof.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.cli.CommandOutput.runCommand;
-import static org.hopproof.gateway.Polling.waitUntil;
 import static org.hopproof.gateway.bgp.message.TestMessages.PREFIX;
 import static org.hopproof.gateway.bgp.message.TestMessages.decodeHex;
 import static org.hopproof.gateway.bgp.message.TestMessages.encodeInts;
 import static org.hopproof.gateway.bgp.message.TestMessages.encodePath;
 import static org.hopproof.gateway.bgp.message.TestMessages.encodeUpdate;
+import static org.hopproof.net.Polling.waitUntil;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;

@@ -2,7 +2,7 @@ package org.hopproof.gateway.daemon;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.hopproof.gateway.Polling.waitUntil;
+import static org.hopproof.net.Polling.waitUntil;
 
 import java.util.List;
 import org.hopproof.core.path.Role;

@@ -2,8 +2,8 @@ package org.hopproof.gateway.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.hopproof.gateway.Polling.waitUntil;
 import static org.hopproof.gateway.stream.ScriptedVerifier.SILENT_ASN;
+import static org.hopproof.net.Polling.waitUntil;
 
 import io.netty.channel.EventLoop;
 import java.io.IOException;

@@ -3,7 +3,7 @@ package org.hopproof.gateway.stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.hopproof.gateway.Polling.waitUntil;
+import static org.hopproof.net.Polling.waitUntil;
 
 import io.netty.buffer.ByteBufUtil;
 import java.io.IOException;

@@ -3,7 +3,7 @@ package org.hopproof.gateway.aspa;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.hopproof.gateway.Polling.waitUntil;
+import static org.hopproof.net.Polling.waitUntil;
 
 import com.sun.net.httpserver.HttpServer;
 import java.net.InetAddress;
@@ -17,6 +17,7 @@ import org.hopproof.core.policy.AspaRecords;
 import org.hopproof.core.verdict.Answer;
 import org.hopproof.gateway.aspa.AspaStatus.State;
 import org.hopproof.net.Clock;
+import org.hopproof.net.WallClock;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -30,17 +31,7 @@ class AspaSourceTest {
     private final AtomicReference<AspaRecords> records = new AtomicReference<>(AspaRecords.EMPTY);
 
     private AspaSource startSource(String source) {
-        Clock clock = new Clock() {
-            @Override
-            public long getMonotonicNanos() {
-                return System.nanoTime();
-            }
-
-            @Override
-            public long getWallMillis() {
-                return 1000 * nowSeconds.get();
-            }
-        };
+        Clock clock = new WallClock(() -> 1000 * nowSeconds.get());
         return new AspaSource(new AspaSettings(source, 1, 3600), directory::resolve, clock, records::set);
     }
 

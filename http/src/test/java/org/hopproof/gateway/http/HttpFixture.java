@@ -1,7 +1,7 @@
 package org.hopproof.gateway.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.hopproof.gateway.Polling.waitUntil;
+import static org.hopproof.net.Polling.waitUntil;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -33,6 +33,7 @@ import org.hopproof.net.Environment;
 import org.hopproof.net.Identity;
 import org.hopproof.net.Json;
 import org.hopproof.net.Transport;
+import org.hopproof.net.WallClock;
 import org.hopproof.node.budget.BudgetSettings;
 import org.hopproof.node.host.Host;
 import org.hopproof.node.host.HostSettings;
@@ -86,17 +87,7 @@ final class HttpFixture implements AutoCloseable {
     }
 
     void startHost() throws Exception {
-        Clock clock = new Clock() {
-            @Override
-            public long getMonotonicNanos() {
-                return System.nanoTime();
-            }
-
-            @Override
-            public long getWallMillis() {
-                return System.currentTimeMillis() + wallOffsetMillis.get();
-            }
-        };
+        Clock clock = new WallClock(() -> System.currentTimeMillis() + wallOffsetMillis.get());
         host = Host.start(
                 new HostSettings(directory, identity, RelaySettings.LOOPBACK, 1, OPEN_PEERINGS),
                 log,

@@ -2,9 +2,9 @@ package org.hopproof.gateway.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.hopproof.gateway.Polling.waitUntil;
 import static org.hopproof.gateway.http.HttpFixture.VALID_PATH;
 import static org.hopproof.gateway.http.HttpFixture.VERIFIER;
+import static org.hopproof.net.Polling.waitUntil;
 
 import java.io.BufferedReader;
 import java.io.IOException;

@@ -1,9 +1,9 @@
 package org.hopproof.gateway.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.hopproof.gateway.Polling.waitUntil;
 import static org.hopproof.gateway.http.HttpFixture.LEAKED_PATH;
 import static org.hopproof.gateway.http.HttpFixture.VERIFIER;
+import static org.hopproof.net.Polling.waitUntil;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;

@@ -3,11 +3,11 @@ package org.hopproof.gateway.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.hopproof.gateway.Polling.waitUntil;
 import static org.hopproof.gateway.http.HttpFixture.LEAKED_PATH;
 import static org.hopproof.gateway.http.HttpFixture.LEAKER;
 import static org.hopproof.gateway.http.HttpFixture.VALID_PATH;
 import static org.hopproof.gateway.http.HttpFixture.VERIFIER;
+import static org.hopproof.net.Polling.waitUntil;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.BufferedReader;

@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 import org.hopproof.core.commitment.PeerClaims.Release;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.net.Clock;
-import org.hopproof.node.Polling;
+import org.hopproof.net.Polling;
 import org.hopproof.node.transport.Question;
 import org.hopproof.node.transport.Refusal;
 

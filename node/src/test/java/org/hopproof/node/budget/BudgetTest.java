@@ -2,7 +2,7 @@ package org.hopproof.node.budget;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.hopproof.node.Polling.waitUntil;
+import static org.hopproof.net.Polling.waitUntil;
 import static org.hopproof.node.budget.BudgetFixture.CHARGEABLE;
 import static org.hopproof.node.budget.BudgetFixture.CHARGEABLE_CUSTOMER;
 import static org.hopproof.node.budget.BudgetFixture.CHARGE_LIMIT;

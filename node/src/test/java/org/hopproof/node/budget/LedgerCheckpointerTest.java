@@ -1,7 +1,7 @@
 package org.hopproof.node.budget;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.hopproof.node.Polling.waitUntil;
+import static org.hopproof.net.Polling.waitUntil;
 import static org.hopproof.node.budget.BudgetFixture.CHARGEABLE;
 import static org.hopproof.node.budget.BudgetFixture.NETWORK;
 import static org.hopproof.node.budget.BudgetFixture.QUERIER;

@@ -1,7 +1,7 @@
 package org.hopproof.node.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.hopproof.node.host.TestFederation.waitUntil;
+import static org.hopproof.net.Polling.waitUntil;
 
 import io.netty.channel.EventLoop;
 import java.nio.file.Path;
@@ -243,7 +243,7 @@ class HostTest {
 
     @Test
     void burstOfUncachedUpdatesIsDecided() throws Exception {
-        TestFederation.waitUntil(() -> router.verifyBurst(Update.of(Role.PROVIDER, EAST, LEAKER), true, 1_000).stream()
+        waitUntil(() -> router.verifyBurst(Update.of(Role.PROVIDER, EAST, LEAKER), true, 1_000).stream()
                 .allMatch(result -> result.verdict == Verdict.VALID));
     }
 

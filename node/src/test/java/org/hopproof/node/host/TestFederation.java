@@ -1,5 +1,7 @@
 package org.hopproof.node.host;
 
+import static org.hopproof.net.Polling.waitUntil;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -7,7 +9,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import org.hopproof.core.path.LinkTokens;
 import org.hopproof.core.path.Update;
@@ -18,6 +19,7 @@ import org.hopproof.net.Clock;
 import org.hopproof.net.Environment;
 import org.hopproof.net.Identity;
 import org.hopproof.net.Transport;
+import org.hopproof.net.WallClock;
 import org.hopproof.node.budget.BudgetSettings;
 import org.hopproof.node.prover.ProverGroup;
 import org.hopproof.node.store.Provisioning;
@@ -33,18 +35,7 @@ final class TestFederation implements AutoCloseable {
     private final List<HostSettings> settings = new ArrayList<>();
     private final List<AutoCloseable> impostorParts = new ArrayList<>();
     private final Environment environment = new Environment(
-            new Clock() {
-                @Override
-                public long getMonotonicNanos() {
-                    return System.nanoTime();
-                }
-
-                @Override
-                public long getWallMillis() {
-                    return System.currentTimeMillis() + wallOffsetMillis.get();
-                }
-            },
-            Transport.Interceptor.NONE);
+            new WallClock(() -> System.currentTimeMillis() + wallOffsetMillis.get()), Transport.Interceptor.NONE);
 
     /** Starts one host for each list of policies. A neighbor with no policy is listed and runs no node. */
     TestFederation(Path directory, List<List<Policy>> policiesByHost) throws Exception {
@@ -68,16 +59,6 @@ final class TestFederation implements AutoCloseable {
         }
         syncHosts();
         waitUntil(() -> hosts.stream().allMatch(host -> host.getConnectedHostCount() == hosts.size()));
-    }
-
-    static void waitUntil(BooleanSupplier condition) throws InterruptedException {
-        long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(60);
-        while (!condition.getAsBoolean()) {
-            if (System.nanoTime() > deadline) {
-                throw new AssertionError("the condition did not hold within 60 s");
-            }
-            Thread.sleep(20);
-        }
     }
 
     Node getNode(int asn) {

@@ -1,5 +1,7 @@
 package org.hopproof.node.host;
 
+import static org.hopproof.net.Polling.waitUntil;
+
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -58,7 +60,7 @@ final class TestRouter implements VerdictListener {
     /** Repeats a request that a slow machine made miss its deadline. */
     Result verifyUpdate(Update update, boolean withEvidence) throws InterruptedException {
         Result[] result = new Result[1];
-        TestFederation.waitUntil(() -> {
+        waitUntil(() -> {
             result[0] = verifyOnce(update, withEvidence);
             return result[0].reason != Reason.TIMEOUT && result[0].reason != Reason.UNREACHABLE;
         });
@@ -74,7 +76,7 @@ final class TestRouter implements VerdictListener {
     }
 
     void waitForReason(long routeId, Reason reason) throws InterruptedException {
-        TestFederation.waitUntil(() -> routes.containsKey(routeId) && routes.get(routeId).reason == reason);
+        waitUntil(() -> routes.containsKey(routeId) && routes.get(routeId).reason == reason);
     }
 
     @Override

@@ -2,7 +2,7 @@ package org.hopproof.node.prover;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.hopproof.node.Polling.waitUntil;
+import static org.hopproof.net.Polling.waitUntil;
 import static org.hopproof.node.prover.ProverFixture.NONE;
 import static org.hopproof.node.prover.ProverFixture.QUERIER;
 import static org.hopproof.node.prover.ProverFixture.asns;

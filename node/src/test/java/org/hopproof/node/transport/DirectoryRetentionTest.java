@@ -3,7 +3,7 @@ package org.hopproof.node.transport;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
 import org.hopproof.log.directory.Directory;
-import org.hopproof.node.Polling;
+import org.hopproof.net.Polling;
 import org.hopproof.node.transport.TransportFixture.TestHost;
 import org.junit.jupiter.api.Test;
 

@@ -14,7 +14,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.hopproof.core.crypto.Sha256;
 import org.hopproof.core.verdict.Reason;
-import org.hopproof.node.Polling;
+import org.hopproof.net.Polling;
 import org.hopproof.node.transport.TransportFixture.Outcome;
 import org.hopproof.node.transport.TransportFixture.TestHost;
 import org.hopproof.relay.link.Frames;

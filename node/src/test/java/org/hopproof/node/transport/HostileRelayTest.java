@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.hopproof.core.verdict.Reason;
-import org.hopproof.node.Polling;
+import org.hopproof.net.Polling;
 import org.hopproof.node.transport.TransportFixture.Outcome;
 import org.hopproof.node.transport.TransportFixture.TestHost;
 import org.hopproof.relay.link.Frames;
