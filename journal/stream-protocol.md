@@ -49,6 +49,9 @@ loops; the connection's loop reads 12 bytes of each frame and copies it once. In
 took 3% of a host's CPU time, so removing that copy was not tried. A host with under four threads reads its streams on the verifier
 loops, still through the queue, which keeps the arrival times.
 
+One run of a shuffled `single-reset` at `6856050` decided 100% in time at 1,000,000/s (p99.9 39 ms) and at 2,000,000/s (125 ms).
+The gain of spreading was not timed apart from that of the partitioned verifier.
+
 ## Version 2
 
 A version 1 client may reject an undefined flag or reason, so `leak_proven` could not be added silently. `HELLO` already carried a
