@@ -39,6 +39,26 @@ Seed 6 matters because a host reports ready only after 17 to 24 s of warm-up, wh
 the default run. Under overlapping faults of a replica minority, no commit was acknowledged for up to 6.5 s (seed 5). No promise
 bounds that.
 
+## Full-size runs of release 0.1.0
+
+That release had no relays or standbys.
+`./hopproof bench faults --seed S --log-replicas R`, each seed alone on a virtual machine with 8 cores and 32 GiB.
+Results include Unknown and refused ones. Required updates are those that needed no failed host.
+
+| Replicas | Seeds | Faults | Results checked | Decided | Acknowledged commits | Indeterminate commits | Required updates | Of those, missed | Violations |
+|---|---|---|---|---|---|---|---|---|---|
+| 3 | 102 to 107 | 310 | 122,623,523 | 102,545,498 | 13,802 | 1,564 | 45,919,197 | 0 | 0 |
+| 5 | 109 to 115 | 793 | 151,770,130 | 129,319,578 | 15,526 | 2,529 | 57,393,853 | 0 | 0 |
+
+Those runs precede the last tuning of the verifier. On the release itself, with `--rounds 2`, seeds 210 and 211 with 3 replicas
+(254 faults, 81,841,671 results) and seed 212 with 5 (196 faults, 40,662,077 results) show no violation either.
+
+**Power loss** was checked on ten separate virtual machines: 5 replicas, 4 hosts with 400 networks, and a client that a
+model wrote from the manual alone, without reading the code. In 300 s, power was cut on two replicas, on all five, on
+single hosts and on all hosts, while about 17 commits and 24 charged guesses a second were under way; a 36 s partition
+and a 35 s pause were added. None of 5,257 acknowledged commits or 7,250 charged guesses was lost, and 297,787 results
+kept P1 to P5. The oldest cited epoch had been superseded for 24.9 s. That client is not part of this repository.
+
 ## Wrong guesses
 
 - That changes every 0.5 to 3 s would meet every fault. The planted early acknowledgement passed a short partition, so the
