@@ -29,10 +29,14 @@ class DifferentialTest {
     private static final int PREFIX_COUNT = 80;
     private static final int CHANGES_PER_STEP = 150;
 
+    /** Further prefixes with one neighbor AS for each local preference, so that every route can have a MED. */
+    private static final int TIE_FREE_PREFIX_COUNT = 20;
+
     /** The lab command before each step. */
     private static final List<String> FAULTS = List.of("", "", "pause", "", "resume", "kill", "restart", "", "");
 
     private final Random random = new Random(SEED);
+    private final Random tieFreeRandom = new Random(~SEED);
     private final List<AutoCloseable> resources = new ArrayList<>();
     private final Map<RouterKind, BorderNetwork> networks = new LinkedHashMap<>();
     private final Map<RouterKind, BorderNetwork> references = new HashMap<>();
@@ -70,7 +74,10 @@ class DifferentialTest {
                 isHealthy = fault.equals("resume") || fault.equals("restart");
             }
             for (int change = 0; change < CHANGES_PER_STEP; change++) {
-                changeRoute();
+                changeRoute(random, random.nextInt(PREFIX_COUNT));
+                if (change % 3 == 0) {
+                    changeRoute(tieFreeRandom, PREFIX_COUNT + tieFreeRandom.nextInt(TIE_FREE_PREFIX_COUNT));
+                }
             }
             List<Announcement> markers = createMarkers(step);
             applyChanges(markers, step > 0);
@@ -90,11 +97,12 @@ class DifferentialTest {
         }
     }
 
-    private void changeRoute() {
-        int number = random.nextInt(PREFIX_COUNT);
+    private void changeRoute(Random random, int number) {
+        boolean isTieFree = number >= PREFIX_COUNT;
         String prefix = number % 2 == 0 ? "10.0." + number + ".0/24" : "2001:db8:%x::/48".formatted(0x100 + number);
         int routerIndex = random.nextInt(2);
-        Neighbor neighbor = Neighbor.values()[random.nextInt(Neighbor.values().length)];
+        int neighborCount = isTieFree ? Neighbor.LINK_LOCAL_PEER.ordinal() : Neighbor.values().length;
+        Neighbor neighbor = Neighbor.values()[random.nextInt(neighborCount)];
         String key = routerIndex + " " + neighbor + " " + prefix;
         if (random.nextInt(5) < 2) {
             announcements.remove(key);
@@ -104,7 +112,7 @@ class DifferentialTest {
         String prepends = random.nextInt(3) == 0 ? " " + neighbor.asn : "";
         String statements = random.nextInt(12) == 0 ? Announcement.NO_ADVERTISE : "";
         // Where routes of several ASes tie, MED makes a router's choice depend on their order, even without hopproof.
-        boolean hasDiscriminator = random.nextInt(3) == 0 && neighbor == Neighbor.PROVIDER;
+        boolean hasDiscriminator = random.nextInt(3) == 0 && (isTieFree || neighbor == Neighbor.PROVIDER);
         Announcement announcement = new Announcement(
                 routerIndex,
                 neighbor,
