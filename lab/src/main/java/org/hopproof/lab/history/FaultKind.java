@@ -40,6 +40,11 @@ public enum FaultKind {
         };
     }
 
+    /** Returns whether standbys must hide this fault of a host from other networks, while its routers may stay on it. */
+    boolean affectsOnlyOwnRouters() {
+        return this == ONE_WAY_PARTITION || this == LOG_PARTITION || this == CLOCK_STEP;
+    }
+
     @JsonValue
     @Override
     public String toString() {

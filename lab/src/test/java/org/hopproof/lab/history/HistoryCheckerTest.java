@@ -254,6 +254,9 @@ class HistoryCheckerTest {
         "KILL, host-2, 1999, false",
         "KILL, host-2, 2000, true",
         "DELAY, host-0, 5000, false",
+        "ONE_WAY_PARTITION, host-0, 5000, true",
+        "ONE_WAY_PARTITION, host-2, 5000, false",
+        "LOG_PARTITION, host-0, 5000, true",
         "RELAY_KILL, relay-0, 1000, true"
     })
     void standbysAndRelaysLeaveOnlyTheFailoverOfARouterExcused(

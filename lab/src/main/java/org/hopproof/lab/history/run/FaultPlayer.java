@@ -14,7 +14,6 @@ import java.util.stream.IntStream;
 import org.hopproof.lab.cluster.HostSpec;
 import org.hopproof.lab.cluster.Lab;
 import org.hopproof.lab.cluster.Polling;
-import org.hopproof.lab.cluster.ProcessDirectory;
 import org.hopproof.lab.cluster.ProcessKind;
 import org.hopproof.lab.history.Event;
 import org.hopproof.lab.history.FaultKind;
@@ -23,8 +22,6 @@ import org.hopproof.lab.history.run.FaultSchedule.Fault;
 import org.hopproof.lab.history.run.FaultSchedule.Step;
 import org.hopproof.net.DurableFiles;
 import org.hopproof.net.FileTrees;
-import org.hopproof.node.store.NodeStore;
-import org.hopproof.node.store.StoredNetwork;
 
 /** Injects and undoes the faults of a schedule, and records each once its process is ready. Used by one thread. */
 final class FaultPlayer {
@@ -201,7 +198,6 @@ final class FaultPlayer {
         Path dataDirectory = lab.getDataDirectory(process);
         boolean needsOperator =
                 fault.kind() != FaultKind.KILL && !replicas.contains(process) && parameters.lab.standbyCount == 0;
-        List<StoredNetwork> backups = needsOperator ? loadNetworks(dataDirectory) : List.of();
         if (fault.kind() == FaultKind.KILL) {
             copyDisk(process);
             if (replicas.contains(process) && random.nextBoolean()) {
@@ -215,30 +211,9 @@ final class FaultPlayer {
             }
         }
         holdFault(fault, process);
-        if (needsOperator) {
-            restoreSecrets(process, backups);
-        }
         restartProcesses(List.of(process));
         if (needsOperator) {
             actions.restorePolicies(getHost(process));
-        }
-    }
-
-    private static List<StoredNetwork> loadNetworks(Path dataDirectory) throws IOException {
-        try (NodeStore store = NodeStore.open(dataDirectory)) {
-            return store.loadNetworks();
-        }
-    }
-
-    /** Restores the secrets of a later backup, with its budget resets. The policies and the ledger stay old or lost. */
-    private void restoreSecrets(String host, List<StoredNetwork> backups) throws IOException {
-        new ProcessDirectory(lab.getDirectory().resolve(host)).restoreLostKeys();
-        try (NodeStore store = NodeStore.open(lab.getDataDirectory(host))) {
-            List<StoredNetwork> restored = new ArrayList<>();
-            for (StoredNetwork backup : backups) {
-                restored.add(store.loadNetwork(backup.asn()).withSecrets(backup.secrets(), backup.pendingSecrets()));
-            }
-            store.saveNetworks(restored);
         }
     }
 
