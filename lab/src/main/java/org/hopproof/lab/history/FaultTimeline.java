@@ -67,7 +67,9 @@ public final class FaultTimeline {
                         fault.kind(), Scope.VERIFIERS, hostMask, startMillis, startMillis + FAILOVER_MILLIS));
                 exemptions.add(new Exemption(fault.kind(), Scope.WATCHED_ROUTES, hostMask, startMillis, endMillis));
             } else if (hostMask != 0 && fault.kind() != FaultKind.FLOOD) {
-                Scope scope = placement.hasStandbys() && fault.kind().affectsOnlyOwnRouters() ? Scope.VERIFIERS : Scope.NETWORKS;
+                Scope scope = placement.hasStandbys() && fault.kind().affectsOnlyOwnRouters()
+                        ? Scope.VERIFIERS
+                        : Scope.NETWORKS;
                 exemptions.add(new Exemption(fault.kind(), scope, hostMask, fault.startMillis(), endMillis));
             }
             addSpans(fault.kind() + " of " + (isOutage ? "the log" : fault.process()), fault.startMillis(), endMillis);
