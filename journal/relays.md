@@ -127,3 +127,14 @@ one, and 2% at 100,000/s. They fell from second to second, as TCP's windows open
 so a lost packet, which stalls its link for a further round trip, is past the deadline for every message behind it. Sending
 each message on two routes, or datagrams with forward error correction between relays, would avoid that and were not tried.
 The socket options of [questioning.md](questioning.md) were kept, and not measured again.
+
+### 1,000 machines
+
+One attempt, at commit `605fa24`; [docs/scale.md](../docs/scale.md) has the figures. Each host held connections to two relays, and
+all 1,000 machines were ready within 100 s. The mesh had decided 84% and 90% of 300,000/s there, on hosts of twice the cores, and 0.5% of
+5,000,000/s.
+
+The merged report fails its own check, because 13 machines have no report of the last scenario, `hub-change`. All 13 are among the 47
+whose host was paused in the phase before. Their reports of every earlier phase are complete. The script printed a worker's error only
+if the worker had saved no report at all, and the machines were released before that was noticed. So it is open whether the load
+generator or the resumed host was at fault. The next step is to repeat those two phases on a few machines.

@@ -2,7 +2,7 @@
 
 Every run is listed, in order. All used VMs (AMD EPYC, JDK 17) whose network runs through tunnels on their own cores, 40,000
 networks unless noted, 5 log replicas and no link tokens. No collected report had a wrong verdict. Shares are of updates decided within
-200 ms. [docs/scale.md](../docs/scale.md) has the current figures, and [questioning.md](questioning.md) the runs with delay.
+200 ms. These runs are of the mesh, which [relays](relays.md) replaced. [docs/scale.md](../docs/scale.md) has the current figures, and [questioning.md](questioning.md) the runs with delay.
 
 ## 16 hosts of 2 cores
 
@@ -14,7 +14,7 @@ networks unless noted, 5 log replicas and no link tokens. No collected report ha
 | 4 | As 3, and a link writes at most every 15 ms | 300,000/s 90.7%; 450,000/s 75.1% |
 | 5 | Resets, flood and loss on other machines | Failed: copying the files took longer than the lead time, and the workers refused the past start time |
 | 6 | Lower rates, first traffic, start 13 s late | 100,000/s 94.4%; 150,000/s 97.9%; 200,000/s 97.1%; 250,000/s 94.0% |
-| 7 | `steady`, `question-flood`, `hub-change` | See docs/scale.md |
+| 7 | `steady`, `question-flood`, `hub-change` | See [the figures](#figures-of-the-first-round) |
 | 8 | One host and the log leader paused, 150,000/s | 99.3% of paths that avoid the host. The start was 10 s late, so on some machines the pause came first |
 
 Run 2 showed where the CPU goes. Of 200%, the host had 50 to 70, the load generator 35 (20 of it compiling), the tunnels
@@ -30,7 +30,7 @@ carries under 30 questions a second, so it was removed. It was not tried at mode
 | Run | Result |
 |---|---|
 | 9 | `mass-reset` 300,000/s (first traffic) 98.8%; 100,000/s 99.999%; 200,000/s 99.81%; 600,000/s 87.8% |
-| 10 | `question-flood`, `steady`, `hub-change`: see docs/scale.md |
+| 10 | `question-flood`, `steady`, `hub-change`: see [the figures](#figures-of-the-first-round) |
 | 11 | 7 hosts and the leader paused: 90.2% of paths that avoid them. Invalid: the script stopped each host when its worker returned, and workers without a router returned early |
 | 12 | One network per host: 100% at 5,000/s |
 | 13 | 100,000 networks, 256 routers: 200,000/s 98.8%; 300,000/s 98.6% |
@@ -82,6 +82,31 @@ slow ones. In run 20, 16 more workers gave up because they could not reach the h
 At 5,000,000/s, fewer updates were decided in time than at 300,000/s, and only 19% of the questions were answered. The window of
 16,384 questions is sized as 50 ms of batched work. Unbatched on these machines it is seconds of work, so admission let in far more
 than could meet the deadline. A window that follows the measured delay would bound that; it was not built.
+
+## Figures of the first round
+
+Hosts had 2 cores, and no link tokens were attached. Cells give the share decided within 200 ms, and p99.9.
+
+| Scenario | 16 hosts | 128 hosts | 995 hosts |
+|---|---|---|---|
+| `steady`, 20,000/s | 99.995%, 130 ms | 100%, 36 ms | 94.4%, 49 ms (a) |
+| `mass-reset`, 300,000/s | 85.4%, 372 ms | 98.8%, 287 ms (b) | 84.1%, 521 ms (b); 89.7%, 253 ms |
+| `mass-reset`, 600,000/s | 57.5%, 396 ms | 87.8%, 351 ms | |
+| `mass-reset`, 1,000,000/s | 41.6%, 443 ms | | 47.9%, 2,065 ms |
+| `mass-reset`, 5,000,000/s | | | 0.5%, 2,515 ms |
+| `question-flood`, 200,000 questions/s | 99.996%, 166 ms | 100%, 82 ms | |
+| `question-flood`, 800,000/s (600,000/s on 995) | 66.4%, 467 ms | 97.0%, 311 ms | 96.2%, 198 ms (a) |
+| `hub-change`: other traffic during the change | 99.985%, 146 ms | 99.999%, 76 ms | 98.7%, 187 ms (a) |
+| `hub-change`: affected routes, and the last update | 1,462,165 in 5.3 s | 1,391,481 in 2.3 s | 5,758 of 1,245,087 stayed Unknown (a) |
+| 5% of the hosts and the log leader paused during a reset: paths that avoid them | 99.3% at 150,000/s | 99.79% at 200,000/s (c) | 90.9% at 300,000/s (a) |
+
+(a) Reports of 892 of the 1,000 machines, 876 for `hub-change`. (b) The first traffic after the start. (c) With 100,000 networks.
+
+| Other run | Result |
+|---|---|
+| 100,000 networks on 128 hosts, `mass-reset` | 98.8% at 200,000/s (b) and 98.6% at 300,000/s. Ready 75 s after the start; 2.2 GiB per host |
+| One network on each of 128 hosts, `mass-reset` at 5,000/s for 2 s | 100%, 26 ms; 0.8 GiB and 16% of a core per host. So few networks allow no sustained cold load |
+| 16 hosts in three sites, `mass-reset` at 50,000/s | 99.97% with round trips of 30 ms, and 50.5% with 150 ms |
 
 # Second round: pacing, backoff and admission
 
@@ -157,3 +182,20 @@ A start of 256 machines failed and used up much of the machine time, so 128 host
 
 With link tokens the hosts used 11% less CPU time, and only those runs passed. A lead of 14 to 19 s was too short for
 some load generators; the manual's 30 s is right.
+
+## Wide-area round trips on the mesh
+
+`mass-reset` with 80 ms between every two machines, no packet loss, and the default `adaptive` questioning, which then asks both ends.
+
+| Hosts | Updates/s | `net.ipv4.tcp_slow_start_after_idle` | Decided in 200 ms | p99.9 |
+|---|---|---|---|---|
+| 16 of 4 cores, 1,500-byte packets | 20,000 | 1, the default | 99.993% (first traffic), 99.997%, 99.999% | 152, 149, 149 ms |
+| | 20,000 | 0 | 99.995%, 100% | 149, 125 ms |
+| | 50,000 | 1 | 98.843% | 189 ms |
+| | 50,000 | 0 | 100%; 100% with link tokens | 136, 111 ms |
+| 128 of 2 cores | 100,000 | 1 | 99.582% | 196 ms |
+| | 200,000, link tokens | 1 | 95.420% | 257 ms |
+
+TCP lets a new or idle connection send 10 packets, about 20 answers, in its first round trip. A reset that needs more on one connection
+misses deadlines for its first 0.2 s. With the sysctl at 0, a connection keeps the window that its earlier traffic opened. On 128 hosts,
+most misses were refusals as `overloaded`. [questioning.md](questioning.md) compares the questioning strategies.
