@@ -136,5 +136,7 @@ all 1,000 machines were ready within 100 s. The mesh had decided 84% and 90% of 
 
 The merged report fails its own check, because 13 machines have no report of the last scenario, `hub-change`. All 13 are among the 47
 whose host was paused in the phase before. Their reports of every earlier phase are complete. The script printed a worker's error only
-if the worker had saved no report at all, and the machines were released before that was noticed. So it is open whether the load
-generator or the resumed host was at fault. The next step is to repeat those two phases on a few machines.
+if the worker had saved no report at all, and the machines were released before that was noticed. The same two phases on six
+loopback machines ended one worker with "the hub gave no answer before the run": `hub-change` asked the hub one question, right after the
+paused hosts were resumed, and gave up if it timed out. It now repeats the question, and one more run on the six machines was complete.
+That this also ended the 13 workers is likely, but not shown.

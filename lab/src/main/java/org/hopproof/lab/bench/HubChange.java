@@ -158,15 +158,16 @@ final class HubChange {
         });
         Traffic probe = Traffic.of("probe", plan, Operation.VERIFY, 1);
         AtomicInteger epoch = new AtomicInteger();
-        try (LoadSession session = new LoadSession(run, List.of(probe))) {
-            session.runTraffic(
-                    probe,
-                    () -> (index, result, latencyNanos) ->
-                            epoch.set(ChangeChecker.findCitedEpoch(result, initial.asn())));
-        }
-        if (epoch.get() == 0 && verifier.length > 0) {
-            throw new IOException("the hub " + Asn.format(initial.asn()) + " gave no answer before the run");
-        }
+        // The previous scenario may have just resumed this host or the hub's, so one question can time out.
+        Polling.waitUntil("an answer of the hub " + Asn.format(initial.asn()), SYNC_TIMEOUT, () -> {
+            try (LoadSession session = new LoadSession(run, List.of(probe))) {
+                session.runTraffic(
+                        probe,
+                        () -> (index, result, latencyNanos) ->
+                                epoch.set(ChangeChecker.findCitedEpoch(result, initial.asn())));
+            }
+            return epoch.get() != 0 || verifier.length == 0;
+        });
         return epoch.get();
     }
 
