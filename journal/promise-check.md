@@ -40,8 +40,57 @@ The faults are the rows of the table below. A power loss drops unsynced writes, 
 
 ## Results
 
-Run 1, on c7e2bbb: 2,252,058 results and 2,045 acknowledged changes, with no violation of P1 to P5, G1 or G3 to G5. The script had
-not synced an old disk that it copied, so a later power loss destroyed that host's key file and the rolling restart lacked a host.
+Neither run shows a violation of P1 to P5, G1, G3 to G5, a lost change or a refilled budget.
+
+| Run | Commit | Results | Citations | Changes acknowledged, indeterminate | Log reads | Charges | Oldest superseded epoch cited |
+|---|---|---|---|---|---|---|---|
+| 1 | c7e2bbb | 2,252,058 | 12,660,691 | 2,045, 327 | 6,902 | 220 | 24.0 s |
+| 2 | fc7c263 | 2,242,939 | 12,669,916 | 2,038, 348 | 6,891 | 239 | 24.8 s |
+
+The share is of the other routers' updates, decided in 200 ms, from the fault until the next one (10 to 42 s). The gap runs from
+the first missed update of the failed host's routers to the last late or undecided result.
+
+| Fault | Share, run 1 | Share, run 2 | Gap, run 1 | Gap, run 2 |
+|---|---|---|---|---|
+| Power loss of a host, then of a replica | 99.990% | 99.941% | 0.70 s | 0.46 s |
+| Power loss of a relay | 99.992% | 99.962% | | |
+| One-way partition: a host cannot send | 100% | 100% | 0.95 s | 0.91 s |
+| One-way partition: a host cannot receive | 100% | 100% | 0.80 s | 0.91 s |
+| One-way partition of a relay and a replica | 99.980% | 99.967% | | |
+| Pause of a host | 100% | 100% | 0.73 s | 0.72 s |
+| Pause of a relay and of the log's leader | 99.984% | 99.971% | | |
+| Power loss and an old disk: a host, then a replica | 99.923% | 99.998% | 0.71 s | 0.75 s |
+| The same with empty disks | **99.893%** | 99.954% | **1.14 s** | 0.81 s |
+| All hosts cut off from each other for 33 s | 99.967% | 99.953% | | |
+| A host cut off from the log and its partners for 35 s | 100% | 100% | 0.10 s | 0.09 s |
+| A replica down while another restarts | 100% | 100% | | |
+| Power loss of all replicas | 100% | 100% | | |
+| Power loss of everything | 50% | 28% | | |
+| Restart of a first host, 34 s after that | **95.4%** | **98.1%** | | |
+| Restart of a second host | **94.5%** | 99.979% | | 0.47 s |
+| Restarts of two relays in turn | 99.990% | 99.993% | | |
+| Restarts of the three replicas in turn | 100% | 100% | | |
+
+Run 1's host restarts had one host missing: the script had not synced the old disk that it copied, so the next power loss destroyed
+that host's key file. The host refused to start and named the file. Run 2 syncs the copy; its schedule is the same.
+
+## Findings, none of them fixed
+
+- **A rolling restart is not free of undecided results on these machines.** In run 2, the second host's restart left 17 of 121,918
+  updates as `timeout`, and the relays' 9 of 122,400. The first restart came while hosts were still recovering from the total power loss.
+- A host that returns is asked questions before and during its warm-up, although its standby is warm. Run 1's timeouts after the old
+  disk fall in that time, and its next host failed before the warm-up had ended. Preferring a warm host is the likely remedy.
+- A host that runs many networks stays `serving` while a few of them are behind its partner, so their routers get `no_commitment` for the
+  whole partition (68 and 95 updates). By the code, a host of one network stops serving; that was not run.
+- In run 1, a host that was cut off from both the log and its partner answered a blocked querier for 10.7 s after the block was
+  acknowledged. That is within the documented 25 s. It also served its old policy to `GET policy` over 30 s after a change.
+- Before its first sync, a host reports its spending against the whole limit in place of its share. It answers nothing then.
+- A result from a verifier that cannot open its own commitment omits the verifier's hop, which protocol.md does not say.
+
+Wrong guesses of the checker: that a new querier has no token (it remembers those of its routes), and that the subjects in
+`GET budget` are one host's (the hosts exchange them).
+
+Not measured: a power loss at the peak of a mass reset. That run missed its start time, and the machines had to be returned.
 
 ## Review of the changes to fault tests
 
