@@ -66,7 +66,7 @@ the first missed update of the failed host's routers to the last late or undecid
 | A replica down while another restarts | 100% | 100% | | |
 | Power loss of all replicas | 100% | 100% | | |
 | Power loss of everything | 50% | 28% | | |
-| Restart of a first host, 34 s after that | **95.4%** | **98.1%** | | |
+| Restart of a first host, about 35 s after that | **95.4%** | **98.1%** | | |
 | Restart of a second host | **94.5%** | 99.979% | | 0.47 s |
 | Restarts of two relays in turn | 99.990% | 99.993% | | |
 | Restarts of the three replicas in turn | 100% | 100% | | |
@@ -77,7 +77,7 @@ that host's key file. The host refused to start and named the file. Run 2 syncs 
 ## Findings, none of them fixed
 
 - **A rolling restart is not free of undecided results on these machines.** In run 2, the second host's restart left 17 of 121,918
-  updates as `timeout`, and the relays' 9 of 122,400. The first restart came while hosts were still recovering from the total power loss.
+  updates as `timeout`, and the relays' 9 of 122,400. The first restart's row includes 7 s in which hosts were still warming up after the total power loss.
 - A host that returns is asked questions before and during its warm-up, although its standby is warm. Run 1's timeouts after the old
   disk fall in that time, and its next host failed before the warm-up had ended. Preferring a warm host is the likely remedy.
 - A host that runs many networks stays `serving` while a few of them are behind its partner, so their routers get `no_commitment` for the
