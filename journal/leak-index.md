@@ -22,7 +22,17 @@ route that was announced again counted twice, and an operator's lookups pushed t
 ## Measurements
 
 `benchmarks/run LeakIndex` measures the cost on the verifier's thread and the time of each kind of request, with 1,000,000 leaking
-routes. No figure is recorded yet: it has only been run with 10,000 routes, as a functional check.
+routes. Three alternating runs of `-p request=incidents` on 32 cores, against the same build with the tracker detached:
+
+| | With the index | Without |
+|---|---|---|
+| Verifier thread for each leaking route | 1,634, 1,041, 1,138 ns | 989, 996, 935 ns |
+| All routes listed after | 3.4, 2.9, 2.5 s | |
+| Longest task on the verifier's loop | 184, 128, 114 ms | 30, 14, 13 ms |
+| `GET incidents` | 5.7, 4.9, 3.1 ms | |
+
+The long tasks are probably collections that copy the growing index, and one of them can cost other updates their deadline. An index in
+primitive arrays would avoid that, and was not built. The `leaks` requests have no figure: runs of all four kinds exceeded their timeout of 70 s, at 25 s for each.
 
 ## Wrong guesses
 
