@@ -74,11 +74,12 @@ final class Forwarder {
     void forwardMessage(EventExecutor currentLoop, int ownIndex, int selector, int flowId, ByteBuf frame) {
         int targetRelay = frame.getInt(Frames.TARGET_RELAY);
         Link next = targetRelay == ownIndex ? findHostLink(frame) : findRelayLink(targetRelay, selector);
-        if (next != null) {
+        boolean isQuestions = frame.getByte(Frames.TYPE) == Frames.QUESTIONS;
+        if (next != null && !(isQuestions && next.isPeerDraining())) {
             forwardedCount.increment();
             forwardedBytes.add(frame.readableBytes());
             next.sendFrame(currentLoop, flowId, frame);
-        } else if (frame.getByte(Frames.TYPE) == Frames.QUESTIONS) {
+        } else if (isQuestions) {
             bouncedCount.increment();
             int cause = targetRelay == ownIndex ? Frames.CAUSE_HOST_ABSENT : Frames.CAUSE_RELAY_UNREACHABLE;
             forwardMessage(currentLoop, ownIndex, selector, flowId, Frames.createBounce(frame, cause));

@@ -100,6 +100,18 @@ public final class Relay implements AutoCloseable {
                 others.length);
     }
 
+    /** Has hosts and relays send new questions elsewhere. It forwards as before; close it {@link Frames#DRAIN_MILLIS} later. */
+    public void startDrain() {
+        connectTicks.cancel(false);
+        serverChannel.close().awaitUninterruptibly();
+        for (Channel channel : channels) {
+            Link link = channel.pipeline().get(Link.class);
+            if (link != null) {
+                channel.eventLoop().execute(link::startDrain);
+            }
+        }
+    }
+
     @Override
     public void close() {
         connectTicks.cancel(false);

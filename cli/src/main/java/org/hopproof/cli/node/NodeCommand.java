@@ -44,7 +44,7 @@ public final class NodeCommand implements Callable<Integer> {
 
     /** A requested stop is a success, but the JVM would exit with 128 plus the signal's number. */
     private static void stopDaemon(NodeDaemon daemon) {
-        daemon.close();
+        daemon.drainAndClose();
         LOG.info("stopped");
         Runtime.getRuntime().halt(ExitCode.OK);
     }

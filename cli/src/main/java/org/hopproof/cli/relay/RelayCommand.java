@@ -1,5 +1,6 @@
 package org.hopproof.cli.relay;
 
+import org.hopproof.relay.link.Frames;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -40,11 +41,16 @@ public final class RelayCommand implements Callable<Integer> {
             throw new BadInputException("give --config FILE to run a relay, or a subcommand; see 'relay --help'");
         }
         RelayDaemon daemon = RelayDaemon.start(RelayConfig.load(configFile), Environment.SYSTEM);
-        // A relay stores nothing, so a stop only sets the exit status.
-        Runtime.getRuntime()
-                .addShutdownHook(new Thread(() -> Runtime.getRuntime().halt(ExitCode.OK), "shutdown"));
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> stopDaemon(daemon), "shutdown"));
         LOGGER.info("listening on {}", daemon.getRelay().getAddress());
         return new CompletableFuture<Integer>().join();
+    }
+
+    /** A relay stores nothing, so a stop only lets the questions in flight complete and sets the exit status. */
+    private static void stopDaemon(RelayDaemon daemon) {
+        daemon.getRelay().startDrain();
+        Frames.waitForDrain();
+        Runtime.getRuntime().halt(ExitCode.OK);
     }
 
     @Command(name = "init", description = "Creates a relay's TLS key, configuration and public record.")

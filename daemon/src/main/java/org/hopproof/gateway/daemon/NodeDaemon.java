@@ -212,6 +212,17 @@ public final class NodeDaemon implements Closeable {
         return "stream on " + streamServer.getAddress() + ", HTTP on " + httpServer.getAddress();
     }
 
+    /** Closes the listeners, so that routers turn to a standby, then lets other hosts' questions complete, then closes. */
+    public synchronized void drainAndClose() {
+        while (!resources.isEmpty() && !host.equals(resources.peek())) {
+            closeResource(resources.pop());
+        }
+        if (!resources.isEmpty()) {
+            host.drainLinks();
+        }
+        close();
+    }
+
     /** Closes the listeners first and the store last. Everything that was acknowledged is already on disk. */
     @Override
     public synchronized void close() {
@@ -220,11 +231,15 @@ public final class NodeDaemon implements Closeable {
 
     private static void closeResources(Deque<AutoCloseable> resources) {
         while (!resources.isEmpty()) {
-            try {
-                resources.pop().close();
-            } catch (Exception e) {
-                LOG.warn("a part of the node failed to close", e);
-            }
+            closeResource(resources.pop());
+        }
+    }
+
+    private static void closeResource(AutoCloseable resource) {
+        try {
+            resource.close();
+        } catch (Exception e) {
+            LOG.warn("a part of the node failed to close", e);
         }
     }
 }

@@ -75,7 +75,10 @@ public final class Host implements Closeable {
                 hostTransport
                         .whenSettled()
                         .thenCompose(settled -> warmUp.get())
-                        .whenComplete((result, ignored) -> ready.complete(null));
+                        .whenComplete((result, ignored) -> {
+                            hostTransport.getEndpoint().setWarmingUp(false);
+                            ready.complete(null);
+                        });
             }
         });
     }
@@ -172,6 +175,11 @@ public final class Host implements Closeable {
         return new HostStatistics(
                 verifiers.getStatistics(getConnectedHostCount()),
                 nodes.stream().mapToLong(Node::getReceivedQuestionCount).sum());
+    }
+
+    /** Precedes {@link #close} in a planned stop, which then loses no other host's question. It blocks for half a second. */
+    public void drainLinks() {
+        hostTransport.drainLinks();
     }
 
     @Override

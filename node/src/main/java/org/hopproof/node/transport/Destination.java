@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Destination {
     private static final int AVOID_MILLIS = 30_000;
-    private static final int BOUNCED_PENALTY = 32;
+    private static final int BOUNCED_PENALTY = 64;
+    private static final int DRAINING_PENALTY = 32;
     private static final int SUSPECT_PENALTY = 8;
     private static final int AVOIDED_PENALTY = 2;
     private static final int SECOND_RELAY_PENALTY = 1;
@@ -76,6 +77,7 @@ final class Destination {
                 }
                 boolean isOneRelay = link.relayIndex == remoteRelays[remote];
                 int penalty = ((bouncedRoutes & getRouteBit(local, remote)) != 0 ? BOUNCED_PENALTY : 0)
+                        + (link.isPeerDraining() || links.isDraining(remoteRelays[remote]) ? DRAINING_PENALTY : 0)
                         + (link.isSuspect() ? SUSPECT_PENALTY : 0)
                         + ((isOneRelay ? link.isSuspect() : links.isRemoteSuspect(remoteRelays[remote]))
                                 ? SUSPECT_PENALTY

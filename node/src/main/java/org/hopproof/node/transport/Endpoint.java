@@ -23,6 +23,7 @@ public final class Endpoint implements QuestionSender.Factory, AutoCloseable {
     final PeerTable peers;
     private final List<EndpointLoop> loops = new ArrayList<>();
     private final LongAdder rejectedCount = new LongAdder();
+    private volatile boolean isWarmingUp;
     private volatile QuestionHandler handler =
             (question, writer) -> writer.writeRefusal(question.id, Refusal.UNAVAILABLE);
 
@@ -38,7 +39,7 @@ public final class Endpoint implements QuestionSender.Factory, AutoCloseable {
                 identity, key -> directorySupplier.get().findRelayIndex(key) >= 0);
         RelayLinks.Context context = new RelayLinks.Context(transport, tls, peers, budget, eventLoops.size());
         for (EventLoop eventLoop : eventLoops) {
-            loops.add(new EndpointLoop(context, eventLoop, loops.size(), () -> handler, rejectedCount));
+            loops.add(new EndpointLoop(context, eventLoop, loops.size(), () -> handler, () -> isWarmingUp, rejectedCount));
         }
     }
 
@@ -50,6 +51,16 @@ public final class Endpoint implements QuestionSender.Factory, AutoCloseable {
     /** Starts answering. Until then every question is refused as unavailable. */
     public void setHandler(QuestionHandler newHandler) {
         handler = newHandler;
+    }
+
+    /** While this is true, replies ask the queriers to prefer another of the prover's hosts. */
+    public void setWarmingUp(boolean newValue) {
+        isWarmingUp = newValue;
+    }
+
+    /** Has the relays bounce further questions, so that they go to a standby at once. Those in flight are answered. */
+    public void startDrain() {
+        loops.forEach(loop -> execute(loop, target -> target.links.startDrain()));
     }
 
     @Override

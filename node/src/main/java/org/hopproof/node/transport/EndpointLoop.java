@@ -1,5 +1,6 @@
 package org.hopproof.node.transport;
 
+import java.util.function.BooleanSupplier;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -58,6 +59,7 @@ final class EndpointLoop {
             EventLoop eventLoop,
             int slot,
             Supplier<QuestionHandler> handlerSupplier,
+            BooleanSupplier warmUpState,
             LongAdder rejectedCount) {
         this.eventLoop = eventLoop;
         this.slot = slot;
@@ -66,7 +68,7 @@ final class EndpointLoop {
         buffers = LoopBuffers.of(eventLoop);
         deferred = new FairQueue(context.budget());
         sender = new RelayedSender(this, peers);
-        receiver = new QuestionReceiver(this, peers, handlerSupplier);
+        receiver = new QuestionReceiver(this, peers, handlerSupplier, warmUpState);
         links = new RelayLinks(context, eventLoop, slot, this::receiveFrame, sender::handleLinkClose);
         ticks = eventLoop.scheduleWithFixedDelay(this::runTick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
     }

@@ -1,5 +1,6 @@
 package org.hopproof.node.transport;
 
+import org.hopproof.relay.link.Frames;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.List;
 import java.util.Optional;
@@ -66,6 +67,7 @@ public final class HostTransport implements AutoCloseable {
                 identity,
                 () -> mirror.getView().directory(),
                 budget);
+        endpoint.setWarmingUp(true);
         publisher = new RoutePublisher(transport, identity, mirror, settings, endpoint.peers, budget, signerSource);
         prober = new HostProber(endpoint);
         mirror.addListener(syncListener);
@@ -186,6 +188,13 @@ public final class HostTransport implements AutoCloseable {
             waiters.remove(waiter);
             waiter.future.complete(null);
         }
+    }
+
+    /** Has other hosts ask the standbys, and blocks until the questions that were in flight have had their time. */
+    public void drainLinks() {
+        endpoint.startDrain();
+        publisher.startDrain();
+        Frames.waitForDrain();
     }
 
     /** Call it before the event loops are shut down. */

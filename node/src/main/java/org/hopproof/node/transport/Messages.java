@@ -14,7 +14,11 @@ final class Messages {
     static final int ACCESS_MILLIS = 2;
 
     static final int MAX_ACCESS_MILLIS = 255;
-    static final int REPLY_HEADER_LENGTH = 3;
+
+    /** 1 while the host is not ready, so that a querier prefers a standby; else 0. */
+    static final int IS_WARMING_UP = 3;
+
+    static final int REPLY_HEADER_LENGTH = 4;
 
     /** Follows the question's id (32 bits): the length of the opening, or a {@link Refusal}'s ordinal (16 bits). */
     static final int OUTCOME = 4;

@@ -46,6 +46,7 @@ final class Peer {
     private volatile Health health = Health.UNCONFIRMED;
     private volatile boolean isProbeOutstanding;
     private volatile int accessMillis;
+    private volatile boolean isWarmingUp;
     private boolean isKeyUnusable;
 
     Peer(
@@ -118,13 +119,19 @@ final class Peer {
         return health;
     }
 
+    /** Returns whether its last reply said that it is not ready. It then answers, but more slowly. */
+    boolean isWarmingUp() {
+        return isWarmingUp;
+    }
+
     int getRoundTripMillis() {
         return relayRoundTrip.getMillis() + accessMillis;
     }
 
     /** Writes nothing in the usual case, since every event loop calls it for every message. */
-    void recordReply(int newAccessMillis) {
-        if (health != Health.HEALTHY || isProbeOutstanding || accessMillis != newAccessMillis) {
+    void recordReply(int newAccessMillis, boolean isNowWarmingUp) {
+        if (health != Health.HEALTHY || isProbeOutstanding || accessMillis != newAccessMillis || isWarmingUp != isNowWarmingUp) {
+            isWarmingUp = isNowWarmingUp;
             health = Health.HEALTHY;
             isProbeOutstanding = false;
             accessMillis = newAccessMillis;

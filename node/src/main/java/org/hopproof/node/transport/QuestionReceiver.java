@@ -1,5 +1,6 @@
 package org.hopproof.node.transport;
 
+import java.util.function.BooleanSupplier;
 import static org.hopproof.core.crypto.Sha256.INT;
 import static org.hopproof.core.crypto.Sha256.LONG;
 
@@ -22,13 +23,15 @@ final class QuestionReceiver {
     private final EndpointLoop loop;
     private final PeerTable peers;
     private final Supplier<QuestionHandler> handlerSupplier;
+    private final BooleanSupplier warmUpState;
     private final Question question = new Question();
     private final int[] provers = new int[PREFETCH_COUNT];
 
     @SuppressWarnings("unused") // Written so that the compiler keeps the loads.
     private long prefetchSink;
 
-    QuestionReceiver(EndpointLoop loop, PeerTable peers, Supplier<QuestionHandler> handlerSupplier) {
+    QuestionReceiver(EndpointLoop loop, PeerTable peers, Supplier<QuestionHandler> handlerSupplier, BooleanSupplier warmUpState) {
+        this.warmUpState = warmUpState;
         this.loop = loop;
         this.peers = peers;
         this.handlerSupplier = handlerSupplier;
@@ -149,6 +152,7 @@ final class QuestionReceiver {
                 Messages.writeShort(content, 0, replyLength);
                 content[Messages.ACCESS_MILLIS] =
                         (byte) Math.min(link.getRoundTripMillis(), Messages.MAX_ACCESS_MILLIS);
+                content[Messages.IS_WARMING_UP] = (byte) (warmUpState.getAsBoolean() ? 1 : 0);
                 ByteBuf frame = loop.buffers.codec.sealReplies(session, querierSlot, content, length);
                 Frames.setTarget(frame, Frames.REPLIES, loop.slot, hostIndex, querierSlot, remoteRelay);
                 link.sendFrame(loop.eventLoop, hostIndex, frame);

@@ -55,6 +55,7 @@ final class RelayLinks {
     private final @Nullable RelayLink[] links = new RelayLink[HostRoute.MAX_RELAY_COUNT];
     private final boolean[] isConnecting = new boolean[HostRoute.MAX_RELAY_COUNT];
     private volatile List<TransportStatus.RelayStatus> statuses = List.of();
+    private boolean isDraining;
     private boolean isClosed;
 
     /** {@code closeListener} gets the relay index of each link that ends. */
@@ -105,6 +106,12 @@ final class RelayLinks {
     /** Returns the state of the links at the last tick. Thread-safe. */
     List<TransportStatus.RelayStatus> getStatuses() {
         return statuses;
+    }
+
+    /** Returns whether {@code relayIndex} is one of this host's relays and is about to stop. */
+    boolean isDraining(int relayIndex) {
+        RelayLink link = findLinkTo(relayIndex);
+        return link != null && link.isPeerDraining();
     }
 
     boolean isRemoteSuspect(int relayIndex) {
@@ -169,7 +176,7 @@ final class RelayLinks {
             if (relay == null) {
                 continue;
             }
-            if (links[position] == null && !isConnecting[position]) {
+            if (links[position] == null && !isConnecting[position] && !isDraining) {
                 openLink(position, relay);
             }
             boolean isConnected = link != null && link.checkResponsive();
@@ -180,6 +187,16 @@ final class RelayLinks {
         suspectRemoteRelays.removeIf(relayIndex -> directory.findRelay(relayIndex) == null);
         for (int relayIndex : suspectRemoteRelays.toIntArray()) {
             probeRelay(relayIndex, nowMillis);
+        }
+    }
+
+    /** Has the relays bounce further questions for this host. */
+    void startDrain() {
+        isDraining = true;
+        for (RelayLink link : links) {
+            if (link != null) {
+                link.startDrain();
+            }
         }
     }
 

@@ -95,7 +95,7 @@ final class RelayedSender implements QuestionSender {
         return pending.getIncompleteCount() == 0 ? 0 : (int) queueDelayMillis;
     }
 
-    /** Returns the healthiest, then the nearest, of the prover's hosts outside the mask {@code askedSlots}. */
+    /** Returns the healthiest, then a ready one, then the nearest, of the prover's hosts outside the mask {@code askedSlots}. */
     private @Nullable Destination chooseDestination(Directory directory, int proverIndex, int askedSlots) {
         Destination best = null;
         int bestRank = Integer.MAX_VALUE;
@@ -105,8 +105,11 @@ final class RelayedSender implements QuestionSender {
                     hostIndex < 0 || (askedSlots & 1 << slot) != 0 ? null : findDestination(directory, hostIndex);
             if (candidate != null) {
                 Health health = candidate.peer.getHealth();
-                int rank = health.ordinal() << 16 | candidate.peer.getRoundTripMillis() / DISTANCE_STEP_MILLIS;
-                if (health != Health.HEALTHY) {
+                boolean isWarmingUp = candidate.peer.isWarmingUp();
+                int rank = health.ordinal() << 17
+                        | (isWarmingUp ? 1 << 16 : 0)
+                        | candidate.peer.getRoundTripMillis() / DISTANCE_STEP_MILLIS;
+                if (health != Health.HEALTHY || isWarmingUp) {
                     probeIfDue(candidate);
                 }
                 if (health != Health.DOWN && rank < bestRank) {
@@ -258,7 +261,7 @@ final class RelayedSender implements QuestionSender {
             return 0;
         }
         Destination destination = getDestination(peer);
-        peer.recordReply(content[Messages.ACCESS_MILLIS] & 0xFF);
+        peer.recordReply(content[Messages.ACCESS_MILLIS] & 0xFF, content[Messages.IS_WARMING_UP] != 0);
         destination.recordReply();
         destination.confirmRoute(header.getInt(Frames.TARGET_RELAY), header.getInt(Frames.SOURCE_RELAY));
         prefetchOutcomes(destination, content, length, replyLength);

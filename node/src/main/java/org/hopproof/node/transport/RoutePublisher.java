@@ -47,7 +47,7 @@ final class RoutePublisher implements AutoCloseable {
     private final PeerTable peers;
     private final QueueBudget budget;
     private final Function<Directory, Optional<Signer>> signerSource;
-    private @Nullable Relay ownRelay;
+    private volatile @Nullable Relay ownRelay;
     private @Nullable Directory settledDirectory;
     private boolean isKeyPublished;
     private long nextAttemptNanos = System.nanoTime();
@@ -166,16 +166,27 @@ final class RoutePublisher implements AutoCloseable {
     }
 
     private Address openOwnRelay() throws IOException {
-        if (ownRelay == null) {
-            ownRelay = new Relay(transport, settings.ownListen(), identity, peers::getDirectory, budget);
+        Relay relay = ownRelay;
+        if (relay == null) {
+            relay = new Relay(transport, settings.ownListen(), identity, peers::getDirectory, budget);
+            ownRelay = relay;
         }
-        return settings.ownAddress() != null ? settings.ownAddress() : ownRelay.getAddress();
+        return settings.ownAddress() != null ? settings.ownAddress() : relay.getAddress();
+    }
+
+    /** Drains the host's own relay, if it runs one. Thread-safe. */
+    void startDrain() {
+        Relay relay = ownRelay;
+        if (relay != null) {
+            relay.startDrain();
+        }
     }
 
     @Override
     public void close() {
-        if (ownRelay != null) {
-            ownRelay.close();
+        Relay relay = ownRelay;
+        if (relay != null) {
+            relay.close();
             ownRelay = null;
         }
     }

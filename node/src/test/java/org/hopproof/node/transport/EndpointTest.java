@@ -34,6 +34,7 @@ class EndpointTest {
     private TransportFixture fixture;
     private TestHost querier;
     private TestHost prover;
+    private int nextSubject = 1_000;
 
     @BeforeEach
     void startHosts() throws Exception {
@@ -119,6 +120,65 @@ class EndpointTest {
         assertAnswered(
                 querier.sendQuestions(QUERIER, PROVER, IntStream.range(0, 100).toArray()));
         assertThat(standby.receivedSubjects).contains(0, 99);
+    }
+
+    @Test
+    void standbyIsPreferredOnlyWhileTheFirstHostWarmsUp() {
+        TestHost standby = fixture.startHost(PROVER, 3, 1);
+        prover.endpoint.setWarmingUp(true);
+        Polling.waitUntil(() -> isAskedAlone(standby, prover));
+
+        prover.endpoint.setWarmingUp(false);
+        Polling.waitUntil(() -> isAskedAlone(prover, standby));
+    }
+
+    @Test
+    void hostThatWarmsUpAnswersIfItHasNoStandby() {
+        prover.endpoint.setWarmingUp(true);
+        querier.warmUp(PROVER);
+
+        assertThat(querier.fetchOutcome(PROVER, 1)).isEqualTo(answered(1));
+    }
+
+    @Test
+    void drainingHostAnswersTheQuestionInFlightAndGetsNoFurtherOne() {
+        List<byte[]> replies = querier.recordFrames(Frames.REPLIES);
+        prover.handler = (question, writer) -> {
+            prover.endpoint.startDrain();
+            Question copy = question.copy();
+            writer.getEventLoop().execute(() -> ECHO.handleQuestion(copy, writer));
+        };
+
+        querier.fetchOutcome(PROVER, 1);
+
+        Polling.waitUntil(() -> replies.stream().anyMatch(frame -> frame.length > Messages.getReplyLength(1)));
+        TestHost standby = fixture.startHost(PROVER, 3, 1);
+        Polling.waitUntil(() -> isAskedAlone(standby, prover));
+    }
+
+    /** The querier learns of its own relays from their frame, and of the prover's from a bounce. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3})
+    void drainingRelayGetsNoFurtherQuestion(int relayIndex) {
+        List<byte[]> frames = prover.recordFrames(Frames.QUESTIONS);
+
+        fixture.network.relays.get(relayIndex).startDrain();
+
+        Polling.waitUntil(() -> {
+            frames.clear();
+            return querier.fetchOutcome(PROVER, 1).equals(answered(1)) && frames.stream()
+                    .flatMapToInt(frame -> IntStream.of(Frames.SOURCE_RELAY, Frames.TARGET_RELAY)
+                            .map(offset -> (int) Sha256.INT.get(frame, offset)))
+                    .noneMatch(index -> index == relayIndex);
+        });
+    }
+
+    /** Returns whether {@code expected} gets and answers a new question, and {@code other} does not get it. */
+    private boolean isAskedAlone(TestHost expected, TestHost other) {
+        int subject = nextSubject++;
+        return querier.fetchOutcome(PROVER, subject).equals(answered(subject))
+                && expected.receivedSubjects.contains(subject)
+                && !other.receivedSubjects.contains(subject);
     }
 
     @Test

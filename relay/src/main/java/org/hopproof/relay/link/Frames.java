@@ -24,6 +24,12 @@ public final class Frames {
     /** The header of undeliverable {@link #QUESTIONS} with source and target swapped. Code: the cause. */
     public static final int BOUNCE = 6;
 
+    /** The sender closes the link after {@link #DRAIN_MILLIS}. It expects no further questions on it, only replies. */
+    public static final int DRAIN = 7;
+
+    /** Covers the way of a {@link #DRAIN}, and the deadline of the last question that was sent before it arrived. */
+    public static final int DRAIN_MILLIS = 500;
+
     public static final int CAUSE_HOST_ABSENT = 0;
     public static final int CAUSE_RELAY_UNREACHABLE = 1;
 
@@ -45,6 +51,15 @@ public final class Frames {
     public static final int MAX_SLOT_COUNT = 1024;
 
     private Frames() {}
+
+    /** Sleeps for {@link #DRAIN_MILLIS}, or until the thread is interrupted. */
+    public static void waitForDrain() {
+        try {
+            Thread.sleep(DRAIN_MILLIS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
 
     /** Returns a frame that has only a header, whose other fields are 0. */
     public static ByteBuf createHeader(int type) {

@@ -39,6 +39,7 @@ public abstract class Link extends ChannelInboundHandlerAdapter {
     private final Outbox outbox;
     private final RoundTripEstimator roundTrip = new RoundTripEstimator();
     private boolean isReady;
+    private volatile boolean isPeerDraining;
     private int silentTickCount;
     private int receivedFrameCount;
 
@@ -87,6 +88,20 @@ public abstract class Link extends ChannelInboundHandlerAdapter {
 
     public final boolean isReady() {
         return isReady;
+    }
+
+    /** Returns whether the other end has sent a {@link Frames#DRAIN}. */
+    public final boolean isPeerDraining() {
+        return isPeerDraining;
+    }
+
+    /** Sends a {@link Frames#DRAIN}, or closes a link that has carried no message yet. */
+    public final void startDrain() {
+        if (isReady) {
+            sendControl(Frames.createHeader(Frames.DRAIN));
+        } else {
+            close();
+        }
     }
 
     public final int getRoundTripMillis() {
@@ -169,6 +184,8 @@ public abstract class Link extends ChannelInboundHandlerAdapter {
             sendControl(frame.setByte(Frames.TYPE, Frames.PONG));
         } else if (type == Frames.PONG) {
             roundTrip.addSample(Math.max(0, readMicros() - frame.getInt(Frames.SOURCE_HOST)) / 1_000);
+        } else if (type == Frames.DRAIN) {
+            isPeerDraining = true;
         } else if (type >= Frames.QUESTIONS && type <= Frames.BOUNCE) {
             handleMessage(frame);
         } else {
