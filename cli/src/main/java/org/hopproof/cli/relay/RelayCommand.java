@@ -1,6 +1,5 @@
 package org.hopproof.cli.relay;
 
-import org.hopproof.relay.link.Frames;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -15,6 +14,7 @@ import org.hopproof.net.Environment;
 import org.hopproof.net.Identity;
 import org.hopproof.relay.RelayConfig;
 import org.hopproof.relay.RelayDaemon;
+import org.hopproof.relay.link.Frames;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

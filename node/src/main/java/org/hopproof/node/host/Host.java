@@ -72,13 +72,10 @@ public final class Host implements Closeable {
             if (failure != null) {
                 ready.completeExceptionally(failure);
             } else {
-                hostTransport
-                        .whenSettled()
-                        .thenCompose(settled -> warmUp.get())
-                        .whenComplete((result, ignored) -> {
-                            hostTransport.getEndpoint().setWarmingUp(false);
-                            ready.complete(null);
-                        });
+                hostTransport.whenSettled().thenCompose(settled -> warmUp.get()).whenComplete((result, ignored) -> {
+                    hostTransport.getEndpoint().setWarmingUp(false);
+                    ready.complete(null);
+                });
             }
         });
     }

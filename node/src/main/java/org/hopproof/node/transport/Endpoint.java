@@ -39,7 +39,8 @@ public final class Endpoint implements QuestionSender.Factory, AutoCloseable {
                 identity, key -> directorySupplier.get().findRelayIndex(key) >= 0);
         RelayLinks.Context context = new RelayLinks.Context(transport, tls, peers, budget, eventLoops.size());
         for (EventLoop eventLoop : eventLoops) {
-            loops.add(new EndpointLoop(context, eventLoop, loops.size(), () -> handler, () -> isWarmingUp, rejectedCount));
+            loops.add(new EndpointLoop(
+                    context, eventLoop, loops.size(), () -> handler, () -> isWarmingUp, rejectedCount));
         }
     }
 

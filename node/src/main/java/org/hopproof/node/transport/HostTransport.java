@@ -1,6 +1,5 @@
 package org.hopproof.node.transport;
 
-import org.hopproof.relay.link.Frames;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.List;
 import java.util.Optional;
@@ -19,6 +18,7 @@ import org.hopproof.net.Identity;
 import org.hopproof.net.Transport;
 import org.hopproof.node.transport.Peer.Health;
 import org.hopproof.node.transport.TransportStatus.RelayStatus;
+import org.hopproof.relay.link.Frames;
 import org.hopproof.relay.link.QueueBudget;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -130,7 +130,10 @@ final class Peer {
 
     /** Writes nothing in the usual case, since every event loop calls it for every message. */
     void recordReply(int newAccessMillis, boolean isNowWarmingUp) {
-        if (health != Health.HEALTHY || isProbeOutstanding || accessMillis != newAccessMillis || isWarmingUp != isNowWarmingUp) {
+        if (health != Health.HEALTHY
+                || isProbeOutstanding
+                || accessMillis != newAccessMillis
+                || isWarmingUp != isNowWarmingUp) {
             isWarmingUp = isNowWarmingUp;
             health = Health.HEALTHY;
             isProbeOutstanding = false;

@@ -1,6 +1,5 @@
 package org.hopproof.node.transport;
 
-import java.util.function.BooleanSupplier;
 import static org.hopproof.core.crypto.Sha256.INT;
 import static org.hopproof.core.crypto.Sha256.LONG;
 
@@ -8,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.relay.link.Frames;
@@ -30,7 +30,11 @@ final class QuestionReceiver {
     @SuppressWarnings("unused") // Written so that the compiler keeps the loads.
     private long prefetchSink;
 
-    QuestionReceiver(EndpointLoop loop, PeerTable peers, Supplier<QuestionHandler> handlerSupplier, BooleanSupplier warmUpState) {
+    QuestionReceiver(
+            EndpointLoop loop,
+            PeerTable peers,
+            Supplier<QuestionHandler> handlerSupplier,
+            BooleanSupplier warmUpState) {
         this.warmUpState = warmUpState;
         this.loop = loop;
         this.peers = peers;

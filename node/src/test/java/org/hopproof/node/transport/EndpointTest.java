@@ -166,10 +166,11 @@ class EndpointTest {
 
         Polling.waitUntil(() -> {
             frames.clear();
-            return querier.fetchOutcome(PROVER, 1).equals(answered(1)) && frames.stream()
-                    .flatMapToInt(frame -> IntStream.of(Frames.SOURCE_RELAY, Frames.TARGET_RELAY)
-                            .map(offset -> (int) Sha256.INT.get(frame, offset)))
-                    .noneMatch(index -> index == relayIndex);
+            return querier.fetchOutcome(PROVER, 1).equals(answered(1))
+                    && frames.stream()
+                            .flatMapToInt(frame -> IntStream.of(Frames.SOURCE_RELAY, Frames.TARGET_RELAY)
+                                    .map(offset -> (int) Sha256.INT.get(frame, offset)))
+                            .noneMatch(index -> index == relayIndex);
         });
     }
 
