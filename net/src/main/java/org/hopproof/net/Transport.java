@@ -13,10 +13,12 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollDatagramChannel;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioDatagramChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -30,8 +32,9 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** A group of event loops through which a process opens every TCP socket. Thread-safe. */
+/** A group of event loops through which a process opens every socket. Thread-safe. */
 public final class Transport implements AutoCloseable {
     /** Sees each outbound connection before its other handlers are added. A lab injects network faults here. */
     @FunctionalInterface
@@ -140,6 +143,24 @@ public final class Transport implements AutoCloseable {
             channel.connect(resolved, connected);
         }));
         return connected;
+    }
+
+    /**
+     * Starts to connect a UDP socket with the event loop and both addresses of the TCP {@code connection}.
+     *
+     * @param target the address that this process dialed for {@code connection}, or null if it accepted it
+     */
+    public ChannelFuture connectDatagram(Channel connection, @Nullable Address target) {
+        return new Bootstrap()
+                .group(connection.eventLoop())
+                .channel(Epoll.isAvailable() ? EpollDatagramChannel.class : NioDatagramChannel.class)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .handler(wrapInitializer(channel -> {
+                    if (target != null) {
+                        interceptor.interceptConnection(target, channel.pipeline());
+                    }
+                }))
+                .connect(connection.remoteAddress(), connection.localAddress());
     }
 
     private static ChannelInitializer<Channel> wrapInitializer(Consumer<Channel> initializer) {

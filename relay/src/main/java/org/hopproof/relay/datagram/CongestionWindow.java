@@ -1,0 +1,130 @@
+package org.hopproof.relay.datagram;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Limits the unacknowledged datagrams of one path, and numbers them. Unlike TCP's window it starts large and ignores
+ * the few losses that the parity repairs. It halves, once in a round trip, when over 2% are lost, and admits nothing
+ * while the other end does not acknowledge. Not thread-safe.
+ */
+final class CongestionWindow {
+    static final int MIN_SIZE = 4;
+    static final int INITIAL_SIZE = 256;
+    static final int MAX_SIZE = 8192;
+    static final long ACKNOWLEDGEMENT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** This many losses among {@link #SAMPLE_SIZE} datagrams are congestion. */
+    private static final int CONGESTED_LOSS_COUNT = 4;
+
+    private static final int SAMPLE_SIZE = 200;
+
+    /** After the first congestion, the window grows by this fraction in a round trip. Before it, it doubles. */
+    private static final double CAUTIOUS_GROWTH = 1.0 / 16;
+
+    /** Once half of the window is in use, a flow may have this fraction of it in a round trip. */
+    private static final int FLOW_SHARE_DIVISOR = 16;
+
+    /** The bytes of this round trip, by a hash of the flow. */
+    private final int[] flowBytes = new int[64];
+
+    private double size = INITIAL_SIZE;
+    private double growth = 1;
+    private long sentSequence;
+    private long fragmentSequence;
+    private long acknowledgedSequence;
+    private long lostCount;
+    private long roundEndSequence;
+    private long sampleStartSequence;
+    private long sampleStartLostCount;
+    private long waitStartNanos;
+    private boolean wasUsed;
+
+    int getSize() {
+        return (int) size;
+    }
+
+    /** Returns whether the other end has acknowledged a datagram, and no acknowledgement is overdue. */
+    boolean isReachable(long nowNanos) {
+        return acknowledgedSequence > 0
+                && (acknowledgedSequence >= fragmentSequence
+                        || nowNanos - waitStartNanos < ACKNOWLEDGEMENT_TIMEOUT_NANOS);
+    }
+
+    /** Returns whether a frame of {@code length} bytes may follow the {@code pendingBytes} that have no number yet. */
+    boolean admitFrame(int flowId, int length, int pendingBytes, long nowNanos) {
+        long usedCount = sentSequence - acknowledgedSequence + (pendingBytes + length) / Datagrams.MAX_FRAGMENT_LENGTH;
+        int bucket = HashCommon.mix(flowId) & (flowBytes.length - 1);
+        if (usedCount >= size / 2) {
+            wasUsed = true;
+            if (usedCount >= size || flowBytes[bucket] > size * Datagrams.MAX_FRAGMENT_LENGTH / FLOW_SHARE_DIVISOR) {
+                return false;
+            }
+        }
+        if (!isReachable(nowNanos)) {
+            return false;
+        }
+        flowBytes[bucket] += length;
+        return true;
+    }
+
+    /** Returns the next sequence number, from 1 on. Only a datagram that {@code hasFragment} must be acknowledged. */
+    long recordDatagram(boolean hasFragment, long nowNanos) {
+        sentSequence++;
+        if (hasFragment) {
+            if (acknowledgedSequence >= fragmentSequence) {
+                waitStartNanos = nowNanos;
+            }
+            fragmentSequence = sentSequence;
+        }
+        return sentSequence;
+    }
+
+    /** Takes the other end's highest sequence number and count of received datagrams. */
+    void recordAcknowledgement(long sequence, long receivedCount, long nowNanos) {
+        if (sequence <= acknowledgedSequence || sequence > sentSequence) {
+            return;
+        }
+        long newCount = sequence - acknowledgedSequence;
+        // Datagrams from before the other end's socket, or from before the last decrease, say nothing of this size.
+        boolean isOutdated = acknowledgedSequence == 0 || sequence <= sampleStartSequence;
+        boolean isUsed = sentSequence - acknowledgedSequence >= size / 2;
+        acknowledgedSequence = sequence;
+        lostCount = sequence - receivedCount;
+        waitStartNanos = nowNanos;
+        if (sequence >= roundEndSequence) {
+            roundEndSequence = sentSequence;
+            Arrays.fill(flowBytes, 0);
+        }
+        long sampleSize = sequence - sampleStartSequence;
+        long sampleLostCount = lostCount - sampleStartLostCount;
+        if (isOutdated) {
+            sampleStartLostCount = lostCount;
+        } else if (sampleLostCount * SAMPLE_SIZE >= CONGESTED_LOSS_COUNT * Math.max(SAMPLE_SIZE, sampleSize)) {
+            size = Math.max(MIN_SIZE, size / 2);
+            growth = CAUTIOUS_GROWTH;
+            beginSample(sentSequence);
+        } else {
+            if (isUsed || size < INITIAL_SIZE) {
+                size = Math.min(MAX_SIZE, size + growth * newCount);
+            }
+            if (sampleSize >= SAMPLE_SIZE) {
+                beginSample(sequence);
+            }
+        }
+    }
+
+    private void beginSample(long sequence) {
+        sampleStartSequence = sequence;
+        sampleStartLostCount = lostCount;
+    }
+
+    /** Halves a window above the initial size that was not half full since the last call, because it proves nothing. */
+    void decayIfUnused() {
+        if (!wasUsed && size > INITIAL_SIZE) {
+            size = Math.max(INITIAL_SIZE, size / 2);
+        }
+        wasUsed = false;
+    }
+}
