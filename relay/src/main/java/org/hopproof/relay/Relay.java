@@ -5,6 +5,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.io.IOException;
@@ -22,6 +23,8 @@ import org.hopproof.net.Fingerprint;
 import org.hopproof.net.Identity;
 import org.hopproof.net.PinnedTls;
 import org.hopproof.net.Transport;
+import org.hopproof.relay.datagram.DatagramCounters;
+import org.hopproof.relay.datagram.DatagramRoute;
 import org.hopproof.relay.link.Frames;
 import org.hopproof.relay.link.Link;
 import org.hopproof.relay.link.QueueBudget;
@@ -45,6 +48,8 @@ public final class Relay implements AutoCloseable {
     private final Supplier<Directory> directorySupplier;
     private final QueueBudget budget;
     private final SslContext clientTls;
+    private final DatagramCounters datagramCounters = new DatagramCounters();
+    private final DatagramRoute.Context datagramContext;
     private final Forwarder forwarder = new Forwarder(relayIndex -> connectIfNeeded(relayIndex, 1));
     private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
     private final ObjectLinkedOpenHashSet<Link> handshakes = new ObjectLinkedOpenHashSet<>();
@@ -59,6 +64,18 @@ public final class Relay implements AutoCloseable {
             Supplier<Directory> directorySupplier,
             QueueBudget budget)
             throws IOException {
+        this(transport, listenAddress, identity, directorySupplier, budget, DatagramRoute.MIN_ROUND_TRIP_MILLIS);
+    }
+
+    Relay(
+            Transport transport,
+            Address listenAddress,
+            Identity identity,
+            Supplier<Directory> directorySupplier,
+            QueueBudget budget,
+            int minDatagramRoundTripMillis)
+            throws IOException {
+        datagramContext = new DatagramRoute.Context(transport, minDatagramRoundTripMillis, datagramCounters);
         this.transport = transport;
         this.directorySupplier = directorySupplier;
         this.budget = budget;
@@ -97,7 +114,11 @@ public final class Relay implements AutoCloseable {
                 (int) IntStream.of(others)
                         .filter(index -> forwarder.getPeer(index).selectLink(0) != null)
                         .count(),
-                others.length);
+                others.length,
+                datagramCounters.sentCount.sum(),
+                datagramCounters.repairedCount.sum(),
+                datagramCounters.rejectedCount.sum(),
+                datagramCounters.fallbackCount.sum());
     }
 
     /** Has hosts and relays send new questions elsewhere. It forwards as before; close it {@link Frames#DRAIN_MILLIS} later. */
@@ -126,7 +147,7 @@ public final class Relay implements AutoCloseable {
     }
 
     private void acceptConnection(Channel channel, SslContext tls) {
-        Connection connection = new Connection(channel, -1);
+        Connection connection = new Connection(channel, -1, null);
         connection.attach(tls);
         Link oldest;
         synchronized (handshakes) {
@@ -183,7 +204,7 @@ public final class Relay implements AutoCloseable {
                     .connect(
                             transport.getNextEventLoop(),
                             relay.address(),
-                            channel -> new Connection(channel, relayIndex).attach(clientTls))
+                            channel -> new Connection(channel, relayIndex, relay.address()).attach(clientTls))
                     .addListener(attempt -> {
                         if (!attempt.isSuccess()) {
                             forwarder.getPeer(relayIndex).endConnect();
@@ -199,10 +220,12 @@ public final class Relay implements AutoCloseable {
         private int hostIndex = -1;
         private int relayIndex;
         private @Nullable PeerRelay connectingPeer;
+        private final DatagramRoute datagrams;
 
-        /** {@code relayIndex} is the relay that this one dialed, or -1 for an accepted connection. */
-        Connection(Channel channel, int relayIndex) {
+        /** The last two are of the relay that this one dialed, or -1 and null for an accepted connection. */
+        Connection(Channel channel, int relayIndex, @Nullable Address dialedAddress) {
             super(channel, relayIndex >= 0, budget);
+            datagrams = new DatagramRoute(datagramContext, channel, dialedAddress, this::handleDatagramFrame);
             this.relayIndex = relayIndex;
             connectingPeer = relayIndex >= 0 ? forwarder.getPeer(relayIndex) : null;
             channels.add(channel);
@@ -232,6 +255,37 @@ public final class Relay implements AutoCloseable {
                 }
             }
             endHandshake();
+        }
+
+        @Override
+        public void sendFrame(EventExecutor currentLoop, int flowId, ByteBuf frame) {
+            if (!datagrams.offerFrame(flowId, frame)) {
+                super.sendFrame(currentLoop, flowId, frame);
+            }
+        }
+
+        @Override
+        protected void handleRoundTrip(int millis) {
+            ByteBuf decision = datagrams.recordRoundTrip(millis);
+            if (decision != null) {
+                sendControl(decision);
+            }
+        }
+
+        @Override
+        protected void handleDatagramKeys(ByteBuf frame) throws IOException {
+            if (hostIndex >= 0) {
+                throw new IOException("host " + hostIndex + " sent datagram keys");
+            }
+            datagrams.acceptDecision(frame);
+        }
+
+        private void handleDatagramFrame(ByteBuf frame) throws IOException {
+            int type = frame.getByte(Frames.TYPE);
+            if (!Frames.isMessage(type)) {
+                throw new IOException("relay " + relayIndex + " sent frame type " + type + " in a datagram");
+            }
+            handleMessage(frame);
         }
 
         @Override

@@ -76,6 +76,15 @@ public final class RelayDaemon implements AutoCloseable {
                 "relay_bounced_messages",
                 "Probes, and questions for a host or relay that is not connected",
                 statistics.bouncedMessages());
+        metrics.addCounter("relay_sent_datagrams", "Datagrams sent to distant relays", statistics.sentDatagrams());
+        metrics.addCounter(
+                "relay_repaired_datagrams", "Lost datagrams computed from a parity", statistics.repairedDatagrams());
+        metrics.addCounter(
+                "relay_rejected_datagrams", "Forged, repeated or outdated datagrams", statistics.rejectedDatagrams());
+        metrics.addCounter(
+                "relay_fallback_messages",
+                "Messages for a distant relay that used TCP, because UDP was congested or did not pass",
+                statistics.fallbackMessages());
         metrics.addGauge("relay_queued_bytes", "Bytes that wait for congested connections", statistics.queuedBytes());
         metrics.addGauge("relay_host_connections", "Connections from hosts", statistics.hostConnections());
         metrics.addGauge("relay_connected_relays", "Other shared relays with a link", statistics.connectedRelays());

@@ -11,6 +11,7 @@ import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.net.Address;
 import org.hopproof.net.Identity;
 import org.hopproof.net.Transport;
+import org.hopproof.relay.datagram.DatagramRoute;
 import org.hopproof.relay.link.QueueBudget;
 
 /**
@@ -23,8 +24,19 @@ public final class RelayNetwork implements AutoCloseable {
 
     /** Starts a relay on {@code transport} and lists it. */
     public Relay addRelay(Transport transport, QueueBudget budget) throws IOException {
+        return addRelay(transport, budget, DatagramRoute.MIN_ROUND_TRIP_MILLIS);
+    }
+
+    /** The last parameter applies to the links to the relays that were added before. */
+    Relay addRelay(Transport transport, QueueBudget budget, int minDatagramRoundTripMillis) throws IOException {
         Identity identity = Identity.generate();
-        Relay relay = new Relay(transport, new Address("127.0.0.1", 0), identity, log::getDirectory, budget);
+        Relay relay = new Relay(
+                transport,
+                new Address("127.0.0.1", 0),
+                identity,
+                log::getDirectory,
+                budget,
+                minDatagramRoundTripMillis);
         relays.add(relay);
         HostRecord record = new HostRecord(relay.getAddress(), identity.getFingerprint());
         log.appendAll(List.of(Commands.addRelays(log.getDirectory(), log.getFederationKey(), List.of(record))))

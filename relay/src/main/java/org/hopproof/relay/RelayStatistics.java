@@ -6,6 +6,7 @@ package org.hopproof.relay;
  * @param droppedMessages those that a full queue refused
  * @param bouncedMessages questions for a host or a relay that was not connected, and probes
  * @param listedRelays the other shared relays in the directory, of which {@code connectedRelays} have a link
+ * @param fallbackMessages those for a distant relay that used TCP, because UDP was congested or did not pass
  */
 public record RelayStatistics(
         long forwardedMessages,
@@ -15,4 +16,8 @@ public record RelayStatistics(
         long queuedBytes,
         int hostConnections,
         int connectedRelays,
-        int listedRelays) {}
+        int listedRelays,
+        long sentDatagrams,
+        long repairedDatagrams,
+        long rejectedDatagrams,
+        long fallbackMessages) {}

@@ -20,7 +20,7 @@ import org.hopproof.relay.link.QueueBudget;
 
 /** Has the JIT compiler compile the forwarding code, by passing messages between the hosts of a {@link RelayNetwork}. */
 final class RelayWarmUp {
-    private static final int RELAY_COUNT = 2;
+    private static final int RELAY_COUNT = 3;
     private static final int HOST_COUNT = 16;
     private static final int MESSAGES_IN_FLIGHT = 4;
     private static final int MAX_MESSAGE_LENGTH = 2048;
@@ -37,9 +37,11 @@ final class RelayWarmUp {
                         Transport.createPaced("warm-up", 2, RelayDaemon.MIN_POLL_INTERVAL, environment.interceptor());
                 RelayNetwork network = new RelayNetwork()) {
             QueueBudget budget = QueueBudget.createDefault();
-            for (int index = 0; index < RELAY_COUNT; index++) {
+            for (int index = 1; index < RELAY_COUNT; index++) {
                 network.addRelay(transport, budget);
             }
+            // The links of the last relay use datagrams.
+            network.addRelay(transport, budget, 0);
             for (int index = 0; index < HOST_COUNT; index++) {
                 Identity identity = Identity.generate();
                 int relayIndex = index % RELAY_COUNT;

@@ -4,16 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.Channel;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.hopproof.log.directory.Commands;
 import org.hopproof.log.directory.HostRecord;
@@ -21,12 +16,9 @@ import org.hopproof.log.directory.HostRoute;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.net.Address;
 import org.hopproof.net.Environment;
-import org.hopproof.net.Fingerprint;
 import org.hopproof.net.Identity;
-import org.hopproof.net.PinnedTls;
 import org.hopproof.net.Transport;
 import org.hopproof.relay.link.Frames;
-import org.hopproof.relay.link.Link;
 import org.hopproof.relay.link.QueueBudget;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -68,13 +60,7 @@ class RelayTest {
 
     /** A {@code slotCount} of 0 makes it the link of a relay. */
     private RawHost openLink(Identity identity, int slotCount) {
-        CompletableFuture<RawHost> host = new CompletableFuture<>();
-        transport.connect(transport.getNextEventLoop(), relay.getAddress(), channel -> {
-            RawHost link = new RawHost(channel, slotCount);
-            link.attach(PinnedTls.createClientContext(identity, key -> true));
-            host.complete(link);
-        });
-        return host.join();
+        return RawHost.connect(transport, relay, identity, slotCount);
     }
 
     @Test
@@ -105,9 +91,9 @@ class RelayTest {
 
     @Test
     void hostThatSendsABounceOrAnUnknownTypeIsDisconnected() {
-        for (int type : new int[] {Frames.BOUNCE, 99}) {
+        for (int type : new int[] {Frames.BOUNCE, Frames.DATAGRAM_KEYS, 99}) {
             RawHost source = connectMember();
-            source.sendMessage(type, 0, 0, 100);
+            source.sendMessage(type, 0, 0, Frames.HEADER_LENGTH + 32);
             source.closed.join();
             assertThat(relay.getStatistics().forwardedMessages()).isZero();
         }
@@ -175,58 +161,5 @@ class RelayTest {
             forwardedCount = RelayWarmUp.run(Duration.ofSeconds(seconds), Environment.SYSTEM);
         }
         assertThat(forwardedCount).isGreaterThan(100);
-    }
-
-    private static final class RawHost extends Link {
-        final BlockingQueue<ByteBuf> frames = new LinkedBlockingQueue<>();
-        final CompletableFuture<Boolean> isAccepted = new CompletableFuture<>();
-        final CompletableFuture<Void> closed = new CompletableFuture<>();
-
-        private final int slotCount;
-
-        RawHost(Channel channel, int slotCount) {
-            super(channel, true, QueueBudget.createDefault());
-            this.slotCount = slotCount;
-        }
-
-        Channel getChannel() {
-            return channel;
-        }
-
-        void sendMessage(int type, int targetHost, int targetRelay, int length) {
-            ByteBuf frame = Unpooled.wrappedBuffer(new byte[length])
-                    .setInt(Frames.SOURCE_HOST, 77)
-                    .setInt(Frames.SOURCE_RELAY, 77);
-            Frames.setTarget(frame, type, 0, targetHost, 0, targetRelay);
-            channel.eventLoop()
-                    .submit(() -> sendFrame(channel.eventLoop(), 0, frame))
-                    .syncUninterruptibly();
-        }
-
-        @Override
-        protected ByteBuf createHello() {
-            return super.createHello().setShort(Frames.TARGET_SLOT, slotCount);
-        }
-
-        @Override
-        protected void handleHello(Fingerprint peerKey, ByteBuf hello) {
-            isAccepted.complete(true);
-        }
-
-        @Override
-        protected void handleMessage(ByteBuf frame) {
-            frames.add(Unpooled.copiedBuffer(frame));
-        }
-
-        @Override
-        protected void handleClose() {
-            isAccepted.complete(false);
-            closed.complete(null);
-        }
-
-        @Override
-        protected boolean isAuthorized() {
-            return true;
-        }
     }
 }

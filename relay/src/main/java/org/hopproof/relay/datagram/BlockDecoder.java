@@ -74,7 +74,8 @@ final class BlockDecoder {
             int fragmentIndex = datagram[Datagrams.FRAGMENT_INDEX];
             int fragmentCount = datagram[Datagrams.FRAGMENT_COUNT];
             if (fragmentIndex < 0 || fragmentIndex >= fragmentCount) {
-                throw new IOException("datagram " + sequence + " is fragment " + fragmentIndex + " of " + fragmentCount);
+                throw new IOException(
+                        "datagram " + sequence + " is fragment " + fragmentIndex + " of " + fragmentCount);
             }
             decodeBlock(sequence - fragmentIndex, fragmentCount);
         }

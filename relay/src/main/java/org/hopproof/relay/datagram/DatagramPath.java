@@ -76,7 +76,10 @@ final class DatagramPath extends SimpleChannelInboundHandler<DatagramPacket> {
             if (attempt.isSuccess()) {
                 startProbes();
             } else {
-                LOGGER.warn("no UDP socket for the link with {}: {}", connection.remoteAddress(), attempt.cause().toString());
+                LOGGER.warn(
+                        "no UDP socket for the link with {}: {}",
+                        connection.remoteAddress(),
+                        attempt.cause().toString());
             }
         });
     }
@@ -84,15 +87,14 @@ final class DatagramPath extends SimpleChannelInboundHandler<DatagramPacket> {
     private void startProbes() {
         int slotLength = Datagrams.MAX_WIRE_LENGTH + 1;
         socket.config()
-                .setRecvByteBufAllocator(
-                        new FixedRecvByteBufAllocator(DATAGRAMS_PER_READ * slotLength)
-                                .maxMessagesPerRead(READS_PER_PASS))
+                .setRecvByteBufAllocator(new FixedRecvByteBufAllocator(DATAGRAMS_PER_READ * slotLength)
+                        .maxMessagesPerRead(READS_PER_PASS))
                 .setWriteBufferWaterMark(new WriteBufferWaterMark(SOCKET_BUFFER_BYTES / 2, SOCKET_BUFFER_BYTES));
         socket.config().setOption(EpollChannelOption.MAX_DATAGRAM_PAYLOAD_SIZE, slotLength);
         socket.config().setOption(ChannelOption.SO_RCVBUF, SOCKET_BUFFER_BYTES);
         socket.pipeline().addLast(this);
-        Future<?> ticks =
-                socket.eventLoop().scheduleWithFixedDelay(this::runTick, 0, PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        Future<?> ticks = socket.eventLoop()
+                .scheduleWithFixedDelay(this::runTick, 0, PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         socket.closeFuture().addListener(closed -> ticks.cancel(false));
     }
 

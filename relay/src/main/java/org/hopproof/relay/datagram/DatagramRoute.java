@@ -38,8 +38,7 @@ public final class DatagramRoute {
     private boolean isEnabled;
 
     /** {@code dialedAddress} is null for an accepted {@code connection}. */
-    public DatagramRoute(
-            Context context, Channel connection, @Nullable Address dialedAddress, FrameListener listener) {
+    public DatagramRoute(Context context, Channel connection, @Nullable Address dialedAddress, FrameListener listener) {
         this.context = context;
         this.connection = connection;
         this.dialedAddress = dialedAddress;

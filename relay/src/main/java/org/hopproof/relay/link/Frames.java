@@ -30,6 +30,9 @@ public final class Frames {
     /** Covers the way of a {@link #DRAIN}, and the deadline of the last question that was sent before it arrived. */
     public static final int DRAIN_MILLIS = 500;
 
+    /** From the relay that opened a link to another. Code: 1 to send messages as datagrams, 0 to stop. Two keys follow. */
+    public static final int DATAGRAM_KEYS = 8;
+
     public static final int CAUSE_HOST_ABSENT = 0;
     public static final int CAUSE_RELAY_UNREACHABLE = 1;
 
@@ -59,6 +62,10 @@ public final class Frames {
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
+    }
+
+    public static boolean isMessage(int type) {
+        return type >= QUESTIONS && type <= BOUNCE;
     }
 
     /** Returns a frame that has only a header, whose other fields are 0. */

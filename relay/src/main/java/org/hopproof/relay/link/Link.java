@@ -80,6 +80,13 @@ public abstract class Link extends ChannelInboundHandlerAdapter {
     /** Handles a frame of a message type. {@code frame} starts at index 0, may be modified, and is reused afterwards. */
     protected abstract void handleMessage(ByteBuf frame) throws IOException;
 
+    /** Follows each pong. */
+    protected void handleRoundTrip(int millis) {}
+
+    protected void handleDatagramKeys(ByteBuf frame) throws IOException {
+        throw new IOException("a relay sent datagram keys to a host");
+    }
+
     /** Follows the end of the connection or of the attempt to open it. */
     protected abstract void handleClose();
 
@@ -114,7 +121,7 @@ public abstract class Link extends ChannelInboundHandlerAdapter {
     }
 
     /** Queues a copy of {@code frame}. Under congestion the flows share the link equally, and a long one loses frames. */
-    public final void sendFrame(EventExecutor currentLoop, int flowId, ByteBuf frame) {
+    public void sendFrame(EventExecutor currentLoop, int flowId, ByteBuf frame) {
         outbox.sendFrame(currentLoop, flowId, frame);
     }
 
@@ -131,8 +138,8 @@ public abstract class Link extends ChannelInboundHandlerAdapter {
         channel.close();
     }
 
-    private void sendControl(ByteBuf frame) {
-        sendFrame(channel.eventLoop(), CONTROL_FLOW, frame);
+    protected final void sendControl(ByteBuf frame) {
+        outbox.sendFrame(channel.eventLoop(), CONTROL_FLOW, frame);
     }
 
     private void sendHello() {
@@ -183,10 +190,14 @@ public abstract class Link extends ChannelInboundHandlerAdapter {
         } else if (type == Frames.PING) {
             sendControl(frame.setByte(Frames.TYPE, Frames.PONG));
         } else if (type == Frames.PONG) {
-            roundTrip.addSample(Math.max(0, readMicros() - frame.getInt(Frames.SOURCE_HOST)) / 1_000);
+            int millis = Math.max(0, readMicros() - frame.getInt(Frames.SOURCE_HOST)) / 1_000;
+            roundTrip.addSample(millis);
+            handleRoundTrip(millis);
+        } else if (type == Frames.DATAGRAM_KEYS) {
+            handleDatagramKeys(frame);
         } else if (type == Frames.DRAIN) {
             isPeerDraining = true;
-        } else if (type >= Frames.QUESTIONS && type <= Frames.BOUNCE) {
+        } else if (Frames.isMessage(type)) {
             handleMessage(frame);
         } else {
             throw new IOException("unexpected frame type " + type);

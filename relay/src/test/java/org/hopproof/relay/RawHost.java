@@ -1,0 +1,83 @@
+package org.hopproof.relay;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.hopproof.net.Fingerprint;
+import org.hopproof.net.Identity;
+import org.hopproof.net.PinnedTls;
+import org.hopproof.net.Transport;
+import org.hopproof.relay.link.Frames;
+import org.hopproof.relay.link.Link;
+import org.hopproof.relay.link.QueueBudget;
+
+/** A link to a relay that sends any frame and collects the messages that arrive. */
+final class RawHost extends Link {
+    final BlockingQueue<ByteBuf> frames = new LinkedBlockingQueue<>();
+    final CompletableFuture<Boolean> isAccepted = new CompletableFuture<>();
+    final CompletableFuture<Void> closed = new CompletableFuture<>();
+
+    private final int slotCount;
+
+    RawHost(Channel channel, int slotCount) {
+        super(channel, true, QueueBudget.createDefault());
+        this.slotCount = slotCount;
+    }
+
+    static RawHost connect(Transport transport, Relay relay, Identity identity, int slotCount) {
+        CompletableFuture<RawHost> host = new CompletableFuture<>();
+        transport.connect(transport.getNextEventLoop(), relay.getAddress(), channel -> {
+            RawHost link = new RawHost(channel, slotCount);
+            link.attach(PinnedTls.createClientContext(identity, key -> true));
+            host.complete(link);
+        });
+        return host.join();
+    }
+
+    Channel getChannel() {
+        return channel;
+    }
+
+    void sendMessage(int type, int targetHost, int targetRelay, int length) {
+        sendMessage(type, targetHost, targetRelay, new byte[length - Frames.HEADER_LENGTH]);
+    }
+
+    void sendMessage(int type, int targetHost, int targetRelay, byte[] body) {
+        ByteBuf frame = Unpooled.copiedBuffer(new byte[Frames.HEADER_LENGTH], body)
+                .setInt(Frames.SOURCE_HOST, 77)
+                .setInt(Frames.SOURCE_RELAY, 77);
+        Frames.setTarget(frame, type, 0, targetHost, 0, targetRelay);
+        channel.eventLoop()
+                .submit(() -> sendFrame(channel.eventLoop(), 0, frame))
+                .syncUninterruptibly();
+    }
+
+    @Override
+    protected ByteBuf createHello() {
+        return super.createHello().setShort(Frames.TARGET_SLOT, slotCount);
+    }
+
+    @Override
+    protected void handleHello(Fingerprint peerKey, ByteBuf hello) {
+        isAccepted.complete(true);
+    }
+
+    @Override
+    protected void handleMessage(ByteBuf frame) {
+        frames.add(Unpooled.copiedBuffer(frame));
+    }
+
+    @Override
+    protected void handleClose() {
+        isAccepted.complete(false);
+        closed.complete(null);
+    }
+
+    @Override
+    protected boolean isAuthorized() {
+        return true;
+    }
+}
