@@ -39,6 +39,11 @@ public final class VerdictRules {
         return !isCommittedDownstream(role, neighborRelation) || !isStatedDownstream(role, neighborRelation);
     }
 
+    /** Returns whether the verifier's commitment or the stated {@code role} could select the downstream procedure. */
+    public static boolean selectsDownstream(Role role, Relation neighborRelation) {
+        return isCommittedDownstream(role, neighborRelation) || isStatedDownstream(role, neighborRelation);
+    }
+
     /**
      * Sets the verdict, reason, ramp check and {@code leakProven} of {@code result}.
      *

@@ -189,8 +189,8 @@ final class ServerConnection extends ByteToMessageDecoder {
         login.feeds = loops.stream()
                 .map(loop -> feedsByLoop.computeIfAbsent(loop, this::createFeed))
                 .toArray(PartitionFeed[]::new);
-        VerifierClient client =
-                login.verifier.createClient("stream " + Address.of((InetSocketAddress) channel.remoteAddress()));
+        Address address = Address.of((InetSocketAddress) channel.remoteAddress());
+        VerifierClient client = login.verifier.createClient("stream " + address, "stream " + address.host());
         for (int partition = 0; partition < loops.size(); partition++) {
             PartitionFeed feed = login.feeds[partition];
             feed.openSession(new ServerSession(sessionId, feed.group, client, login.partitioner, partition));

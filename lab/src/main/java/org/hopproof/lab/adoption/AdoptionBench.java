@@ -91,7 +91,7 @@ public final class AdoptionBench {
         return new Point(share, provenCount / totalCount, invalidCount / totalCount, aspaCount / totalCount);
     }
 
-    /** The routes carry the members' link tokens. */
+    /** Each leak is sent without link tokens, which must not change leak_proven, and then with the members' tokens. */
     private static LabCheck checkInLab(Order order, double share, long seed) throws IOException {
         Topology topology = TopologyGenerator.generate(LAB_NETWORK_COUNT, seed);
         AdoptionModel model =
@@ -102,6 +102,13 @@ public final class AdoptionBench {
         List<String> mismatches = new ArrayList<>();
         try (Lab lab = Lab.createTemporary(model.createLabTopology(), LabOptions.createLightweight());
                 VerifyClient client = new VerifyClient()) {
+            for (PlantedLeak leak : leaks) {
+                Result actual = verifyLeak(lab, client, leak);
+                if (actual.leakProven != model.decideRoute(leak).leakProven) {
+                    mismatches.add("without link tokens, expected leak_proven " + !actual.leakProven + ", got "
+                            + ResultJson.format(actual));
+                }
+            }
             LinkTokenSource linkTokens = new StoredLinkTokens(lab);
             for (PlantedLeak leak : leaks) {
                 linkTokens.attachTokens(leak.verifierAsn(), leak.update());

@@ -35,6 +35,7 @@ public final class NetworkVerifier implements Verifier, WatchedTable {
     // Created at first use, because most networks of a lab never verify.
     private @Nullable List<EventLoop> eventLoops;
     private @Nullable AnswerCache cache;
+    private @Nullable SubjectLimit subjectLimit;
 
     NetworkVerifier(int asn, IntFunction<@Nullable CommittedPolicy> commitmentsByEpoch, VerifierGroup group) {
         this.asn = asn;
@@ -61,11 +62,12 @@ public final class NetworkVerifier implements Verifier, WatchedTable {
     }
 
     @Override
-    public synchronized VerifierClient createClient(String name) {
-        if (cache == null) {
+    public synchronized VerifierClient createClient(String name, String identity) {
+        if (cache == null || subjectLimit == null) {
             cache = new AnswerCache(group.answerMemory);
+            subjectLimit = new SubjectLimit(group.subjectMemory);
         }
-        Querier querier = new Querier(asn, cache, new SubjectLimit(), null);
+        Querier querier = new Querier(asn, cache, subjectLimit, identity.hashCode(), null);
         return (eventLoop, listener) -> new Session(this, querier, name, group.getLoop(eventLoop), listener);
     }
 

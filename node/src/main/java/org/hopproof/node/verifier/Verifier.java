@@ -31,8 +31,17 @@ public interface Verifier {
     /** Opens the only session of an unnamed client, on the home event loop. */
     VerifierSession openSession(VerdictListener listener);
 
-    /** Returns a source of routes that is reported as {@code name}. It holds no resources besides its sessions. */
+    /** Returns a client whose {@code name} is also its identity. */
     default VerifierClient createClient(String name) {
+        return createClient(name, name);
+    }
+
+    /**
+     * Returns a source of routes that is reported as {@code name}. It holds no resources besides its sessions.
+     *
+     * @param identity the same after a reconnect; clients with one identity share one limit on questions without a token
+     */
+    default VerifierClient createClient(String name, String identity) {
         return (eventLoop, listener) -> openSession(listener);
     }
 

@@ -4,7 +4,7 @@ import io.netty.channel.EventLoop;
 
 /**
  * One router session or client connection. It spreads its routes over sessions on as many event loops as it needs, and
- * keeps each route id in one of them. Its sessions share one limit on questions without a link token. Thread-safe.
+ * keeps each route id in one of them. Thread-safe.
  */
 @FunctionalInterface
 public interface VerifierClient {

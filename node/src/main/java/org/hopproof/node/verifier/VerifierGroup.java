@@ -32,12 +32,14 @@ import org.jspecify.annotations.Nullable;
 public final class VerifierGroup {
     private static final double ANSWER_HEAP_SHARE = 0.25;
     private static final double ROUTE_HEAP_SHARE = 0.35;
+    private static final double SUBJECT_HEAP_SHARE = 0.03;
 
     private static final List<Reason> QUESTION_FAILURES =
             List.of(Reason.UNREACHABLE, Reason.TIMEOUT, Reason.BAD_PROOF, Reason.BUDGET_EXCEEDED, Reason.OVERLOADED);
 
     final List<VerifierLoop> loops = new CopyOnWriteArrayList<>();
     final MemoryLimit answerMemory = createLimit(ANSWER_HEAP_SHARE);
+    final MemoryLimit subjectMemory = createLimit(SUBJECT_HEAP_SHARE);
     private final MemoryLimit routeMemory = createLimit(ROUTE_HEAP_SHARE);
     private final List<EventLoop> eventLoops;
     private final AtomicInteger assignedCount = new AtomicInteger();

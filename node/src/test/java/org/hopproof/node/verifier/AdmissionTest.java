@@ -57,6 +57,22 @@ class AdmissionTest {
         assertThat(decidedCount).isEqualTo(14 * 10 * CAPACITY);
     }
 
+    /** 60,000 questions in 5 ms. Each loop has 30,000 of them, and the provers need 120 ms for all. */
+    @ParameterizedTest
+    @CsvSource({"8192, 2", "8192, 20", "1000000, 2", "1000000, 20"})
+    void burstPastTheWindowsOfAdmissionAndTransportIsDecided(int transportWindowSize, int roundTripMillis) {
+        federation.provers.values().forEach(prover -> prover.roundTripMillis = roundTripMillis);
+        federation.transportWindowSize = transportWindowSize;
+        federation.serviceMicros = 2;
+
+        offerLoad(6_000, 5);
+        federation.advanceTime(VerifierSession.TIME_LIMIT_MILLIS);
+
+        assertThat(decidedCount).isEqualTo(30_000);
+        assertThat(federation.maxInFlightCount).isGreaterThanOrEqualTo(8_192);
+        assertThat(federation.refusedQuestionCount > 0).isEqualTo(transportWindowSize == 8_192);
+    }
+
     @ParameterizedTest
     @CsvSource({"40, 10", "50, 30", "55, 30", "65, 30", "75, 10"})
     void constantDelayOfRelaysIsNotTakenForCongestion(int batchingMillis, int updatesPerMilli) {

@@ -167,26 +167,36 @@ class LinkTokenTest extends SimulationTestBase {
     }
 
     @Test
-    void unconfirmedPeeringsLeaveAReserveForTheLeakOfANonMember() {
+    void subjectLimitOutlastsAReconnect() {
         for (int i = 0; i < STRANGER_COUNT; i++) {
-            router.announceRoute(i, createPath(WEST, FIRST_STRANGER + i));
+            Router connection = new Router(verifier.createClient("connection " + i, "address"), i % 2);
+            connection.announceRoute(1, createPath(WEST, FIRST_STRANGER + i));
+            connection.session.close();
         }
-        assertThat(router.results.get(STRANGER_COUNT - 1L).reason).isEqualTo(Reason.BUDGET_EXCEEDED);
+        assertThat(countSubjectsWithoutToken(WEST)).isEqualTo(MAX_SUBJECT_COUNT);
 
-        assertThat(router.verifyUpdate(createPath(EAST, NON_MEMBER, WEST)).leakProven)
-                .isTrue();
+        assertThat(router.verifyUpdate(createPath(WEST, FIRST_STRANGER + STRANGER_COUNT - 1)).reason)
+                .isEqualTo(Reason.PEERING_UNCONFIRMED);
     }
 
-    @Test
-    void pathsThroughNonMembersThatCannotBeProvenLeaksLeaveTheReserve() {
-        for (int i = 0; i < STRANGER_COUNT; i++) {
-            federation.revokeMember(FIRST_STRANGER + i);
-            router.announceRoute(2L * i, createPath(WEST, FIRST_STRANGER + i, NON_MEMBER));
-            router.announceRoute(2L * i + 1, createPath(NON_MEMBER, FIRST_STRANGER + i, WEST));
+    @ParameterizedTest
+    @CsvSource({"ANSWERS, 0", "ANSWERS, 1", "STALLS, 0", "STALLS, 1", "STALLS, 9", "DOWN, 0", "DOWN, 1", "BLOCKS, 0"})
+    void everyLeakWithoutTokensIsProvenWhileTheBudgetIsOpen(Behavior leakerBehavior, int forgedTokenCount) {
+        for (int i = 0; i < MAX_SUBJECT_COUNT; i++) {
+            router.verifyUpdate(createPath(WEST, FIRST_STRANGER + i));
+            router.verifyUpdate(createPath(EAST, FIRST_STRANGER + i));
         }
+        assertThat(router.verifyUpdate(createPath(WEST, STUB)).reason).isEqualTo(Reason.BUDGET_EXCEEDED);
 
-        assertThat(router.verifyUpdate(createPath(EAST, NON_MEMBER, WEST)).leakProven)
-                .isTrue();
+        for (int leaker = FIRST_STRANGER + MAX_SUBJECT_COUNT; leaker < FIRST_STRANGER + STRANGER_COUNT; leaker++) {
+            federation.provers.get(leaker).behavior = leakerBehavior;
+            Update leak = createPath(STUB, EAST, leaker, WEST, ORIGIN);
+            attachForgedTokens(leak, forgedTokenCount);
+            router.session.verify(leaker, leak, false);
+            federation.advanceTime(VerifierSession.TIME_LIMIT_MILLIS);
+
+            assertThat(router.results.get((long) leaker).leakProven).isTrue();
+        }
     }
 
     @Test

@@ -49,6 +49,11 @@ final class SimulatedFederation implements Clock {
     /** A delay that no load changes, and that the transport reports as queueing. */
     int batchingMillis;
 
+    /** The questions of one event loop that the transport holds, past which it refuses. */
+    int transportWindowSize = Integer.MAX_VALUE;
+
+    int refusedQuestionCount;
+    int maxInFlightCount;
     long nowMillis = 1_000;
     private final List<EmbeddedChannel> channels =
             Stream.generate(EmbeddedChannel::new).limit(2).toList();
@@ -166,6 +171,10 @@ final class SimulatedFederation implements Clock {
             if (prover.behavior == Behavior.DOWN) {
                 return Reason.UNREACHABLE;
             }
+            if (inFlightCount >= transportWindowSize) {
+                refusedQuestionCount++;
+                return Reason.OVERLOADED;
+            }
             if (recordsQuestions) {
                 questions.add(question.copy());
             }
@@ -181,7 +190,7 @@ final class SimulatedFederation implements Clock {
                             && question.answerToken == 0
                             && (question.requiresToken || prover.behavior == Behavior.EXHAUSTED));
             byte[] answer = prover.createAnswer(question, directory);
-            inFlightCount++;
+            maxInFlightCount = Math.max(maxInFlightCount, ++inFlightCount);
             addReply(delayMillis + prover.roundTripMillis, () -> {
                 queueDelayMillis = --inFlightCount == 0 ? 0 : delayMillis;
                 if (prover.behavior == Behavior.FLOODED && !hasToken && !isRefused) {

@@ -110,6 +110,11 @@ final class PathEvaluator {
         }
     }
 
+    /** Returns whether a leak must also be proven under the downstream procedure. */
+    boolean mayBeDownstream(NormalizedPath path) {
+        return VerdictRules.selectsDownstream(path.role, RELATIONS[relationOrdinal]);
+    }
+
     /** Returns whether the end at {@code endIndex} says, or may yet say, that the other end is not its provider. */
     boolean mayEndRamp(NormalizedPath path, int endIndex) {
         int hop = endIndex >> 1;

@@ -47,7 +47,7 @@ final class QuestionPlanner {
     /** Fetches what the gap lacks, and returns the cause of the answers that stay missing. */
     Reason fetchGap(PathRequest request) {
         planNumber++;
-        request.isLeakSuspected = false;
+        request.isLeakWitness = false;
         isCauseFromUnprovenHop = false;
         if (missingCause != Reason.NONE) {
             missingCause = Reason.NONE;
@@ -117,28 +117,48 @@ final class QuestionPlanner {
     }
 
     /**
-     * Asks, with the reserve of the subject limit, the ends that could prove a leak together: a sender that ends the
+     * Asks, outside the subject limit, the ends that could prove a leak together: a sender that ends the
      * up-ramp and, in the downstream procedure, a later receiver that ends the down-ramp.
      */
     private void fetchLeakWitnesses(PathRequest request) {
+        boolean isDownstream = evaluator.mayBeDownstream(request.path);
         int firstHop = evaluator.gapStart;
         while (firstHop < evaluator.gapEnd && !evaluator.mayEndRamp(request.path, 2 * firstHop)) {
             firstHop++;
         }
-        int lastHop = evaluator.gapEnd - (evaluator.isDownstream ? 1 : 0);
-        while (evaluator.isDownstream && lastHop > firstHop && !evaluator.mayEndRamp(request.path, 2 * lastHop + 1)) {
+        int lastHop = evaluator.gapEnd - (isDownstream ? 1 : 0);
+        while (isDownstream && lastHop > firstHop && !evaluator.mayEndRamp(request.path, 2 * lastHop + 1)) {
             lastHop--;
+        }
+        if (isLeakProven(firstHop, lastHop, isDownstream)) {
+            return;
         }
         // The limit may have refused one of them in the first round.
         planNumber++;
-        request.isLeakSuspected = true;
+        request.isLeakWitness = true;
         for (int hop = firstHop; hop < lastHop; hop++) {
             fetchIfMissing(request, 2 * hop);
-            if (evaluator.isDownstream) {
+            if (isDownstream) {
                 fetchIfMissing(request, 2 * hop + 3);
             }
         }
-        request.isLeakSuspected = false;
+        request.isLeakWitness = false;
+    }
+
+    /** Returns whether the cached answers of the ends that {@link #fetchLeakWitnesses} would ask prove a leak. */
+    private boolean isLeakProven(int firstHop, int lastHop, boolean isDownstream) {
+        boolean hasUpRampEnded = false;
+        for (int hop = firstHop; hop < lastHop; hop++) {
+            hasUpRampEnded |= endsRamp(result.getSenderAnswer(hop));
+            if (hasUpRampEnded && (!isDownstream || endsRamp(result.getReceiverAnswer(hop + 1)))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean endsRamp(Answer answer) {
+        return answer != Answer.NONE && answer != Answer.PROVIDER;
     }
 
     /** Asks both ends again if their claims were never tried together, or were withheld and this route has new tokens. */

@@ -169,6 +169,16 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
     }
 
     @Override
+    public void interruptRequest(long handle) {
+        PathRequest request = requests.get(PathRequest.getId(handle));
+        if (request.handle == handle && request.awaitedAnswerCount > 1) {
+            runStep(request, false);
+        } else {
+            resumeRequest(handle);
+        }
+    }
+
+    @Override
     public long prefetchRequests(long[] handles, int count) {
         long sum = 0;
         for (int index = 0; index < count; index++) {

@@ -20,14 +20,17 @@ import org.hopproof.node.verifier.cache.LinkState;
  * that query. A not_provider answer leaves its hop unproven, so the query asks the other end at once.
  *
  * <p>A question with link tokens tells the prover to refuse unless one is valid, so a forged token spends no budget.
- * The query then sends a question without a token, which the client's {@link SubjectLimit} must grant. Candidates
- * that could occupy the link for longer pass a {@link TokenSearcher} first.
+ * The query then sends a question without a token, which the {@link SubjectLimit} must grant unless it could prove a
+ * leak. Candidates that could occupy the link for longer pass a {@link TokenSearcher} first.
  */
 public final class AnswerFetcher implements AnswerListener {
     /** The requests that wait for answers, on any event loop. */
     public interface Waiters {
         /** Reports that one of a request's questions has ended. */
         void resumeRequest(long handle);
+
+        /** Like {@link #resumeRequest}, but the request, which is of this event loop, does not wait for its other questions. */
+        void interruptRequest(long handle);
 
         /** Loads what resuming these requests of this event loop will read, and returns a value that depends on it. */
         long prefetchRequests(long[] handles, int count);
@@ -136,7 +139,8 @@ public final class AnswerFetcher implements AnswerListener {
             request.isOutdated = true;
             return Reason.NONE;
         }
-        Reason failure = getRecentFailure(link, end);
+        boolean isExempt = request.isLeakWitness && (link.getWord(end) & LinkEnd.FAILED_AT_SUBJECT_LIMIT) != 0;
+        Reason failure = isExempt ? Reason.NONE : getRecentFailure(link, end);
         boolean mayTokensPass = hasNewTokens && hasFailedForLackOfToken(link.getWord(end));
         if (request.mayWait && (failure == Reason.NONE || mayTokensPass) && needsSearch(link, end, linkTokens)) {
             TokenSearcher.Search search = searcher.awaitSearch(request, link, end, linkTokens);
@@ -276,15 +280,19 @@ public final class AnswerFetcher implements AnswerListener {
         int end = tag & 1;
         LinkQuery.End asked = endQuestion(query, end);
         try {
+            int flags = 0;
             if (reason == Reason.BUDGET_EXCEEDED && asked.requiresToken) {
                 asked.wereTokensRefused = true;
                 // A remembered link token that was refused is forgotten.
                 query.link.setAnswerToken(end, query.link.getAnswerToken(end));
-                if (hasLeaf(query.link, end) && sendQuestion(query, end) == Reason.NONE) {
+                Reason failure = hasLeaf(query.link, end) ? sendQuestion(query, end) : Reason.NO_COMMITMENT;
+                if (failure == Reason.NONE) {
                     return;
                 }
+                flags = failure == Reason.BUDGET_EXCEEDED ? LinkEnd.FAILED_AT_SUBJECT_LIMIT : 0;
             }
             storeFailure(query, end, reason);
+            query.link.setWord(end, query.link.getWord(end) | flags);
         } finally {
             publishOutcome(query, end);
         }
@@ -353,7 +361,7 @@ public final class AnswerFetcher implements AnswerListener {
 
     private static Reason awaitAnswer(AnswerRequest request, LinkQuery query, int end) {
         query.getEnd(end).waiters.add(request.handle);
-        query.isLeakSuspected |= request.isLeakSuspected;
+        query.getEnd(end).isLeakWitness |= request.isLeakWitness;
         request.awaitedAnswerCount++;
         return Reason.NONE;
     }
@@ -425,7 +433,7 @@ public final class AnswerFetcher implements AnswerListener {
         asked.wereTokensRefused = false;
         offerEnd(query, end, request, endIndex);
         offerEnd(query, 1 - end, request, endIndex ^ 1);
-        query.isLeakSuspected |= request.isLeakSuspected;
+        asked.isLeakWitness |= request.isLeakWitness;
         Reason failure;
         try {
             failure = sendQuestion(query, end);
@@ -468,10 +476,10 @@ public final class AnswerFetcher implements AnswerListener {
             question.linkTokens[index] = index < tokenCount ? asked.linkTokens.getLong(index) : 0;
         }
         // A subject that the prover has answered before is free.
-        if (tokenCount == 0 && question.answerToken == 0 && asked.reservation == null && !isCorroborated(query)) {
+        if (tokenCount == 0 && question.answerToken == 0 && !asked.isLeakWitness && asked.reservation == null && !isCorroborated(query)) {
             SubjectLimit limit = query.querier.subjectLimit();
             limitDecision =
-                    limit.reserveSubject(question.prover, question.subject, query.isLeakSuspected, log.getNowMillis());
+                    limit.reserveSubject(query.querier.clientKey(), question.prover, question.subject, log.getNowMillis());
             if (limitDecision != SubjectLimit.Decision.GRANTED) {
                 return Reason.BUDGET_EXCEEDED;
             }
@@ -534,7 +542,7 @@ public final class AnswerFetcher implements AnswerListener {
     private void storeFailure(LinkQuery query, int end, Reason reason) {
         counters.failedQuestionCounts[reason.ordinal()]++;
         LinkQuery.End asked = query.getEnd(end);
-        long word = LinkEnd.addFailure(query.link.getWord(end), asked.epoch, reason) & ~LinkEnd.FAILED_WITHOUT_TOKEN;
+        long word = LinkEnd.addFailure(query.link.getWord(end), asked.epoch, reason);
         word |= asked.linkTokens.isEmpty() || asked.wereTokensRefused ? LinkEnd.FAILED_WITHOUT_TOKEN : 0;
         query.link.setWord(end, word);
         if (hasFailedForLackOfToken(word)) {

@@ -22,8 +22,8 @@ public class AnswerRequest {
     /** Whether it may also send one. */
     public boolean maySend;
 
-    /** Whether the missing answers could prove a leak. */
-    public boolean isLeakSuspected;
+    /** Whether the answer that is fetched could complete the proof of a leak. */
+    public boolean isLeakWitness;
 
     // Set by the fetcher, and cleared by the caller.
 

@@ -36,6 +36,9 @@ final class LinkQuery {
         /** Whether a route allows this question; see {@link AnswerFetcher#isSubjectAllowed}. */
         boolean isAllowed;
 
+        /** Whether the answer could prove a leak, which exempts the question from the {@link SubjectLimit}. */
+        boolean isLeakWitness;
+
         boolean isInFlight;
         boolean requiresToken;
         boolean wasSentWithoutToken;
@@ -48,6 +51,7 @@ final class LinkQuery {
             tokenHash = 0;
             wereTokensRefused = false;
             isAllowed = false;
+            isLeakWitness = false;
             wasSentWithoutToken = false;
             hasClaim = false;
         }
@@ -60,7 +64,6 @@ final class LinkQuery {
     final int id;
     final LinkState link = new LinkState();
     Querier querier;
-    boolean isLeakSuspected;
     private final End end0 = new End();
     private final End end1 = new End();
 
@@ -88,7 +91,6 @@ final class LinkQuery {
     void reset(Querier newQuerier, LinkState source) {
         querier = newQuerier;
         link.copyFrom(source);
-        isLeakSuspected = false;
         end0.reset();
         end1.reset();
     }

@@ -1,13 +1,15 @@
 package org.hopproof.node.verifier.fetch;
 
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.concurrent.TimeUnit;
+import org.hopproof.node.verifier.cache.MemoryLimit;
 
 /**
- * Limits the subjects that one client makes the verifier ask each prover about with neither a token nor a provider
- * answer to show that the link exists. Forged routes from one router thus cannot spend this network's whole share of a
- * prover's budget. A subject counts once, however often it is asked again. Thread-safe.
+ * Limits the subjects that each client makes one network ask each prover about with neither a token nor a provider
+ * answer to show that the link exists. That keeps part of the network's share of a prover's budget for the questions
+ * that prove a leak, which are not limited here. A subject counts once, however often and by whichever client it is
+ * asked again. The counts belong to the network, so they outlast a client's connection. Thread-safe.
  */
 public final class SubjectLimit {
     /** Half of the guesses that a prover allows a querier by default. */
@@ -20,47 +22,61 @@ public final class SubjectLimit {
         EXHAUSTED
     }
 
-    /** Peerings on routes without tokens are never corroborated, so they must not take the whole limit. */
-    private static final int RESERVED_FOR_LEAKS = 2;
+    /** Memory is charged for each full block of subjects, so a network may hold one block whatever the others hold. */
+    static final int BLOCK_SIZE = 64;
 
-    /** Bounds the memory of a client: 3 MB. */
+    /** A slot of each map, at their lowest load of 3/16. */
+    static final int BYTES_PER_SUBJECT = 150;
+
+    /** For all clients of one network. */
     private static final int MAX_TOTAL_COUNT = 1 << 17;
 
     /** The time in which a prover refills a querier's share. */
-    private static final long PERIOD_MILLIS = TimeUnit.DAYS.toMillis(30);
+    static final long PERIOD_MILLIS = TimeUnit.DAYS.toMillis(30);
 
-    private static final int IN_FLIGHT = 0;
-    private static final int SETTLED = 1;
+    private static final long SETTLED = 1;
     private static final int SETTLED_SHIFT = 16;
 
-    /** By prover and subject, whether the question has ended. */
-    private final Long2IntOpenHashMap subjects = new Long2IntOpenHashMap(0);
+    private final MemoryLimit memoryLimit;
 
-    /** By prover, the subjects whose question has ended (upper half) and all subjects. */
-    private final Int2IntOpenHashMap counts = new Int2IntOpenHashMap(0);
+    /** By prover and subject, the key of the client that it counts for (upper half) and {@link #SETTLED}. */
+    private final Long2LongOpenHashMap subjects = new Long2LongOpenHashMap(0);
+
+    /** By client and prover, the subjects whose question has ended (upper half) and all subjects. */
+    private final Long2IntOpenHashMap counts = new Long2IntOpenHashMap(0);
 
     private long periodEndMillis = Long.MIN_VALUE;
+    private int chargedBlockCount;
+
+    public SubjectLimit(MemoryLimit memoryLimit) {
+        this.memoryLimit = memoryLimit;
+    }
 
     /** Counts {@code subject}, unless that exceeds the limit. {@link #settleSubject} must follow a grant. */
-    synchronized Decision reserveSubject(int prover, int subject, boolean isLeakSuspected, long nowMillis) {
+    synchronized Decision reserveSubject(int clientKey, int prover, int subject, long nowMillis) {
         if (nowMillis >= periodEndMillis) {
             subjects.clear();
+            subjects.trim();
             counts.clear();
+            counts.trim();
+            chargeMemory();
             periodEndMillis = nowMillis + PERIOD_MILLIS;
         }
-        if (subjects.containsKey(getKey(prover, subject))) {
+        if (subjects.containsKey(joinKeys(prover, subject))) {
             return Decision.GRANTED;
         }
-        int limit = MAX_SUBJECT_COUNT - (isLeakSuspected ? 0 : RESERVED_FOR_LEAKS);
-        int count = counts.get(prover);
-        if (count >>> SETTLED_SHIFT >= limit || subjects.size() >= MAX_TOTAL_COUNT) {
+        int count = counts.get(joinKeys(clientKey, prover));
+        if (count >>> SETTLED_SHIFT >= MAX_SUBJECT_COUNT
+                || subjects.size() >= MAX_TOTAL_COUNT
+                || (chargedBlockCount > 0 && memoryLimit.isExhausted())) {
             return Decision.EXHAUSTED;
         }
-        if ((count & (1 << SETTLED_SHIFT) - 1) >= limit) {
+        if ((count & (1 << SETTLED_SHIFT) - 1) >= MAX_SUBJECT_COUNT) {
             return Decision.BUSY;
         }
-        subjects.put(getKey(prover, subject), IN_FLIGHT);
-        counts.put(prover, count + 1);
+        subjects.put(joinKeys(prover, subject), joinKeys(clientKey, 0));
+        counts.put(joinKeys(clientKey, prover), count + 1);
+        chargeMemory();
         return Decision.GRANTED;
     }
 
@@ -69,24 +85,35 @@ public final class SubjectLimit {
      * an earlier question about it.
      */
     synchronized void settleSubject(int prover, int subject, boolean isCorroborated, boolean wasSent) {
-        long key = getKey(prover, subject);
+        long key = joinKeys(prover, subject);
         if (!subjects.containsKey(key)) {
             return;
         }
-        boolean wasSettled = subjects.get(key) == SETTLED;
+        long state = subjects.get(key);
+        long countKey = joinKeys((int) (state >> 32), prover);
+        boolean wasSettled = (state & SETTLED) != 0;
         if (isCorroborated || !(wasSent || wasSettled)) {
             subjects.remove(key);
             int change = 1 + (wasSettled ? 1 << SETTLED_SHIFT : 0);
-            if (counts.addTo(prover, -change) == change) {
-                counts.remove(prover);
+            if (counts.addTo(countKey, -change) == change) {
+                counts.remove(countKey);
             }
+            chargeMemory();
         } else if (!wasSettled) {
-            subjects.put(key, SETTLED);
-            counts.addTo(prover, 1 << SETTLED_SHIFT);
+            subjects.put(key, state | SETTLED);
+            counts.addTo(countKey, 1 << SETTLED_SHIFT);
         }
     }
 
-    private static long getKey(int prover, int subject) {
-        return (long) prover << 32 | Integer.toUnsignedLong(subject);
+    private void chargeMemory() {
+        int blockCount = subjects.size() / BLOCK_SIZE;
+        if (blockCount != chargedBlockCount) {
+            memoryLimit.addUsage((long) (blockCount - chargedBlockCount) * BLOCK_SIZE * BYTES_PER_SUBJECT);
+            chargedBlockCount = blockCount;
+        }
+    }
+
+    private static long joinKeys(int upper, int lower) {
+        return (long) upper << 32 | Integer.toUnsignedLong(lower);
     }
 }

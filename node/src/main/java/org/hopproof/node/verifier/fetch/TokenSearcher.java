@@ -131,7 +131,8 @@ final class TokenSearcher {
             long[] handles = search.waiters.toLongArray();
             search.waiters.clear();
             search.waiters.trim();
-            Arrays.stream(handles).forEach(waiters::resumeRequest);
+            // The question that follows the search must not wait for a silent prover.
+            Arrays.stream(handles).forEach(waiters::interruptRequest);
         }
     }
 
