@@ -65,6 +65,7 @@ public final class LinkEnd {
     /** Returns {@code word} with a failure in {@code epoch}, and no flag of an earlier one. An answer from the same epoch stays. */
     public static long addFailure(long word, int epoch, Reason reason) {
         long base = getEpoch(word) == epoch ? word : create(getIndex(word), epoch, Answer.NONE);
-        return (base & ~(FAILURE_MASK << FAILURE_SHIFT | FAILED_WITHOUT_TOKEN | FAILED_AT_SUBJECT_LIMIT)) | reason.ordinal() << FAILURE_SHIFT;
+        return (base & ~(FAILURE_MASK << FAILURE_SHIFT | FAILED_WITHOUT_TOKEN | FAILED_AT_SUBJECT_LIMIT))
+                | reason.ordinal() << FAILURE_SHIFT;
     }
 }

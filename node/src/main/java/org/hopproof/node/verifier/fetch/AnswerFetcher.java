@@ -476,10 +476,14 @@ public final class AnswerFetcher implements AnswerListener {
             question.linkTokens[index] = index < tokenCount ? asked.linkTokens.getLong(index) : 0;
         }
         // A subject that the prover has answered before is free.
-        if (tokenCount == 0 && question.answerToken == 0 && !asked.isLeakWitness && asked.reservation == null && !isCorroborated(query)) {
+        if (tokenCount == 0
+                && question.answerToken == 0
+                && !asked.isLeakWitness
+                && asked.reservation == null
+                && !isCorroborated(query)) {
             SubjectLimit limit = query.querier.subjectLimit();
-            limitDecision =
-                    limit.reserveSubject(query.querier.clientKey(), question.prover, question.subject, log.getNowMillis());
+            limitDecision = limit.reserveSubject(
+                    query.querier.clientKey(), question.prover, question.subject, log.getNowMillis());
             if (limitDecision != SubjectLimit.Decision.GRANTED) {
                 return Reason.BUDGET_EXCEEDED;
             }
