@@ -5,6 +5,7 @@ import io.microraft.QueryPolicy;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
 import io.microraft.RaftNodeStatus;
+import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.model.message.VoteRequest;
 import io.microraft.report.RaftNodeReport;
@@ -56,6 +57,7 @@ final class Consensus implements Transport, AutoCloseable {
     private final RaftFile file;
     private final DirectoryStateMachine stateMachine;
     private final PeerConnections peers;
+    private final HistoryFetcher historyFetcher;
     private final CompletableFuture<Void> stopped;
     private final RaftThread thread;
     private final VoteFence fence = new VoteFence();
@@ -70,11 +72,13 @@ final class Consensus implements Transport, AutoCloseable {
             RaftFile file,
             DirectoryStateMachine stateMachine,
             PeerConnections peers,
+            HistoryFetcher historyFetcher,
             CompletableFuture<Void> stopped) {
         this.self = new Peer(self);
         this.file = file;
         this.stateMachine = stateMachine;
         this.peers = peers;
+        this.historyFetcher = historyFetcher;
         this.stopped = stopped;
         thread = new RaftThread(this::reportFailure);
     }
@@ -194,11 +198,25 @@ final class Consensus implements Transport, AutoCloseable {
                     && ForcedRecovery.isForcedTerm(
                             file.getTerm(), envelope.message().getTerm())) {
                 stopAfterForcedRecovery(sender);
-            } else if (active != null && !isFenced) {
+            } else if (active != null && !isFenced && fetchHistory(envelope.message(), sender)) {
                 active.handle(envelope.message());
             }
         });
         return fence.getToken();
+    }
+
+    /**
+     * Returns whether the history is ready for {@code message}; Raft sends a dropped snapshot again. It blocks the Raft
+     * thread of a follower that is far behind, because a message that announces a newer snapshot would void this one.
+     */
+    private boolean fetchHistory(RaftMessage message, HostRecord sender) {
+        try {
+            return !(message instanceof InstallSnapshotRequest request)
+                    || request.getSnapshotChunk() == null
+                    || historyFetcher.fetchSnapshotHistory(request.getSnapshotChunk(), sender);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Raft cannot replace entries that this replica knows as committed, so it must adopt the forced log at a start. */

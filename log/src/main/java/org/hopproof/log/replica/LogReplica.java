@@ -14,7 +14,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.hopproof.core.BadInputException;
-import org.hopproof.log.directory.Binary;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.Federation;
 import org.hopproof.log.directory.HostRecord;
@@ -46,6 +45,7 @@ public final class LogReplica implements AutoCloseable {
     final Consensus consensus;
     final ClientService clients;
     final HistoryFile history;
+    final DirectoryFeed feed;
     final ExecutorService reader = Executors.newFixedThreadPool(2, new DefaultThreadFactory("log-reader", true));
 
     private final ExecutorService verifier =
@@ -55,9 +55,9 @@ public final class LogReplica implements AutoCloseable {
     private final DataDirectory data;
     private final Transport clientTransport;
     private final Transport replicaTransport;
-    private final DirectoryFeed feed;
     private final DirectoryStateMachine stateMachine;
     private final Recovery recovery;
+    private final HistoryFetcher historyFetcher;
     private final Maintenance maintenance;
     private final Thread backgroundThread;
     private volatile List<HostRecord> reportedVoters = List.of();
@@ -80,10 +80,12 @@ public final class LogReplica implements AutoCloseable {
                 .filter(replica -> replica.fingerprint().equals(self))
                 .findFirst()
                 .orElse(new HostRecord(config.listen(), self));
-        consensus = new Consensus(record, data.raftFile(), stateMachine, peers, stopped);
+        historyFetcher = new HistoryFetcher(self, peers, history);
+        consensus = new Consensus(record, data.raftFile(), stateMachine, peers, historyFetcher, stopped);
         clients = new ClientService(consensus, feed, reader, verifier, environment.clock());
-        recovery = new Recovery(self, federation.replicas(), consensus, peers, internals.recoveryRule());
-        maintenance = new Maintenance(self, peers, history);
+        recovery =
+                new Recovery(self, federation.replicas(), consensus, peers, historyFetcher, internals.recoveryRule());
+        maintenance = new Maintenance(peers);
         backgroundThread = new DefaultThreadFactory("log-maintenance", true)
                 .newThread(() -> runInBackground(environment, internals));
     }
@@ -159,12 +161,6 @@ public final class LogReplica implements AutoCloseable {
             if (image == null) {
                 return;
             }
-            if (image.snapshot().getIndex() > 0) {
-                maintenance.repairHistory(
-                        Binary.decode(image.getSnapshotBytes(), Directory::readFrom)
-                                .getHeight(),
-                        image.getVoters());
-            }
             consensus
                     .activate(image, internals.entriesPerSnapshot(), environment.clock())
                     .get();
@@ -179,8 +175,8 @@ public final class LogReplica implements AutoCloseable {
         }
     }
 
-    private void maintainOnce(RaftNode node) throws IOException, InterruptedException {
-        maintenance.repairHistory(feed.getDirectory().getHeight(), getVoters());
+    private void maintainOnce(RaftNode node) throws IOException {
+        historyFetcher.repairHistory(feed.getDirectory().getHeight(), getVoters());
         HostRecord leader = consensus.findLeader();
         if (leader == null) {
             reportedVoters = maintenance.discoverVoters(getVoters());

@@ -1,6 +1,7 @@
 package org.hopproof.log.replica;
 
 import io.netty.buffer.ByteBuf;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +42,7 @@ final class Recovery {
     private final Fingerprint self;
     private final Consensus consensus;
     private final PeerConnections peers;
+    private final HistoryFetcher historyFetcher;
     private final RecoveryRule rule;
     private final Map<Fingerprint, HostRecord> knownReplicas = new ConcurrentHashMap<>();
     private final Map<Fingerprint, CompletableFuture<?>> probesInFlight = new HashMap<>();
@@ -52,10 +54,12 @@ final class Recovery {
             List<HostRecord> listedReplicas,
             Consensus consensus,
             PeerConnections peers,
+            HistoryFetcher historyFetcher,
             RecoveryRule rule) {
         this.self = self;
         this.consensus = consensus;
         this.peers = peers;
+        this.historyFetcher = historyFetcher;
         this.rule = rule;
         addReplicas(listedReplicas);
     }
@@ -76,7 +80,7 @@ final class Recovery {
 
     /** Blocks until it has the state to start from, or returns null once {@code stopped} is done. */
     @Nullable
-    RaftImage recoverImage(CompletableFuture<?> stopped) throws InterruptedException, ExecutionException {
+    RaftImage recoverImage(CompletableFuture<?> stopped) throws IOException, InterruptedException, ExecutionException {
         latestAnswers.put(self, new Answer(consensus.readProbe().get(), consensus.incarnation));
         for (int poll = 1; !stopped.isDone(); poll++) {
             latestAnswers.values().forEach(answer -> addReplicas(answer.probe().voters()));
@@ -90,7 +94,7 @@ final class Recovery {
                 RaftImage image = fetchImage(
                         adopt.source(),
                         Objects.requireNonNull(answers.get(adopt.source())).probe());
-                if (image != null) {
+                if (image != null && fetchHistory(adopt.source(), image)) {
                     LOGGER.info(
                             "recovered up to index {} in term {}",
                             image.getLastEntry().getIndex(),
@@ -149,6 +153,16 @@ final class Recovery {
                             .handle((answer, failure) ->
                                     answer == null ? latestAnswers.remove(key) : latestAnswers.put(key, answer)));
         }
+    }
+
+    /** Returns whether the history is ready for {@code image}. The replica's own image replaces nothing. */
+    private boolean fetchHistory(Fingerprint source, RaftImage image) throws IOException {
+        if (source.equals(self)) {
+            return true;
+        }
+        HostRecord replica = Objects.requireNonNull(knownReplicas.get(source));
+        waitCause = "fetching the history from " + replica.address();
+        return historyFetcher.fetchSnapshotHistory(image.snapshot(), replica);
     }
 
     /** Returns the source's state, or null if it is unreachable or has left the state on which the rule decided. */

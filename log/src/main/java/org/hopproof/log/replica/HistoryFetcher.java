@@ -1,0 +1,72 @@
+package org.hopproof.log.replica;
+
+import io.microraft.model.log.SnapshotChunk;
+import java.io.IOException;
+import java.util.List;
+import org.hopproof.log.directory.Binary;
+import org.hopproof.log.directory.Block;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.log.directory.HostRecord;
+import org.hopproof.log.storage.HistoryFile;
+import org.hopproof.log.wire.Method;
+import org.hopproof.log.wire.ReplicaStatus;
+import org.hopproof.net.Fingerprint;
+
+/**
+ * Copies blocks from other replicas into the history, where the hash chain checks them. Methods block. Thread-safe.
+ *
+ * <p>A snapshot replaces the Raft entries from which its blocks could be rebuilt. A replica therefore stores those blocks
+ * before it accepts the snapshot, which keeps every block on a majority of the disks.
+ */
+final class HistoryFetcher {
+    private final Fingerprint self;
+    private final PeerConnections peers;
+    private final HistoryFile history;
+
+    HistoryFetcher(Fingerprint self, PeerConnections peers, HistoryFile history) {
+        this.self = self;
+        this.peers = peers;
+        this.history = history;
+    }
+
+    /**
+     * Stores the blocks that {@code snapshot} covers, and returns whether the snapshot may be accepted. Blocks that
+     * {@code source} lacks too are not required, so that a damaged history does not stop the log.
+     */
+    boolean fetchSnapshotHistory(SnapshotChunk snapshot, HostRecord source) throws IOException {
+        long height = snapshot.getIndex() == 0
+                ? 0
+                : Binary.decode((byte[]) snapshot.getOperation(), Directory::readFrom)
+                        .getHeight();
+        fetchBlocks(height, source);
+        history.syncFiles();
+        if (history.getHeight() >= height) {
+            return true;
+        }
+        ReplicaStatus status = PeerConnections.awaitResult(peers.readStatus(source));
+        return status != null && history.getHeight() >= status.historyHeight();
+    }
+
+    /** Fetches the blocks up to {@code height} that a damaged disk lost, from those {@code replicas} that answer. */
+    void repairHistory(long height, List<HostRecord> replicas) throws IOException {
+        for (HostRecord replica : replicas) {
+            if (!replica.fingerprint().equals(self) && history.getHeight() < height) {
+                fetchBlocks(height, replica);
+                history.syncFiles();
+            }
+        }
+    }
+
+    private void fetchBlocks(long height, HostRecord replica) throws IOException {
+        long previousHeight = -1;
+        while (history.getHeight() < height && history.getHeight() > previousHeight) {
+            previousHeight = history.getHeight();
+            byte[] request = Binary.encode(output -> output.writeLong(history.getHeight() + 1));
+            List<Block> blocks = PeerConnections.awaitResult(peers.getConnection(replica)
+                    .call(Method.READ_BLOCKS, request, input -> Binary.readList(input, Block::readFrom)));
+            for (Block block : blocks == null ? List.<Block>of() : blocks) {
+                history.appendBlock(block);
+            }
+        }
+    }
+}
