@@ -48,3 +48,16 @@ would then continue with 11 entries instead of 10: the same loss, reported as a 
 cannot lead again, so the wait removes the race. Both tests still demand exactly 10 and exactly 110, with the last 100 only on replicas
 0 and 1, so they are as strict as before. They no longer meet a deposed leader with an unacknowledged entry, which they did only by
 chance; `bench faults` partitions leaders while commits run.
+
+**The history could be lost with one disk.** `RandomFaultsTest` failed once in CI: no replica ever completed its history. A follower
+accepted a snapshot at once and fetched the skipped blocks up to 200 ms later. Until then it also dropped new blocks, and its next
+snapshot removed their entries. So a block could be on the leader's disk alone. The directory was never at risk, but the audit needs
+every block. Release 0.1.0 has the same fault.
+
+The failure did not recur in 314 local schedules. Counting showed a replica with such a gap at 18 of 540 fault injections. With the
+repair interval raised to 2 s, 2 of 7 schedules ended with all three histories stuck at the same height, which is the failure.
+
+Fetching sooner would only narrow the window. Now a replica stores the blocks before it accepts a snapshot, from Raft or in a recovery
+(`HistoryFetcher`). The same counts are then 0 of 540 and 0 of 10. Blocks that the sender lacks too are not required, or a damaged history
+would stop the log. The fetch blocks the follower's Raft thread: a queued snapshot would be voided by the announcement of a newer one.
+`HistoryDurabilityTest` fails without the fix, and `RandomFaultsTest` is unchanged.

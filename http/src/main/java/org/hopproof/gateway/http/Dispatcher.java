@@ -28,11 +28,14 @@ final class Dispatcher {
         Exchange openExchange(Node node, Access access, Query query, HttpConnection connection) throws ApiException;
     }
 
-    private record Operation(Access access, ExchangeFactory factory) {}
+    private record Operation(String path, Access access, ExchangeFactory factory) {}
 
     private static final Pattern NETWORK_PATH = Pattern.compile("/v1/networks/([^/]+)/(.+)");
     private static final Set<HttpMethod> READ_METHODS = Set.of(HttpMethod.GET, HttpMethod.HEAD);
     private static final Pattern BEARER = Pattern.compile("(?i)Bearer +(\\S+)");
+
+    /** Operations that disclose nothing private without the log, and so accept a credential that it has not confirmed. */
+    private static final Set<String> LOG_INDEPENDENT_PATHS = Set.of("/status", "/metrics", "status", "verify", "batch");
 
     private final Host host;
     private final OriginGuard guard;
@@ -56,7 +59,7 @@ final class Dispatcher {
 
     /** Serves a GET about the whole host, to a credential of any of its networks. */
     void addHostPath(String path, Access access, Endpoint.Handler handler) {
-        hostOperations.put(path, new Operation(access, createFactory(handler)));
+        hostOperations.put(path, new Operation(path, access, createFactory(handler)));
     }
 
     void addEndpoint(Endpoint endpoint) {
@@ -69,7 +72,7 @@ final class Dispatcher {
     }
 
     void addOperation(HttpMethod method, String path, Access access, ExchangeFactory factory) {
-        operations.computeIfAbsent(path, ignored -> new TreeMap<>()).put(method, new Operation(access, factory));
+        operations.computeIfAbsent(path, ignored -> new TreeMap<>()).put(method, new Operation(path, access, factory));
     }
 
     /** Returns each operation that needs a credential, as its method and its path template. */
@@ -125,6 +128,7 @@ final class Dispatcher {
     private Exchange openOperation(
             Operation operation, Node node, String credential, Query query, HttpConnection connection)
             throws ApiException {
+        boolean isConfirmed = host.getProvers().isSecretsVersionConfirmed(node.getProver());
         Access access = node.authenticate(credential);
         if (access == null) {
             node.getProver().checkCredentialsCurrent();
@@ -135,6 +139,9 @@ final class Dispatcher {
             throw new ApiException(
                     HttpResponseStatus.FORBIDDEN,
                     query.getPath() + " needs the operator credential; this is the router credential");
+        }
+        if (!isConfirmed && !LOG_INDEPENDENT_PATHS.contains(operation.path())) {
+            throw node.getProver().createUnavailable();
         }
         connection.admitRequest(
                 access == Access.OPERATOR ? operatorQuota : routerQuota, () -> node.authenticate(credential) == access);

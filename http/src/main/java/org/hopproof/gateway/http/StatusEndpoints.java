@@ -66,7 +66,7 @@ record StatusEndpoints(Host host, NodeServices services, EventLoopMonitor eventL
     }
 
     /** Only the operator learns what the policy lacks. */
-    private static List<String> findRouterWarnings(ApiRequest request, List<RouterStatus> routers) {
+    private List<String> findRouterWarnings(ApiRequest request, List<RouterStatus> routers) {
         List<String> warnings = new ArrayList<>();
         routers.stream()
                 .filter(router -> !router.isEstablished())
@@ -78,7 +78,7 @@ record StatusEndpoints(Host host, NodeServices services, EventLoopMonitor eventL
                         + router.address() + " got no verdict, because their first AS is not the peer; see the log"));
         List<Long> unlisted =
                 RouterSummary.findUnlistedNeighbors(request.getNode().getProver(), routers);
-        if (!unlisted.isEmpty() && request.getAccess() == Access.OPERATOR) {
+        if (!unlisted.isEmpty() && request.getAccess() == Access.OPERATOR && host.getProvers().isSecretsVersionConfirmed(request.getNode().getProver())) {
             String names = unlisted.stream()
                     .limit(MAX_NAMED_NEIGHBOR_COUNT)
                     .map(asn -> "AS" + asn)

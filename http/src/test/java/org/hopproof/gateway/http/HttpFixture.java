@@ -87,6 +87,12 @@ final class HttpFixture implements AutoCloseable {
     }
 
     void startHost() throws Exception {
+        launchHost();
+        host.whenReady().get(TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    }
+
+    /** Returns without waiting for the log. */
+    void launchHost() throws Exception {
         Clock clock = new WallClock(() -> System.currentTimeMillis() + wallOffsetMillis.get());
         host = Host.start(
                 new HostSettings(directory, identity, RelaySettings.LOOPBACK, 1, OPEN_PEERINGS),
@@ -94,7 +100,6 @@ final class HttpFixture implements AutoCloseable {
                 new Environment(clock, Transport.Interceptor.NONE));
         leaks = LeakTracker.start(LeakSettings.DEFAULT, host, directory);
         server = startServer(HttpSettings.of(FREE_PORT));
-        host.whenReady().get(TIMEOUT_SECONDS, TimeUnit.SECONDS);
     }
 
     HttpServer startServer(HttpSettings settings) throws IOException {

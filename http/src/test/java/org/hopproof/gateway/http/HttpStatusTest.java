@@ -37,6 +37,34 @@ class HttpStatusTest extends HttpTestBase {
         waitUntil(() -> fixture.getJson("/health").path("ready").asBoolean(), isReady -> isReady);
     }
 
+    /** The disk may be older than a rotation of the credential. */
+    @Test
+    void credentialOpensNoPrivateDataBeforeTheFirstLogSync() throws Exception {
+        fixture.close();
+        fixture.log.setAvailable(false);
+        fixture.launchHost();
+        String[] privatePaths = {"incidents", "leaks", "policy", "policy/suggestion", "budget", "tokens"};
+        for (String path : privatePaths) {
+            assertThat(fixture.sendAsOperator("GET", path, "").statusCode()).as(path).isEqualTo(503);
+        }
+        assertThat(fixture.sendAsOperator("GET", "events", "").body()).contains("waiting for the log");
+        assertThat(fixture.sendAsOperator("GET", "status", "").body()).contains("starting");
+
+        fixture.log.setAvailable(true);
+        for (String path : privatePaths) {
+            waitUntil(() -> fixture.sendAsOperator("GET", path, "").statusCode(), status -> status == 200);
+        }
+    }
+
+    @Test
+    void onlyHostOfANetworkShowsItsPolicyWhileTheLogIsStale() throws Exception {
+        fixture.log.setAvailable(false);
+        fixture.wallOffsetMillis.set(60_000);
+        waitUntil(() -> fixture.send("GET", "/health", null, "").statusCode(), status -> status == 503);
+
+        assertThat(fixture.sendAsOperator("GET", "policy", "").body()).contains("64502");
+    }
+
     @Test
     void healthFailsWhileAnEventLoopIsBlocked() throws Exception {
         CompletableFuture<Void> release = new CompletableFuture<>();

@@ -204,7 +204,8 @@ public final class Prover {
                                 : failure));
     }
 
-    ProverUnavailableException createUnavailable() {
+    /** Returns an exception that names the operator's remedy, or else the wait for the log. */
+    public ProverUnavailableException createUnavailable() {
         return createFailure(status.describeCause());
     }
 

@@ -158,6 +158,18 @@ public final class ProverGroup implements QuestionHandler, Closeable {
         return credentialVersion.get();
     }
 
+    /**
+     * Returns whether the log shows that no credential of {@code prover} has been replaced. It cannot before the first
+     * sync, because the disk may be old, nor while it is stale if another host could have replaced one.
+     */
+    public boolean isSecretsVersionConfirmed(Prover prover) {
+        LogView view = mirror.getView();
+        LoggedNetwork logged = LoggedNetwork.find(view.directory(), prover.getAsn());
+        return logged != null
+                && !logged.isOutdated(logged.promoteSecrets(prover.getNetwork()))
+                && (view.isUsable(clock) || !(prover.hasPartners() || mirror.isDenied()));
+    }
+
     /** Returns the budgets, or null before the first log sync. */
     public @Nullable BudgetGroup findBudgets() {
         return budgets;

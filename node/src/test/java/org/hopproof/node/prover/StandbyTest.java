@@ -230,6 +230,19 @@ class StandbyTest extends ProverTestBase {
     }
 
     @Test
+    void hostWithAPartnerCannotConfirmItsCredentialsOnAStaleLog() {
+        waitUntil(() -> second.group.isSecretsVersionConfirmed(second.getProver(1)));
+        fixture.log.setAvailable(false);
+        waitUntil(() -> {
+            fixture.advanceClock(Duration.ofSeconds(26));
+            return !second.group.isSecretsVersionConfirmed(second.getProver(1));
+        });
+
+        fixture.log.setAvailable(true);
+        waitUntil(() -> second.group.isSecretsVersionConfirmed(second.getProver(1)));
+    }
+
+    @Test
     void keepsTheCustomerChangesOfBothSidesOfAPartitionOutOfTheLog() {
         first.getProver(1).setPolicy(new Policy(1, asns(2), NONE, asns(5, 6))).join();
         long height = fixture.log.getDirectory().getHeight();
