@@ -78,7 +78,9 @@ record StatusEndpoints(Host host, NodeServices services, EventLoopMonitor eventL
                         + router.address() + " got no verdict, because their first AS is not the peer; see the log"));
         List<Long> unlisted =
                 RouterSummary.findUnlistedNeighbors(request.getNode().getProver(), routers);
-        if (!unlisted.isEmpty() && request.getAccess() == Access.OPERATOR && host.getProvers().isSecretsVersionConfirmed(request.getNode().getProver())) {
+        if (!unlisted.isEmpty()
+                && request.getAccess() == Access.OPERATOR
+                && host.getProvers().isSecretsVersionConfirmed(request.getNode().getProver())) {
             String names = unlisted.stream()
                     .limit(MAX_NAMED_NEIGHBOR_COUNT)
                     .map(asn -> "AS" + asn)

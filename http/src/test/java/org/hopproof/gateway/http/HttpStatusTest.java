@@ -45,7 +45,9 @@ class HttpStatusTest extends HttpTestBase {
         fixture.launchHost();
         String[] privatePaths = {"incidents", "leaks", "policy", "policy/suggestion", "budget", "tokens"};
         for (String path : privatePaths) {
-            assertThat(fixture.sendAsOperator("GET", path, "").statusCode()).as(path).isEqualTo(503);
+            assertThat(fixture.sendAsOperator("GET", path, "").statusCode())
+                    .as(path)
+                    .isEqualTo(503);
         }
         assertThat(fixture.sendAsOperator("GET", "events", "").body()).contains("waiting for the log");
         assertThat(fixture.sendAsOperator("GET", "status", "").body()).contains("starting");
