@@ -26,6 +26,7 @@ public final class Directory {
 
     static final int MAX_CHANGES_PER_ADMISSION = 1024;
     private static final int FORMAT_VERSION = 2;
+    private static final int ROW_WIDTH = SLOT_COUNT + 1;
 
     final Federation federation;
     final int replicaRevision;
@@ -39,8 +40,10 @@ public final class Directory {
     // Columns of networks, so that the verifier's lookups touch one cache line each.
     final int[] asns;
     final int[] epochs;
-    final int[] leafCounts;
-    final int[] hostIndices;
+
+    /** For each network, the host of each slot and then the leaf count. A question needs both, and both change rarely. */
+    final int[] proverRows;
+
     final int memberCount;
 
     Directory(DirectoryEditor editor, ChainHead head) {
@@ -55,11 +58,10 @@ public final class Directory {
         networks = editor.buildNetworks();
         asns = editor.buildColumn(base -> base.asns, NetworkRecord::asn);
         epochs = editor.buildColumn(base -> base.epochs, NetworkRecord::getEpoch);
-        leafCounts = editor.buildColumn(base -> base.leafCounts, NetworkRecord::leafCount);
-        hostIndices = editor.buildColumn(
-                base -> base.hostIndices,
-                SLOT_COUNT,
-                (network, slot) -> network.slots().hostIndexes()[slot]);
+        proverRows = editor.buildColumn(
+                base -> base.proverRows,
+                ROW_WIDTH,
+                (network, offset) -> offset < SLOT_COUNT ? network.slots().hostIndexes()[offset] : network.leafCount());
     }
 
     private Directory(Federation federation) {
@@ -74,8 +76,7 @@ public final class Directory {
         hostsVersion = new Object();
         asns = new int[0];
         epochs = asns;
-        leafCounts = asns;
-        hostIndices = asns;
+        proverRows = asns;
         memberCount = 0;
     }
 
@@ -122,7 +123,7 @@ public final class Directory {
     public IntSet findChangedAsns(Directory older) {
         IntSet changed = new IntOpenHashSet();
         addMismatches(older.epochs, epochs, 1, changed);
-        addMismatches(older.hostIndices, hostIndices, SLOT_COUNT, changed);
+        addMismatches(older.proverRows, proverRows, ROW_WIDTH, changed);
         return changed;
     }
 
@@ -168,7 +169,7 @@ public final class Directory {
     }
 
     public int getLeafCount(int index) {
-        return leafCounts[index];
+        return proverRows[ROW_WIDTH * index + SLOT_COUNT];
     }
 
     /** Returns the current root, which is empty when {@link #getEpoch} is 0. */
@@ -194,7 +195,7 @@ public final class Directory {
 
     /** Returns the index of the network's host in {@code slot}, or -1 if the slot is empty. */
     public int getHostIndex(int index, int slot) {
-        return hostIndices[SLOT_COUNT * index + Objects.checkIndex(slot, SLOT_COUNT)];
+        return proverRows[ROW_WIDTH * index + Objects.checkIndex(slot, SLOT_COUNT)];
     }
 
     /** Returns whether {@code hostIndex} is the network's committer or one of its standbys. False for -1. */
@@ -205,7 +206,7 @@ public final class Directory {
     /** Returns the slot of {@code hostIndex} among the network's hosts, or -1. */
     public int findSlot(int index, int hostIndex) {
         for (int slot = 0; hostIndex >= 0 && slot < SLOT_COUNT; slot++) {
-            if (hostIndices[SLOT_COUNT * index + slot] == hostIndex) {
+            if (proverRows[ROW_WIDTH * index + slot] == hostIndex) {
                 return slot;
             }
         }

@@ -138,16 +138,9 @@ public final class CommittedPolicy {
         return index >= 0 && index < leafCount && (subjectEpoch == 0 || known.isMember(index));
     }
 
-    /** Loads what every question reads, and returns a value that depends on it. */
-    int prefetchTables() {
-        return policy.providers().length + entries.size();
-    }
-
-    /** Loads the entry of the first provider, which is what most networks are asked about. */
-    int prefetchEntries() {
-        int[] providers = policy.providers();
-        byte[] entry = providers.length == 0 ? null : findEntry(providers[0]);
-        return entry == null ? 0 : entry[OPENING_OFFSET];
+    /** Loads what every question about {@code subject} reads, and returns a value that depends on it. */
+    int prefetchTables(int subject) {
+        return policy.providers().length + entries.size() + directory.findIndex(subject);
     }
 
     byte @Nullable [] findEntry(int subject) {

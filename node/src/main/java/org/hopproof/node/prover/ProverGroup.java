@@ -203,23 +203,18 @@ public final class ProverGroup implements QuestionHandler, Closeable {
 
     @Override
     public void handleQuestion(Question question, AnswerWriter writer) {
-        Prover prover = proverByAsn.get(question.prover);
-        // Without the log, this host cannot know of a revocation, a move or a change of the secrets.
-        if (prover == null || !mirror.getView().isUsable(clock)) {
-            writer.writeRefusal(question.id, Refusal.UNAVAILABLE);
-        } else {
-            prover.receivedQuestionCount.increment();
-            responder.answerQuestion(prover, question, writer);
-        }
+        handleQuestions(new Question[] {question}, 1, writer);
     }
 
     @Override
-    public long prefetchQuestions(int[] proverAsns, int count) {
-        Prover[] batch = new Prover[count];
-        for (int index = 0; index < count; index++) {
-            batch[index] = proverByAsn.get(proverAsns[index]);
+    public void handleQuestions(Question[] questions, int count, AnswerWriter writer) {
+        // Without the log, this host cannot know of a revocation, a move or a change of the secrets.
+        boolean isUsable = mirror.getView().isUsable(clock);
+        @Nullable Prover[] batch = new Prover[count];
+        for (int index = 0; isUsable && index < count; index++) {
+            batch[index] = proverByAsn.get(questions[index].prover);
         }
-        return Responder.prefetchAnswers(batch);
+        responder.answerQuestions(batch, questions, writer);
     }
 
     private void wakeCommitter(LogView unused) {

@@ -14,10 +14,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The answer path, which runs on all event loops at once. A question with a link token, or about a provider, is answered
- * from a stored entry with no lock and no allocation. Every other entry is recomputed in the {@link OpeningQueue}, also
+ * from a stored entry with no lock. Every other entry is recomputed in the {@link OpeningQueue}, also
  * if it is stored, so that the reply's latency does not tell a neighbor from any other network.
  */
 final class Responder {
+    private static final int CACHE_LINE_LENGTH = 64;
     private static final byte[] PROVIDER_FIELDS = new byte[PeerClaims.FIELDS_LENGTH];
 
     private static final class ThreadState {
@@ -25,6 +26,9 @@ final class Responder {
         final OpeningQueue queue = new OpeningQueue();
         final PeerClaims claims = new PeerClaims();
         final byte[] fields = new byte[PeerClaims.FIELDS_LENGTH];
+
+        @SuppressWarnings("unused") // Written so that the compiler keeps the loads.
+        long prefetchSink;
     }
 
     private final FastThreadLocal<ThreadState> threadStates = new FastThreadLocal<>() {
@@ -34,39 +38,56 @@ final class Responder {
         }
     };
 
-    void answerQuestion(Prover prover, Question question, AnswerWriter writer) {
-        CommittedPolicy committed = prover.findCommitted(question.proverEpoch);
-        if (committed == null || !committed.canAnswer(question.subject, question.subjectEpoch)) {
-            writer.writeRefusal(question.id, Refusal.UNAVAILABLE);
-            return;
-        }
+    /**
+     * Answers the first {@code provers.length} questions, and refuses those whose prover is null. A host of many networks
+     * misses the cache at every step, so each pass takes one step for all questions.
+     */
+    void answerQuestions(@Nullable Prover[] provers, Question[] questions, AnswerWriter writer) {
         ThreadState state = threadStates.get();
-        Admission admission = state.admission;
-        boolean isQueueFull = state.queue.isFull(question.querier);
-        prover.getBudget().admit(question, committed.policy(), isQueueFull, admission);
-        if (admission.refusal != null) {
-            writer.writeRefusal(question.id, admission.refusal);
-            return;
+        int count = provers.length;
+        @Nullable CommittedPolicy[] commitments = new CommittedPolicy[count];
+        Release[] releases = new Release[count];
+        long[] answerTokens = new long[count];
+        state.prefetchSink = prefetchProvers(provers, questions, commitments);
+        for (int index = 0; index < count; index++) {
+            Prover prover = provers[index];
+            if (prover == null) {
+                writer.writeRefusal(questions[index].id, Refusal.UNAVAILABLE);
+                continue;
+            }
+            prover.receivedQuestionCount.increment();
+            commitments[index] = admitQuestion(state, prover, questions[index], writer);
+            releases[index] = state.admission.release;
+            answerTokens[index] = state.admission.answerToken;
         }
-        boolean mayUseStoredEntry = admission.checkpoint == null
-                && (admission.release == Release.SEED || committed.isProvider(question.subject));
-        byte[] entry = mayUseStoredEntry ? committed.findEntry(question.subject) : null;
-        if (entry != null) {
-            writeAnswer(state, question, entry, admission.release, admission.answerToken, writer);
-        } else if (isQueueFull) {
-            writer.writeRefusal(question.id, Refusal.OVERLOADED);
-        } else {
-            enqueueQuestion(state, prover, committed, question.copy(), writer);
+        byte[] @Nullable [] entries = new byte[count][];
+        for (int index = 0; index < count; index++) {
+            CommittedPolicy committed = commitments[index];
+            entries[index] = committed == null ? null : committed.findEntry(questions[index].subject);
+        }
+        state.prefetchSink += prefetchEntries(entries);
+        for (int index = 0; index < count; index++) {
+            CommittedPolicy committed = commitments[index];
+            if (committed != null) {
+                completeQuestion(
+                        state,
+                        committed,
+                        questions[index],
+                        entries[index],
+                        releases[index],
+                        answerTokens[index],
+                        writer);
+            }
         }
     }
 
     /**
-     * Loads what a question with a token reads. Each pass takes one step of the chain of references for all questions.
-     * Nothing here depends on a subject, because the time would tell a neighbor from any other network.
+     * Loads what admission reads. Of a subject it reads only the public directory, because the time would otherwise tell
+     * a neighbor from any other network, also to a querier that is then refused.
      */
-    static long prefetchAnswers(@Nullable Prover[] provers) {
+    private static long prefetchProvers(
+            @Nullable Prover[] provers, Question[] questions, @Nullable CommittedPolicy[] commitments) {
         long sum = 0;
-        @Nullable CommittedPolicy[] commitments = new CommittedPolicy[provers.length];
         @Nullable Budget[] budgets = new Budget[provers.length];
         for (int index = 0; index < provers.length; index++) {
             Prover prover = provers[index];
@@ -75,17 +96,81 @@ final class Responder {
                 budgets[index] = prover.findBudget();
             }
         }
+        for (int index = 1; index < provers.length; index++) {
+            Prover prover = provers[index];
+            // A host of one network would only take its counter's cache lines from the other event loops.
+            if (prover != null && questions[index].prover != questions[index - 1].prover) {
+                sum += prover.receivedQuestionCount.sum();
+            }
+        }
         for (int index = 0; index < provers.length; index++) {
             CommittedPolicy committed = commitments[index];
             Budget budget = budgets[index];
             if (committed != null && budget != null) {
-                sum += committed.prefetchTables() + budget.prefetchState();
+                sum += committed.prefetchTables(questions[index].subject) + budget.prefetchState();
             }
         }
-        for (CommittedPolicy committed : commitments) {
-            sum += committed == null ? 0 : committed.prefetchEntries();
+        return sum;
+    }
+
+    private static long prefetchEntries(byte[] @Nullable [] entries) {
+        long sum = 0;
+        for (byte[] entry : entries) {
+            sum += entry == null ? 0 : entry.length;
+        }
+        for (byte[] entry : entries) {
+            for (int offset = CACHE_LINE_LENGTH; entry != null && offset < entry.length; offset += CACHE_LINE_LENGTH) {
+                sum += entry[offset];
+            }
         }
         return sum;
+    }
+
+    /** Returns the commitment whose stored entry may answer, or null if the question was refused or queued. */
+    private @Nullable CommittedPolicy admitQuestion(
+            ThreadState state, Prover prover, Question question, AnswerWriter writer) {
+        CommittedPolicy committed = prover.findCommitted(question.proverEpoch);
+        if (committed == null || !committed.canAnswer(question.subject, question.subjectEpoch)) {
+            writer.writeRefusal(question.id, Refusal.UNAVAILABLE);
+            return null;
+        }
+        Admission admission = state.admission;
+        boolean isQueueFull = state.queue.isFull(question.querier);
+        prover.getBudget().admit(question, committed.policy(), isQueueFull, admission);
+        if (admission.refusal != null) {
+            writer.writeRefusal(question.id, admission.refusal);
+        } else if (admission.checkpoint == null
+                && (admission.release == Release.SEED || committed.isProvider(question.subject))) {
+            return committed;
+        } else if (isQueueFull) {
+            writer.writeRefusal(question.id, Refusal.OVERLOADED);
+        } else {
+            enqueueQuestion(state, prover, committed, question.copy(), writer);
+        }
+        return null;
+    }
+
+    /** A valid token may name a former neighbor, which has no stored {@code entry}. */
+    private static void completeQuestion(
+            ThreadState state,
+            CommittedPolicy committed,
+            Question question,
+            byte @Nullable [] entry,
+            Release release,
+            long answerToken,
+            AnswerWriter writer) {
+        if (entry != null) {
+            writeAnswer(state, question, entry, release, answerToken, writer);
+        } else if (state.queue.isFull(question.querier)) {
+            writer.writeRefusal(question.id, Refusal.OVERLOADED);
+        } else {
+            Question copy = question.copy();
+            state.queue.submitTask(
+                    writer.getEventLoop(),
+                    copy.querier,
+                    null,
+                    () -> writeAnswer(state, copy, committed.computeEntry(copy.subject), release, answerToken, writer));
+        }
     }
 
     private void enqueueQuestion(
@@ -98,7 +183,11 @@ final class Responder {
             if (checkpoint != null && checkpoint.isCompletedExceptionally()) {
                 writer.writeRefusal(question.id, Refusal.UNAVAILABLE);
             } else if (isPostponed) {
-                answerQuestion(prover, question, writer);
+                CommittedPolicy admitted = admitQuestion(state, prover, question, writer);
+                if (admitted != null) {
+                    byte[] entry = admitted.findEntry(question.subject);
+                    completeQuestion(state, admitted, question, entry, state.admission.release, state.admission.answerToken, writer);
+                }
             } else {
                 writeAnswer(state, question, committed.computeEntry(question.subject), release, answerToken, writer);
             }

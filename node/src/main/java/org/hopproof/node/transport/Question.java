@@ -13,7 +13,7 @@ public final class Question {
     /** The number of candidate link tokens. Any network on a path can add a community that looks like a token. */
     public static final int LINK_TOKEN_COUNT = 4;
 
-    static final int PROVER_OFFSET = Integer.BYTES;
+    private static final int PROVER_OFFSET = Integer.BYTES;
     private static final int FLAGS_OFFSET = 5 * Integer.BYTES;
     private static final int ANSWER_TOKEN_OFFSET = FLAGS_OFFSET + 1;
     private static final int LINK_TOKENS_OFFSET = ANSWER_TOKEN_OFFSET + Long.BYTES;

@@ -6,11 +6,10 @@ public interface QuestionHandler {
     /** Sends exactly one reply through {@code writer}, during the call or later on the writer's event loop. */
     void handleQuestion(Question question, AnswerWriter writer);
 
-    /**
-     * Loads what the next {@code count} questions will read, so that their cache misses overlap. The caller must store
-     * the result somewhere, or the compiler drops the loads.
-     */
-    default long prefetchQuestions(int[] provers, int count) {
-        return 0;
+    /** Handles the first {@code count} of {@code questions}, in any order, so that their cache misses can overlap. */
+    default void handleQuestions(Question[] questions, int count, AnswerWriter writer) {
+        for (int index = 0; index < count; index++) {
+            handleQuestion(questions[index], writer);
+        }
     }
 }

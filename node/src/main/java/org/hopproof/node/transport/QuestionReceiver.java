@@ -18,17 +18,10 @@ import org.jspecify.annotations.Nullable;
  * took. Consecutive replies to one message travel together. Confined to one event loop.
  */
 final class QuestionReceiver {
-    private static final int PREFETCH_COUNT = 32;
-
     private final EndpointLoop loop;
     private final PeerTable peers;
     private final Supplier<QuestionHandler> handlerSupplier;
     private final BooleanSupplier warmUpState;
-    private final Question question = new Question();
-    private final int[] provers = new int[PREFETCH_COUNT];
-
-    @SuppressWarnings("unused") // Written so that the compiler keeps the loads.
-    private long prefetchSink;
 
     QuestionReceiver(
             EndpointLoop loop,
@@ -49,30 +42,23 @@ final class QuestionReceiver {
         writer.openMessage();
         QuestionHandler handler = handlerSupplier.get();
         byte[] content = loop.buffers.codec.plaintext;
+        Question[] batch = loop.buffers.questionBatch;
+        int count = 0;
         for (int offset = 0; offset + Messages.QUESTION_LENGTH <= length; offset += Messages.QUESTION_LENGTH) {
-            if (offset % (PREFETCH_COUNT * Messages.QUESTION_LENGTH) == 0) {
-                prefetchQuestions(handler, content, offset, length);
-            }
+            Question question = batch[count];
             question.id = (int) INT.get(content, offset);
             question.read(content, offset + Integer.BYTES);
             int querierIndex = directory.findIndex(question.querier);
-            if (querierIndex >= 0 && directory.isHostedBy(querierIndex, peer.hostIndex)) {
-                handler.handleQuestion(question, writer);
-            } else {
+            if (querierIndex < 0 || !directory.isHostedBy(querierIndex, peer.hostIndex)) {
                 writer.writeRefusal(question.id, Refusal.UNAUTHORIZED);
+            } else if (++count == batch.length) {
+                handler.handleQuestions(batch, count, writer);
+                count = 0;
             }
         }
+        handler.handleQuestions(batch, count, writer);
         flushReplies();
         return length / Messages.QUESTION_LENGTH;
-    }
-
-    private void prefetchQuestions(QuestionHandler handler, byte[] content, int start, int length) {
-        int count = Math.min(PREFETCH_COUNT, (length - start) / Messages.QUESTION_LENGTH);
-        for (int index = 0; index < count; index++) {
-            int offset = start + index * Messages.QUESTION_LENGTH + Integer.BYTES;
-            provers[index] = (int) INT.get(content, offset + Question.PROVER_OFFSET);
-        }
-        prefetchSink = handler.prefetchQuestions(provers, count);
     }
 
     void flushReplies() {

@@ -51,10 +51,13 @@ public abstract class Link extends ChannelInboundHandlerAdapter {
 
     /** Adds this link to its new channel. */
     public final void attach(SslContext tls) {
+        LengthFieldBasedFrameDecoder decoder = new LengthFieldBasedFrameDecoder(Frames.MAX_LENGTH, 0, Short.BYTES);
+        // Otherwise the buffer grows for 16 reads, and each growth copies the frames that were already handled.
+        decoder.setDiscardAfterReads(1);
         channel.pipeline()
                 .addLast(
                         tls.newHandler(channel.alloc()),
-                        new LengthFieldBasedFrameDecoder(Frames.MAX_LENGTH, 0, Short.BYTES),
+                        decoder,
                         this);
         Future<?> ticks = channel.eventLoop()
                 .scheduleWithFixedDelay(this::runTick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
