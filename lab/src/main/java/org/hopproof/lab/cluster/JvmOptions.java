@@ -30,8 +30,11 @@ public final class JvmOptions {
     /** A directory entry in a mirror or a replica, with the log entries that built it. */
     private static final long HEAP_PER_LISTED_ASN = 8 * 1024;
 
-    /** From this size on, a host touches its whole heap at the start, so that a reset meets no page fault. */
+    /** From this size on, a host or relay touches its whole heap at the start, so that a reset meets no page fault. */
     private static final int MIN_PRETOUCH_ASN_COUNT = 10_000;
+
+    /** As in the launcher script. */
+    private static final int MIN_MULTICORE_COUNT = 4;
 
     private JvmOptions() {}
 
@@ -53,13 +56,16 @@ public final class JvmOptions {
         if (Runtime.version().feature() < 20) {
             command.addAll(readOptions("java17.jvm.options"));
         }
+        if (kind == ProcessKind.HOST && coreCount >= MIN_MULTICORE_COUNT) {
+            command.addAll(readOptions("multicore.jvm.options"));
+        }
         command.addAll(List.of(
                 "-Xmx" + heapBytes / MIB + "m",
                 "-XX:ActiveProcessorCount=" + coreCount,
                 "-Djava.io.tmpdir="
                         + Path.of(System.getProperty("java.io.tmpdir")).toAbsolutePath(),
                 "--enable-native-access=ALL-UNNAMED"));
-        if (kind == ProcessKind.HOST
+        if (kind != ProcessKind.LOG
                 && listedAsnCount >= MIN_PRETOUCH_ASN_COUNT
                 && 2 * heapBytes <= getMemoryShare(coreCount)) {
             command.addAll(List.of("-Xms" + heapBytes / MIB + "m", "-XX:+AlwaysPreTouch"));
