@@ -10,17 +10,24 @@ import java.util.concurrent.locks.LockSupport;
 /**
  * Keeps a minimum interval between an event loop's polls, as interrupt moderation does for a network card. A write
  * and the wake-up that it causes cost more than several questions, so a loop that polls as fast as it can spends most
- * of its time on them. A loop that was idle for the interval, or has tasks to run, polls at once.
+ * of its time on them. A loop that was idle for the interval, or has tasks to run, polls at once, and one
+ * with little work waits less.
  *
  * <p>The interval can grow with the number of sockets that the last poll found ready, which bounds a relay's packet rate.
  */
 final class PacedIoHandler implements IoHandler {
     private static final long MAX_INTERVAL_NANOS = 8_000_000;
 
+    /** A loop that is busy for less than one part in this of the full interval can afford a shorter one. */
+    private static final int INTERVAL_PER_WORK = 4;
+
     private final IoHandler delegate;
     private final long intervalNanos;
     private final AtomicLong nanosPerEvent;
-    private long nextPollNanos = System.nanoTime();
+    private final WorkMeter meter = new WorkMeter();
+    private long pollStartNanos = System.nanoTime();
+    private long pollEndNanos = pollStartNanos;
+    private int eventCount;
 
     PacedIoHandler(IoHandler delegate, long intervalNanos, AtomicLong nanosPerEvent) {
         this.nanosPerEvent = nanosPerEvent;
@@ -31,15 +38,57 @@ final class PacedIoHandler implements IoHandler {
     @Override
     public int run(IoHandlerContext context) {
         long nowNanos = System.nanoTime();
-        if (nextPollNanos - nowNanos > 0 && context.canBlock()) {
-            LockSupport.parkNanos(nextPollNanos - nowNanos);
+        long workNanos = meter.ioNanos + nowNanos - pollEndNanos;
+        // Counted from the start of the last poll, so that a loop with an interval's worth of work never sleeps.
+        long delayNanos = pollStartNanos + getIntervalNanos(workNanos) - nowNanos;
+        if (delayNanos > 0 && context.canBlock()) {
+            LockSupport.parkNanos(delayNanos);
         }
-        // Counted from the start of the poll, so that a loop with an interval's worth of work never sleeps.
-        long startNanos = System.nanoTime();
-        int eventCount = delegate.run(context);
-        nextPollNanos =
-                startNanos + Math.max(intervalNanos, Math.min(MAX_INTERVAL_NANOS, eventCount * nanosPerEvent.get()));
+        pollStartNanos = System.nanoTime();
+        meter.ioNanos = 0;
+        meter.context = context;
+        eventCount = delegate.run(meter);
+        pollEndNanos = System.nanoTime();
         return eventCount;
+    }
+
+    private long getIntervalNanos(long workNanos) {
+        return Math.max(
+                Math.min(intervalNanos, INTERVAL_PER_WORK * workNanos),
+                Math.min(MAX_INTERVAL_NANOS, eventCount * nanosPerEvent.get()));
+    }
+
+    /** Passes the event loop's context on, and takes the time that a poll spent on ready sockets. */
+    private static final class WorkMeter implements IoHandlerContext {
+        @SuppressWarnings("NullAway.Init")
+        IoHandlerContext context;
+
+        long ioNanos;
+
+        @Override
+        public boolean canBlock() {
+            return context.canBlock();
+        }
+
+        @Override
+        public long delayNanos(long currentTimeNanos) {
+            return context.delayNanos(currentTimeNanos);
+        }
+
+        @Override
+        public long deadlineNanos() {
+            return context.deadlineNanos();
+        }
+
+        @Override
+        public boolean shouldReportActiveIoTime() {
+            return true;
+        }
+
+        @Override
+        public void reportActiveIoTime(long activeNanos) {
+            ioNanos += activeNanos;
+        }
     }
 
     @Override
