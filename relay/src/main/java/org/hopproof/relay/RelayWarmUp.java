@@ -23,7 +23,7 @@ final class RelayWarmUp {
     private static final int RELAY_COUNT = 3;
     private static final int HOST_COUNT = 16;
     private static final int MESSAGES_IN_FLIGHT = 4;
-    private static final int MAX_MESSAGE_LENGTH = 2048;
+    private static final int MAX_SHORT_MESSAGE_LENGTH = 2048;
 
     private RelayWarmUp() {}
 
@@ -66,7 +66,7 @@ final class RelayWarmUp {
 
     /** Sends a message to a random host for each that it receives. */
     private static final class EchoHost extends Link {
-        private final ByteBuf frame = Unpooled.wrappedBuffer(new byte[MAX_MESSAGE_LENGTH]);
+        private final ByteBuf frame = Unpooled.wrappedBuffer(new byte[Frames.MAX_LENGTH]);
 
         EchoHost(Channel channel, QueueBudget budget) {
             super(channel, true, budget);
@@ -88,7 +88,9 @@ final class RelayWarmUp {
         protected void handleMessage(ByteBuf received) {
             ThreadLocalRandom random = ThreadLocalRandom.current();
             int target = random.nextInt(HOST_COUNT);
-            frame.setIndex(0, random.nextInt(Frames.HEADER_LENGTH, MAX_MESSAGE_LENGTH));
+            // The long messages of a reset span TLS records and buffers, which takes other code.
+            int maxLength = random.nextInt(4) == 0 ? Frames.MAX_LENGTH : MAX_SHORT_MESSAGE_LENGTH;
+            frame.setIndex(0, random.nextInt(Frames.HEADER_LENGTH, maxLength));
             Frames.setTarget(frame, Frames.QUESTIONS, 0, target, 0, target % RELAY_COUNT);
             sendFrame(channel.eventLoop(), target, frame);
         }

@@ -26,8 +26,8 @@ record LabInstaller(LabFiles files, LabOptions options) {
     private static final int MAX_HOST_COUNT = 256;
     private static final int MAX_RELAY_COUNT = 64;
 
-    /** Beside hosts, the relays together count on this fraction of the cores, half of it for their event loops. */
-    private static final int RELAY_CORE_DIVISOR = 4;
+    /** Beside hosts, the relays together count on this share of the cores, half of it for their event loops. */
+    private static final double RELAY_CORE_SHARE = 0.375;
 
     private static final int MAX_REPLICA_CORE_COUNT = 8;
     private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
@@ -155,7 +155,7 @@ record LabInstaller(LabFiles files, LabOptions options) {
                     switch (kind) {
                         case HOST -> CORE_COUNT / hostCount;
                         case LOG -> Math.min(MAX_REPLICA_CORE_COUNT, CORE_COUNT);
-                        case RELAY -> CORE_COUNT / (hostCount > 0 ? RELAY_CORE_DIVISOR : 1) / relayCount;
+                        case RELAY -> (int) (CORE_COUNT * (hostCount > 0 ? RELAY_CORE_SHARE : 1)) / relayCount;
                     });
             launches.add(new Launch(
                     name,
