@@ -40,7 +40,6 @@ import org.hopproof.node.store.StoredNetwork;
 import org.hopproof.node.transport.AnswerWriter;
 import org.hopproof.node.transport.Question;
 import org.hopproof.node.transport.QuestionHandler;
-import org.hopproof.node.transport.Refusal;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -186,7 +186,14 @@ final class Responder {
                 CommittedPolicy admitted = admitQuestion(state, prover, question, writer);
                 if (admitted != null) {
                     byte[] entry = admitted.findEntry(question.subject);
-                    completeQuestion(state, admitted, question, entry, state.admission.release, state.admission.answerToken, writer);
+                    completeQuestion(
+                            state,
+                            admitted,
+                            question,
+                            entry,
+                            state.admission.release,
+                            state.admission.answerToken,
+                            writer);
                 }
             } else {
                 writeAnswer(state, question, committed.computeEntry(question.subject), release, answerToken, writer);

@@ -1,10 +1,10 @@
 package org.hopproof.node.transport;
 
-import java.util.stream.Stream;
 import io.netty.channel.EventLoop;
 import java.util.Collections;
 import java.util.Map;
 import java.util.WeakHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The buffers in which an event loop builds and opens messages, for any endpoint on it. Confined to that loop. */

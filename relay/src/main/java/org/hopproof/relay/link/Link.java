@@ -54,11 +54,7 @@ public abstract class Link extends ChannelInboundHandlerAdapter {
         LengthFieldBasedFrameDecoder decoder = new LengthFieldBasedFrameDecoder(Frames.MAX_LENGTH, 0, Short.BYTES);
         // Otherwise the buffer grows for 16 reads, and each growth copies the frames that were already handled.
         decoder.setDiscardAfterReads(1);
-        channel.pipeline()
-                .addLast(
-                        tls.newHandler(channel.alloc()),
-                        decoder,
-                        this);
+        channel.pipeline().addLast(tls.newHandler(channel.alloc()), decoder, this);
         Future<?> ticks = channel.eventLoop()
                 .scheduleWithFixedDelay(this::runTick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
         channel.closeFuture().addListener(closed -> {
