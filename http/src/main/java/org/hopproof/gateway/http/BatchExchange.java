@@ -24,17 +24,18 @@ import org.slf4j.LoggerFactory;
  * client reports as a truncated response.
  *
  * <p>A group of lines enters the pipeline only once the quota has reserved the largest output that it can produce.
+ * Most of that is returned after parsing, before the group waits for its verdicts.
  */
 final class BatchExchange implements Exchange {
     private static final Logger LOG = LoggerFactory.getLogger(BatchExchange.class);
-    private static final int MAX_PENDING_GROUP_COUNT = 8;
+    private static final int MAX_PENDING_GROUP_COUNT = 128;
     private static final int READ_AHEAD_LENGTH = 512 << 10;
     private static final int MAX_MEMORY_LENGTH = 2 << 20;
     private static final int BUFFER_BYTES = MAX_MEMORY_LENGTH + (1 << 20);
     private static final int TICK_MILLIS = 100;
     private static final int STALL_TIMEOUT_MILLIS = 120_000;
 
-    private record PendingGroup(CompletableFuture<ByteBuf> lines, Quota.Reservation memory) {}
+    private record PendingGroup(CompletableFuture<ByteBuf> lines, int lineCount, Quota.Reservation memory) {}
 
     private final HttpConnection connection;
     private final Channel channel;
@@ -45,7 +46,10 @@ final class BatchExchange implements Exchange {
     private final Quota.Reservation bufferMemory;
     private final Queue<PendingGroup> pendingGroups = new ArrayDeque<>();
     private final Future<?> ticker;
+    private final int maxPendingLineCount;
     private @Nullable LineGroup nextGroup;
+    private int nextGroupIndex;
+    private int pendingLineCount;
     private int ticksSinceInput;
     private int ticksSinceOutput;
     private boolean isInputComplete;
@@ -68,6 +72,7 @@ final class BatchExchange implements Exchange {
         splitter = new LineSplitter(spool, pipeline.getTargetGroupLength());
         this.connection = connection;
         this.pipeline = pipeline;
+        maxPendingLineCount = pipeline.getMaxPendingLineCount();
         this.releasePermit = releasePermit;
         channel = connection.getChannel();
         ticker = channel.eventLoop()
@@ -142,6 +147,7 @@ final class BatchExchange implements Exchange {
     private void sendCompletedGroups() {
         while (!pendingGroups.isEmpty() && pendingGroups.element().lines().isDone() && channel.isWritable()) {
             ByteBuf lines = pendingGroups.element().lines().join();
+            pendingLineCount -= pendingGroups.element().lineCount();
             Quota.Reservation memory = pendingGroups.remove().memory();
             connection.sendLines(lines).addListener(ignored -> memory.release());
             ticksSinceOutput = 0;
@@ -153,17 +159,31 @@ final class BatchExchange implements Exchange {
             if (nextGroup == null) {
                 nextGroup = splitter.pollGroup(isInputComplete);
             }
-            Quota.Reservation memory = connection.createReservation();
-            if (nextGroup == null || !memory.tryResize(pipeline.getMaxOutputLength(nextGroup))) {
+            if (nextGroup == null || pendingLineCount + nextGroup.ends().length > maxPendingLineCount) {
                 return;
             }
-            CompletableFuture<ByteBuf> lines = pipeline.processGroup(nextGroup).thenApply(output -> {
-                memory.tryResize(output.capacity());
-                return output;
-            });
+            Quota.Reservation memory = connection.createReservation();
+            // All of it is charged, because a batch has many groups.
+            long inputBytes = Quota.UNCHARGED_BYTES + nextGroup.bytes().length;
+            if (!memory.tryResize(inputBytes + pipeline.getMaxOutputLength(nextGroup))) {
+                return;
+            }
+            int groupIndex = nextGroupIndex++;
+            CompletableFuture<BatchPipeline.ParsedGroup> parsed = pipeline.parseGroup(nextGroup)
+                    .thenApply(group -> {
+                        memory.tryResize(inputBytes + pipeline.getMaxOutputLength(group));
+                        return group;
+                    });
+            CompletableFuture<ByteBuf> lines = parsed.thenCompose(group -> pipeline.verifyGroup(group, groupIndex))
+                    .thenApply(output -> {
+                        memory.tryResize(Quota.UNCHARGED_BYTES + output.capacity());
+                        return output;
+                    });
+            pendingGroups.add(new PendingGroup(lines, nextGroup.ends().length, memory));
+            pendingLineCount += nextGroup.ends().length;
             nextGroup = null;
-            pendingGroups.add(new PendingGroup(lines, memory));
-            lines.whenCompleteAsync((ignored, failure) -> advanceBatch(), channel.eventLoop());
+            parsed.thenRunAsync(this::scheduleAdvance, channel.eventLoop());
+            lines.whenCompleteAsync((ignored, failure) -> scheduleAdvance(), channel.eventLoop());
         }
     }
 

@@ -1,5 +1,6 @@
 package org.hopproof.gateway.http;
 
+import io.netty.channel.EventLoop;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a group of update lines into result lines. Parsing and formatting cost several times what a cached verdict
- * does, so they run on worker threads and the verifier's event loop only verifies. All groups are one client's,
+ * does, so they run on worker threads and the verifier's event loops only verify. All groups are one client's,
  * so they share its limit on questions without a link token. Thread-safe.
  */
 record BatchPipeline(
@@ -39,12 +40,30 @@ record BatchPipeline(
     private static final int MAX_HOP_LENGTH_WITH_EVIDENCE = 2400;
     static final int TARGET_OUTPUT_LENGTH = 6 << 20;
 
+    /** An event loop decides this many cold paths within their deadline; see journal/http-batch.md. */
+    private static final int LINES_PER_EVENT_LOOP = 1024;
+
+    private static final int MAX_EVENT_LOOP_COUNT = 8;
+
+    /** The update of each line. A bad line has none, and has its refusal in {@code results}. */
+    @SuppressWarnings("ArrayRecordComponent")
+    record ParsedGroup(@Nullable Update[] updates, Result[] results) {}
+
     /** Returns the input length at which a group is complete. */
     int getTargetGroupLength() {
         return TARGET_OUTPUT_LENGTH / getMaxHopLength() * 2;
     }
 
-    /** Returns an upper bound on the length of the result lines of {@code group}. */
+    /** Returns the number of lines that may await their verdicts. Evidence bypasses the cache, so all its hops are asked. */
+    int getMaxPendingLineCount() {
+        return defaults.withEvidence() ? LINES_PER_EVENT_LOOP : LINES_PER_EVENT_LOOP * Math.max(4, getEventLoopCount());
+    }
+
+    private int getEventLoopCount() {
+        return Math.min(MAX_EVENT_LOOP_COUNT, verifier.getEventLoops().size());
+    }
+
+    /** Returns an upper bound on the length of the result lines of {@code group}, which is not parsed yet. */
     long getMaxOutputLength(LineGroup group) {
         long hopCount = 0;
         int start = 0;
@@ -52,24 +71,44 @@ record BatchPipeline(
             hopCount += Math.min(MAX_HOP_COUNT, (end - start) / 2);
             start = end;
         }
-        return hopCount * getMaxHopLength() + (long) TYPICAL_RESULT_LENGTH * group.ends().length;
+        return getMaxOutputLength(group.ends().length, hopCount);
+    }
+
+    /** Returns the same bound after parsing. It is much lower for lines that consist mainly of link tokens. */
+    long getMaxOutputLength(ParsedGroup group) {
+        long hopCount = 0;
+        for (Update update : group.updates()) {
+            hopCount += update == null ? 0 : Math.min(MAX_HOP_COUNT, update.pathLength);
+        }
+        return getMaxOutputLength(group.updates().length, hopCount);
+    }
+
+    private long getMaxOutputLength(int lineCount, long hopCount) {
+        return hopCount * getMaxHopLength() + (long) TYPICAL_RESULT_LENGTH * lineCount;
     }
 
     private int getMaxHopLength() {
         return defaults.withEvidence() ? MAX_HOP_LENGTH_WITH_EVIDENCE : MAX_HOP_LENGTH;
     }
 
-    /** Returns one result line for each line that is not blank. The caller releases the buffer. */
-    CompletableFuture<ByteBuf> processGroup(LineGroup group) {
-        Result[] results = new Result[group.ends().length];
-        return CompletableFuture.supplyAsync(() -> parseLines(group, results), workers)
-                .thenCompose(
-                        updates -> Verification.verifyAll(verifier, client, updates, results, defaults.withEvidence()))
+    CompletableFuture<ParsedGroup> parseGroup(LineGroup group) {
+        return CompletableFuture.supplyAsync(() -> parseLines(group), workers);
+    }
+
+    /**
+     * Returns one result line for each line that is not blank. The caller releases the buffer.
+     *
+     * @param groupIndex selects the event loop, so that consecutive groups are verified in parallel
+     */
+    CompletableFuture<ByteBuf> verifyGroup(ParsedGroup group, int groupIndex) {
+        EventLoop eventLoop = verifier.getEventLoops().get(Math.floorMod(groupIndex, getEventLoopCount()));
+        Result[] results = group.results();
+        return Verification.verifyAll(eventLoop, client, group.updates(), results, defaults.withEvidence())
                 .thenApplyAsync(ignored -> formatResults(results), workers);
     }
 
-    /** Returns the update of each line. A bad line has none, and gets its refusal in {@code results}. */
-    private @Nullable Update[] parseLines(LineGroup group, Result[] results) {
+    private ParsedGroup parseLines(LineGroup group) {
+        Result[] results = new Result[group.ends().length];
         @Nullable Update[] updates = new Update[results.length];
         for (int index = 0; index < updates.length; index++) {
             int start = index == 0 ? 0 : group.ends()[index - 1];
@@ -86,7 +125,7 @@ record BatchPipeline(
                         Reason.MALFORMED_PATH, "line " + (group.firstLineNumber() + index) + ": " + e.getMessage());
             }
         }
-        return updates;
+        return new ParsedGroup(updates, results);
     }
 
     private static boolean isBlank(byte[] bytes, int start, int end) {

@@ -32,7 +32,7 @@ public final class HttpServer implements AutoCloseable {
     private final Transport transport;
     private final ExecutorService handlerWorkers = createWorkers("http-handler", 4);
     private final ExecutorService batchWorkers =
-            createWorkers("http-batch", Math.min(4, Runtime.getRuntime().availableProcessors()));
+            createWorkers("http-batch", Math.min(8, Runtime.getRuntime().availableProcessors()));
     private final Dispatcher dispatcher;
     private final Address address;
 

@@ -14,7 +14,7 @@ final class Quota {
     static final int MAX_REQUEST_COUNT = 448;
 
     /** The part of a reservation that is not charged, so that a small request succeeds when the quota is exhausted. */
-    private static final int UNCHARGED_BYTES = 64 << 10;
+    static final int UNCHARGED_BYTES = 64 << 10;
 
     private static final int MAX_BYTES =
             (int) Math.max(32 << 20, Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 8));

@@ -70,7 +70,7 @@ final class VerdictEndpoints {
     private CompletableFuture<JsonNode> verifyUpdate(Node node, Update update, boolean withEvidence) {
         Result[] results = new Result[1];
         return Verification.verifyAll(
-                        node.getVerifier(),
+                        node.getVerifier().getEventLoop(),
                         node.getVerifier().createClient("HTTP lookup"),
                         new Update[] {update},
                         results,

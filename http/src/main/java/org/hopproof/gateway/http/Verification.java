@@ -1,15 +1,15 @@
 package org.hopproof.gateway.http;
 
+import io.netty.channel.EventLoop;
 import java.util.concurrent.CompletableFuture;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.node.verifier.VerdictListener;
-import org.hopproof.node.verifier.Verifier;
 import org.hopproof.node.verifier.VerifierClient;
 import org.hopproof.node.verifier.VerifierSession;
 import org.jspecify.annotations.Nullable;
 
-/** Verifies a group of updates in a session of its own, on the verifier's event loop. */
+/** Verifies a group of updates in a session of its own, on one of the verifier's event loops. */
 final class Verification implements VerdictListener {
     private final CompletableFuture<Void> completion = new CompletableFuture<>();
     private final Result[] results;
@@ -23,10 +23,10 @@ final class Verification implements VerdictListener {
 
     /**
      * Stores the result of each non-null update at the same index of {@code results}. May be called from any thread;
-     * both arrays belong to the verifier's event loop until the future completes.
+     * both arrays belong to {@code eventLoop} until the future completes.
      */
     static CompletableFuture<Void> verifyAll(
-            Verifier verifier,
+            EventLoop eventLoop,
             VerifierClient client,
             @Nullable Update[] updates,
             Result[] results,
@@ -34,9 +34,9 @@ final class Verification implements VerdictListener {
         Verification verification = new Verification(results);
         return CompletableFuture.supplyAsync(
                         () -> verification.submitUpdates(
-                                client.openSession(verifier.getEventLoop(), verification), updates, withEvidence),
-                        verifier.getEventLoop())
-                .thenCompose(session -> verification.completion.thenRunAsync(session::close, verifier.getEventLoop()));
+                                client.openSession(eventLoop, verification), updates, withEvidence),
+                        eventLoop)
+                .thenCompose(session -> verification.completion.thenRunAsync(session::close, eventLoop));
     }
 
     private VerifierSession submitUpdates(VerifierSession session, @Nullable Update[] updates, boolean withEvidence) {
