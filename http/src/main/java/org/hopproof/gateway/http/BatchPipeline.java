@@ -46,7 +46,6 @@ record BatchPipeline(
     private static final int MAX_EVENT_LOOP_COUNT = 8;
 
     /** The update of each line. A bad line has none, and has its refusal in {@code results}. */
-    @SuppressWarnings("ArrayRecordComponent")
     record ParsedGroup(@Nullable Update[] updates, Result[] results) {}
 
     /** Returns the input length at which a group is complete. */

@@ -1,5 +1,7 @@
 package org.hopproof.node.verifier;
 
+import org.hopproof.node.verifier.watch.NeighborScan;
+import org.hopproof.node.verifier.watch.NeighborScan.NeighborRole;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -25,8 +27,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The state that one network's sessions share, and that no other network sees. Thread-safe. */
 public final class NetworkVerifier implements Verifier, WatchedTable {
-    private record NeighborRole(int neighbor, Role role) {}
-
     final OwnPolicy ownPolicy;
     final List<Listener> leakListeners = new CopyOnWriteArrayList<>();
     private final int asn;
@@ -99,7 +99,7 @@ public final class NetworkVerifier implements Verifier, WatchedTable {
         ConcurrentLinkedQueue<RouteChange> changes = new ConcurrentLinkedQueue<>();
         PolicyPreview.ChangeListener listener = (route, before, after) -> {
             if (changeCount.getAndIncrement() < maxChangeCount) {
-                changes.add(new RouteChange(route, before, after));
+                changes.add(new RouteChange(route.copy(), before, after));
             }
         };
         return visitTables((table, watcher) -> new PolicyPreview(table, watcher, proposed, listener).start())
@@ -111,12 +111,7 @@ public final class NetworkVerifier implements Verifier, WatchedTable {
 
     @Override
     public CompletableFuture<List<NeighborCount>> countRoutesByNeighbor() {
-        return visitTables((table, watcher) -> {
-                    Map<NeighborRole, Long> counts = new HashMap<>();
-                    table.visitNeighbors((neighbor, role, count) ->
-                            counts.merge(new NeighborRole(neighbor, role), count, Long::sum));
-                    return CompletableFuture.completedFuture(counts);
-                })
+        return visitTables((table, watcher) -> new NeighborScan(table, watcher).start())
                 .thenApply(tableCounts -> {
                     Map<NeighborRole, Long> sums = new HashMap<>();
                     tableCounts.forEach(counts -> counts.forEach((key, count) -> sums.merge(key, count, Long::sum)));

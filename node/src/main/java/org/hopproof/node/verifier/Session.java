@@ -65,7 +65,7 @@ final class Session extends RequestSource implements VerifierSession, RouteTable
         }
         recordArrival();
         if (table == null) {
-            table = new RouteTable(ownPolicy, querier, loop.watcher, this);
+            table = new RouteTable(ownPolicy, querier, loop.watcher, this, listener.getPrefixSource());
         }
         table.announceRoute(routeId, update, arrivalMillis);
     }

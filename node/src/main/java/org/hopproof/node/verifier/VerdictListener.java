@@ -1,5 +1,7 @@
 package org.hopproof.node.verifier;
 
+import org.hopproof.node.verifier.watch.PrefixSource;
+import org.jspecify.annotations.Nullable;
 import org.hopproof.core.verdict.Result;
 
 /**
@@ -14,4 +16,9 @@ public interface VerdictListener {
 
     /** Follows each burst of results, so that the listener can send what it has buffered. */
     default void onFlush() {}
+
+    /** Returns the store that has the prefixes of the announced routes, or null if each update has its own. */
+    default @Nullable PrefixSource getPrefixSource() {
+        return null;
+    }
 }

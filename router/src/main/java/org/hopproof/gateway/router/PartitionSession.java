@@ -1,5 +1,7 @@
 package org.hopproof.gateway.router;
 
+import java.util.Objects;
+import org.hopproof.node.verifier.watch.PrefixSource;
 import io.netty.channel.EventLoop;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
@@ -19,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Its methods run on the connection's event loop only.
  */
 final class PartitionSession {
-    /** The id's owner, its index there and its entry in the free list. */
+    /** The id's owner, its index there, its flag and its entry in the free list. */
     private static final int BYTES_PER_ID = 16;
 
     /** A larger batch is not kept for reuse, so that an idle connection holds little. */
@@ -31,8 +33,12 @@ final class PartitionSession {
     private final IntArrayList freeIds = new IntArrayList();
     private RouteBatch batch = new RouteBatch();
     private @Nullable RouteBatch spareBatch;
-    private @Nullable RouteStore[] storesById = {};
-    private int[] indicesById = {};
+
+    /** The worker reads an id's entries in these two. They change only while the id is free. */
+    private volatile @Nullable RouteStore[] storesById = {};
+
+    private volatile int[] indicesById = {};
+    private boolean[] isWatchedById = {};
     private int idLimit;
     private boolean isClosed;
 
@@ -43,7 +49,7 @@ final class PartitionSession {
     }
 
     /** The part that runs on the verifier's event loop. */
-    private final class Worker implements VerdictListener {
+    private final class Worker implements VerdictListener, PrefixSource {
         private final VerifierClient client;
         private final Update route = new Update();
 
@@ -94,6 +100,16 @@ final class PartitionSession {
             }
         }
 
+        @Override
+        public PrefixSource getPrefixSource() {
+            return this;
+        }
+
+        @Override
+        public void readPrefix(long routeId, Update target) {
+            getStore((int) routeId).getPrefixes().readPrefix(indicesById[(int) routeId], target);
+        }
+
         private void returnVerdicts(@Nullable RouteBatch appliedBatch) {
             int[] pairs = verdicts.toIntArray();
             verdicts.clear();
@@ -115,16 +131,28 @@ final class PartitionSession {
             connection.addMemoryUsage((long) (capacity - routeId) * BYTES_PER_ID);
             storesById = Arrays.copyOf(storesById, capacity);
             indicesById = Arrays.copyOf(indicesById, capacity);
+            isWatchedById = Arrays.copyOf(isWatchedById, capacity);
         }
         storesById[routeId] = store;
         indicesById[routeId] = index;
+        isWatchedById[routeId] = true;
         batch.addAnnouncement(routeId, route, contentHash);
         return routeId;
     }
 
     void withdrawRoute(int routeId) {
-        storesById[routeId] = null;
+        isWatchedById[routeId] = false;
         batch.addWithdrawal(routeId);
+    }
+
+    private RouteStore getStore(int routeId) {
+        return Objects.requireNonNull(storesById[routeId]);
+    }
+
+    private void freeId(int routeId) {
+        getStore(routeId).releaseReference(indicesById[routeId]);
+        storesById[routeId] = null;
+        freeIds.add(routeId);
     }
 
     /** Hands the collected routes to the verifier's event loop. */
@@ -144,14 +172,14 @@ final class PartitionSession {
             return;
         }
         for (int offset = 0; offset < pairs.length; offset += 2) {
-            RouteStore store = storesById[pairs[offset]];
-            if (store != null) {
-                store.handleVerdict(indicesById[pairs[offset]], (byte) pairs[offset + 1]);
+            int routeId = pairs[offset];
+            if (isWatchedById[routeId]) {
+                getStore(routeId).handleVerdict(indicesById[routeId], (byte) pairs[offset + 1]);
             }
         }
         if (appliedBatch != null) {
             connection.queuedBytes -= appliedBatch.getByteCount();
-            appliedBatch.forEachWithdrawal(freeIds::add);
+            appliedBatch.forEachWithdrawal(this::freeId);
             if (appliedBatch.getByteCount() <= MAX_REUSED_BYTES) {
                 appliedBatch.clear();
                 spareBatch = appliedBatch;

@@ -6,8 +6,9 @@ import org.hopproof.core.path.Update;
 
 /**
  * Assigns a dense index to each distinct (prefix, path identifier), so that a route's other state can be held in
- * flat arrays, and links the routes of each prefix. An index is stable until its route is removed, and is then reused.
- * Not thread-safe.
+ * flat arrays, and links the routes of each prefix. An index is stable until it is freed, and is then reused.
+ *
+ * <p>One thread changes it. Another may call {@link #readPrefix} for an index that was handed to it and is not yet freed.
  */
 public final class PrefixIndex {
     public static final int ABSENT = -1;
@@ -31,7 +32,7 @@ public final class PrefixIndex {
     /** Secret, because outside networks choose the prefixes. */
     private final long seed = ThreadLocalRandom.current().nextLong();
 
-    private long[] entries = new long[ENTRY_LENGTH * INITIAL_CAPACITY];
+    private volatile long[] entries = new long[ENTRY_LENGTH * INITIAL_CAPACITY];
     private long[] slots = new long[2 * INITIAL_CAPACITY];
     private int indexLimit;
     private int firstFreeIndex = ABSENT;
@@ -56,7 +57,7 @@ public final class PrefixIndex {
 
     /** Returns the index of the route, which is added if it is new. */
     int addRoute(Update route, int pathId) {
-        if (size == getCapacity()) {
+        if (firstFreeIndex == ABSENT && indexLimit == getCapacity()) {
             growCapacity();
         }
         int hash = hashPrefix(route);
@@ -72,10 +73,11 @@ public final class PrefixIndex {
         } else {
             firstFreeIndex = getNextIndex(index);
         }
-        entries[ENTRY_LENGTH * index] = route.prefixHigh;
-        entries[ENTRY_LENGTH * index + PREFIX_LOW] = route.prefixLow;
-        entries[ENTRY_LENGTH * index + QUALIFIER] = packQualifier(route);
-        entries[ENTRY_LENGTH * index + LINK] = (long) pathId << 32 | index;
+        long[] words = entries;
+        words[ENTRY_LENGTH * index] = route.prefixHigh;
+        words[ENTRY_LENGTH * index + PREFIX_LOW] = route.prefixLow;
+        words[ENTRY_LENGTH * index + QUALIFIER] = packQualifier(route);
+        words[ENTRY_LENGTH * index + LINK] = (long) pathId << 32 | index;
         if (sibling == ABSENT) {
             slots[position] = packSlot(hash, index);
         } else {
@@ -86,6 +88,7 @@ public final class PrefixIndex {
         return index;
     }
 
+    /** Lookups no longer find the route, but its prefix stays readable until {@link #freeIndex}. */
     void removeRoute(int index) {
         int offset = ENTRY_LENGTH * index;
         int hash = hashKey(entries[offset], entries[offset + PREFIX_LOW], entries[offset + QUALIFIER]);
@@ -100,9 +103,13 @@ public final class PrefixIndex {
             setNextIndex(previous, getNextIndex(index));
             slots[position] = packSlot(hash, previous);
         }
+        size--;
+    }
+
+    /** Allows the reuse of a removed route's index. */
+    void freeIndex(int index) {
         setNextIndex(index, firstFreeIndex);
         firstFreeIndex = index;
-        size--;
     }
 
     /** Returns the next route of the same prefix. The list is circular. */

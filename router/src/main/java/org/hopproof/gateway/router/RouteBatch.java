@@ -6,10 +6,11 @@ import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.node.verifier.VerifierSession;
 
-/** Announcements and withdrawals on their way to another thread, in one reusable array. One thread owns it at a time. */
+/** Announcements and withdrawals on their way to another thread, without their prefixes, in one reusable array.
+ * One thread owns it at a time. */
 final class RouteBatch {
     /** A withdrawal is one word, the complement of its id. An announcement has this header, its path and communities. */
-    private static final int HEADER_LENGTH = 9;
+    private static final int HEADER_LENGTH = 5;
 
     private static final Role[] ROLES = Role.values();
 
@@ -41,13 +42,8 @@ final class RouteBatch {
         words[offset] = routeId;
         words[offset + 1] = pathLength;
         words[offset + 2] = communityCount;
-        words[offset + 3] =
-                (route.hasAsSet ? 1 << 24 : 0) | route.role.ordinal() << 16 | route.ipVersion << 8 | route.prefixLength;
+        words[offset + 3] = (route.hasAsSet ? 1 << 8 : 0) | route.role.ordinal();
         words[offset + 4] = route.neighborAsn;
-        words[offset + 5] = (int) (route.prefixHigh >> 32);
-        words[offset + 6] = (int) route.prefixHigh;
-        words[offset + 7] = (int) (route.prefixLow >> 32);
-        words[offset + 8] = (int) route.prefixLow;
         System.arraycopy(route.path, 0, words, offset + HEADER_LENGTH, pathLength);
         System.arraycopy(route.communities, 0, words, offset + HEADER_LENGTH + pathLength, 3 * communityCount);
     }
@@ -80,13 +76,9 @@ final class RouteBatch {
         if (words[offset + 1] > 0) {
             route.clear();
         }
-        route.hasAsSet = words[offset + 3] >> 24 != 0;
-        route.role = ROLES[words[offset + 3] >> 16 & 0xFF];
-        route.ipVersion = words[offset + 3] >> 8 & 0xFF;
-        route.prefixLength = words[offset + 3] & 0xFF;
+        route.hasAsSet = words[offset + 3] >> 8 != 0;
+        route.role = ROLES[words[offset + 3] & 0xFF];
         route.neighborAsn = words[offset + 4];
-        route.prefixHigh = (long) words[offset + 5] << 32 | Integer.toUnsignedLong(words[offset + 6]);
-        route.prefixLow = (long) words[offset + 7] << 32 | Integer.toUnsignedLong(words[offset + 8]);
         int position = offset + HEADER_LENGTH;
         for (int end = position + words[offset + 1]; position < end; position++) {
             route.addAsn(words[position]);

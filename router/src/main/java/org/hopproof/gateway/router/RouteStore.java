@@ -8,6 +8,9 @@ import org.hopproof.core.path.Update;
  * verifier's partitions by path, so that routes with one path share one evaluation. It counts its routes, their memory
  * and those without a first verdict against the limits of its connection.
  *
+ * <p>It has the only copy of each prefix. The verifier reads it for a leak, from its own threads, so an index is not
+ * reused until every partition that watched the route has applied its withdrawal.
+ *
  * <p>Runs on the connection's event loop only.
  */
 public final class RouteStore {
@@ -27,7 +30,7 @@ public final class RouteStore {
     private static final int NEIGHBOR_KEY = 1;
     private static final int ROUTE_ID = 2;
     private static final int ENTRY_LENGTH = 3;
-    private static final int BYTES_PER_ROUTE = PrefixIndex.BYTES_PER_ROUTE + ENTRY_LENGTH * Long.BYTES + 1;
+    private static final int BYTES_PER_ROUTE = PrefixIndex.BYTES_PER_ROUTE + ENTRY_LENGTH * Long.BYTES + Integer.BYTES + 1;
 
     private final PrefixIndex prefixes = new PrefixIndex();
     private final RouterConnection connection;
@@ -36,6 +39,9 @@ public final class RouteStore {
 
     /** 0 for a route that has its first verdict. */
     private byte[] pendingWeights = {};
+
+    /** One for the route while it is in {@link #prefixes}, and one for each route id that a partition may still hold. */
+    private int[] referenceCounts = {};
 
     private long lastContentHash;
 
@@ -53,12 +59,16 @@ public final class RouteStore {
     public int addRoute(Update route, int pathId) {
         int oldSize = prefixes.getSize();
         int index = prefixes.addRoute(route, pathId);
-        connection.routeCount += prefixes.getSize() - oldSize;
         if (index == pendingWeights.length) {
             int capacity = prefixes.getCapacity();
             connection.addMemoryUsage((long) (capacity - index) * BYTES_PER_ROUTE);
             entries = Arrays.copyOf(entries, ENTRY_LENGTH * capacity);
             pendingWeights = Arrays.copyOf(pendingWeights, capacity);
+            referenceCounts = Arrays.copyOf(referenceCounts, capacity);
+        }
+        if (prefixes.getSize() > oldSize) {
+            connection.routeCount++;
+            referenceCounts[index] = 1;
         }
         return index;
     }
@@ -78,6 +88,7 @@ public final class RouteStore {
         entries[offset + NEIGHBOR_KEY] = connection.neighbors.addRoute(route);
         PartitionSession partition = connection.getPartition(contentHash);
         entries[offset + ROUTE_ID] = partition.announceRoute(this, index, route, contentHash);
+        referenceCounts[index]++;
         setPendingWeight(index, contentHash == lastContentHash ? 1 : RouterConnection.NEW_PATH_WEIGHT);
         lastContentHash = contentHash;
     }
@@ -101,6 +112,13 @@ public final class RouteStore {
         unwatchRoute(index);
         prefixes.removeRoute(index);
         connection.routeCount--;
+        releaseReference(index);
+    }
+
+    void releaseReference(int index) {
+        if (--referenceCounts[index] == 0) {
+            prefixes.freeIndex(index);
+        }
     }
 
     void handleVerdict(int index, byte code) {

@@ -1,5 +1,6 @@
 package org.hopproof.gateway.bmp;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.gateway.bgp.message.TestMessages.*;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -78,6 +79,25 @@ class BmpSessionTest {
         assertThat(verifier.getWatchedRoutes()).containsExactly("192.0.2.0/24 3");
         channel.close();
         assertThat(verifier.getWatchedRoutes()).isEmpty();
+    }
+
+    @Test
+    void keepsAPrefixReadableUntilTheVerifierHasAppliedItsWithdrawal() {
+        sendUpdate(0, 64501, ROUTE);
+        List<Runnable> tasks = new ArrayList<>();
+        verifier.deferredTasks = tasks;
+        sendUpdate(0, 64501, encodeUpdate(PREFIX, "", ""));
+        for (int number = 0; number < 40; number++) {
+            sendUpdate(0, 64501, encodeUpdate("", encodePath(64501, 7), "180a00%02x".formatted(number)));
+        }
+        assertThat(verifier.getWatchedRoutes()).containsExactly("192.0.2.0/24 64501 64500");
+        verifier.deferredTasks = null;
+        tasks.forEach(Runnable::run);
+        sendUpdate(0, 64501, encodeUpdate("", encodePath(64501, 8), "080b"));
+        assertThat(verifier.getWatchedRoutes())
+                .hasSize(41)
+                .doesNotHaveDuplicates()
+                .contains("10.0.0.0/24 64501 7", "11.0.0.0/8 64501 8");
     }
 
     @Test

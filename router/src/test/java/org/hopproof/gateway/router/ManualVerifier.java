@@ -75,7 +75,14 @@ public final class ManualVerifier implements Verifier {
         public void announce(long routeId, Update update) {
             withdraw(routeId);
             routes.put(routeId, update.copy());
-            announcements.add(update.copy());
+            announcements.add(readRoute(routeId).copy());
+        }
+
+        /** Like the real verifier, it reads the prefix from the router's store at each use. */
+        Update readRoute(long routeId) {
+            Update route = routes.get(routeId);
+            listener.getPrefixSource().readPrefix(routeId, route);
+            return route;
         }
 
         @Override
@@ -105,7 +112,7 @@ public final class ManualVerifier implements Verifier {
     public void reportVerdicts(Function<Update, Result> resultFunction) {
         for (Session session : sessions) {
             session.routes.forEach((routeId, route) -> {
-                Result result = resultFunction.apply(route);
+                Result result = resultFunction.apply(session.readRoute(routeId));
                 Byte previous = session.reportedVerdicts.put(routeId, RouteVerdict.encodeResult(result));
                 if (previous == null) {
                     session.listener.onVerdict(routeId, result);
@@ -119,7 +126,7 @@ public final class ManualVerifier implements Verifier {
 
     public List<String> getWatchedRoutes() {
         return sessions.stream()
-                .flatMap(session -> session.routes.values().stream())
+                .flatMap(session -> session.routes.keySet().stream().map(session::readRoute))
                 .map(TestMessages::describeRoute)
                 .sorted()
                 .toList();

@@ -48,6 +48,7 @@ class PrefixIndexTest {
                                 .filter(Objects::nonNull)
                                 .collect(Collectors.toSet()));
                 table.removeRoute(index);
+                table.freeIndex(index);
                 expectedIndices.remove(key);
             }
             peakSize = Math.max(peakSize, expectedIndices.size());

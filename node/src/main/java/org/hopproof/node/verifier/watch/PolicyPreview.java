@@ -17,6 +17,7 @@ import org.hopproof.node.verifier.evaluation.RequestSource;
 public final class PolicyPreview extends RequestSource {
     @FunctionalInterface
     public interface ChangeListener {
+        /** {@code route} is reused after the call. */
         void onChange(Update route, Verdict before, Verdict after);
     }
 
@@ -27,6 +28,7 @@ public final class PolicyPreview extends RequestSource {
     private final Policy proposed;
     private final ChangeListener listener;
     private final CompletableFuture<Long> future = new CompletableFuture<>();
+    private final Update update = new Update();
     private int cursor = WatchedPaths.FIRST_ID;
     private int openRequestCount;
 
@@ -88,7 +90,6 @@ public final class PolicyPreview extends RequestSource {
                 route = table.routes.getNext(route)) {
             int code = table.routes.getResultCode(route);
             if (code != ResultCodes.AWAITING && ResultCodes.getVerdict(code) != result.verdict) {
-                Update update = new Update();
                 table.routes.loadPrefix(route, update);
                 request.path.storeUpdate(update);
                 listener.onChange(update, ResultCodes.getVerdict(code), result.verdict);

@@ -1,5 +1,6 @@
 package org.hopproof.node.verifier.watch;
 
+import org.jspecify.annotations.Nullable;
 import static org.hopproof.node.verifier.watch.WatchedPaths.DECIDED;
 import static org.hopproof.node.verifier.watch.WatchedPaths.DEFERRED;
 import static org.hopproof.node.verifier.watch.WatchedPaths.EVALUATING;
@@ -39,12 +40,6 @@ public final class RouteTable extends RequestSource {
         void onLeakEnd(long routeId);
     }
 
-    @FunctionalInterface
-    public interface NeighborVisitor {
-        /** May be called several times for one neighbor and role. */
-        void visitNeighbor(int neighbor, Role role, long routeCount);
-    }
-
     /** Sixteen full tables. */
     private static final int MAX_ROUTE_COUNT = 16_000_000;
 
@@ -56,7 +51,7 @@ public final class RouteTable extends RequestSource {
     private static final long BYTES_PER_LEAK = 768;
 
     final WatchedPaths paths = new WatchedPaths();
-    final WatchedRoutes routes = new WatchedRoutes(paths);
+    final WatchedRoutes routes;
     final RouteRefresher refresher;
     private final WatchScheduler watcher;
     private final Listener listener;
@@ -65,8 +60,9 @@ public final class RouteTable extends RequestSource {
     private boolean isClosed;
 
     /** The log must have been refreshed since the last task of the event loop. */
-    public RouteTable(OwnPolicy ownPolicy, Querier querier, WatchScheduler watcher, Listener listener) {
+    public RouteTable(OwnPolicy ownPolicy, Querier querier, WatchScheduler watcher, Listener listener, @Nullable PrefixSource prefixSource) {
         super(ownPolicy, querier);
+        routes = new WatchedRoutes(paths, prefixSource);
         this.watcher = watcher;
         this.listener = listener;
         refresher = new RouteRefresher(paths, ownPolicy, querier.cache(), watcher.log, this::refreshPath);
@@ -111,20 +107,6 @@ public final class RouteTable extends RequestSource {
         watcher.watchedRouteCount -= routes.getSize();
         watcher.routeMemory.addUsage(-reportedBytes);
         leakingRouteIds.forEach((long routeId) -> listener.onLeakEnd(routeId));
-    }
-
-    /** Takes time linear in the number of routes. */
-    public void visitNeighbors(NeighborVisitor visitor) {
-        for (int pathId = WatchedPaths.FIRST_ID; pathId < paths.getEndId(); pathId = paths.getNextId(pathId)) {
-            long routeCount = 0;
-            int first = paths.hasFlag(pathId, FREE) ? NO_ROUTE : paths.getFirstRoute(pathId);
-            for (int route = first; route != NO_ROUTE; route = routes.getNext(route)) {
-                routeCount++;
-            }
-            if (routeCount > 0) {
-                visitor.visitNeighbor(paths.getNeighbor(pathId), paths.getRole(pathId), routeCount);
-            }
-        }
     }
 
     OwnPolicy getOwnPolicy() {

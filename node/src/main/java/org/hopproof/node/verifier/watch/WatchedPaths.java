@@ -51,11 +51,12 @@ final class WatchedPaths {
     private static final int STATE = 2;
 
     private static final int EXPIRY = 3;
+    private static final int ROUTE_COUNT = 4;
 
     /** Token count (16 bits), role (8), length (8). The ASNs and tokens come next. */
-    private static final int SHAPE = 4;
+    private static final int SHAPE = 5;
 
-    private static final int ASNS = 5;
+    private static final int ASNS = 6;
     private static final Role[] ROLES = Role.values();
 
     /** Secret, so that routes cannot be chosen to collide. */
@@ -174,6 +175,14 @@ final class WatchedPaths {
         records[id + FIRST_ROUTE] = route;
     }
 
+    int getRouteCount(int id) {
+        return records[id + ROUTE_COUNT];
+    }
+
+    void addRouteCount(int id, int difference) {
+        records[id + ROUTE_COUNT] += difference;
+    }
+
     boolean hasFlag(int id, int flags) {
         return (records[id + STATE] & flags) != 0;
     }
@@ -224,6 +233,7 @@ final class WatchedPaths {
     private void writeRecord(int id, NormalizedPath path, int size) {
         records[id + FIRST_ROUTE] = NO_ROUTE;
         records[id + STATE] = 0;
+        records[id + ROUTE_COUNT] = 0;
         records[id + SHAPE] = path.tokenCount << 16 | path.role.ordinal() << 8 | path.length;
         System.arraycopy(path.asns, 0, records, id + ASNS, path.length);
         for (int i = 0, offset = id + ASNS + path.length; offset < id + size; i++, offset += 2) {

@@ -1,37 +1,44 @@
 package org.hopproof.node.verifier.watch;
 
+import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
 import org.hopproof.core.path.Update;
 
 /**
- * One session's watched routes, 40 bytes each in fixed-size pages, so that growth copies nothing. The routes of one
- * path form a doubly linked list, newest first. Not thread-safe.
+ * One session's watched routes in fixed-size pages, so that growth copies nothing. The routes of one path form a doubly
+ * linked list, newest first. A route has 24 bytes, and 16 more for its prefix unless the client stores that. Not thread-safe.
  */
 final class WatchedRoutes {
     private static final int NO_ROUTE = WatchedPaths.NO_ROUTE;
     private static final int PAGE_SHIFT = 6;
-    private static final int STRIDE = 5;
     private static final int ROUTE_ID = 0;
-    private static final int PREFIX_HIGH = 1;
-    private static final int PREFIX_LOW = 2;
 
     /** The next route (upper half) and the previous one. */
-    private static final int LINKS = 3;
+    private static final int LINKS = 1;
 
     /** Path id (32 bits), IP version (8), prefix length (8), result code (8). */
-    private static final int STATE = 4;
+    private static final int STATE = 2;
+
+    /** These two words are absent with a {@link PrefixSource}. */
+    private static final int PREFIX_HIGH = 3;
+
+    private static final int PREFIX_LOW = 4;
 
     /** A hash map slot has 12 bytes, and the map is at least three eighths full. */
     private static final int MAX_INDEX_BYTES_PER_ROUTE = 32;
 
     private final WatchedPaths paths;
+    private final @Nullable PrefixSource prefixSource;
+    private final int stride;
     private final RouteIndex routesById = new RouteIndex();
     private long[][] pages = new long[1][];
     private int allocatedCount;
     private int firstFreeRoute = NO_ROUTE;
 
-    WatchedRoutes(WatchedPaths paths) {
+    WatchedRoutes(WatchedPaths paths, @Nullable PrefixSource prefixSource) {
         this.paths = paths;
+        this.prefixSource = prefixSource;
+        stride = (prefixSource == null ? PREFIX_LOW : STATE) + 1;
     }
 
     int getSize() {
@@ -50,20 +57,19 @@ final class WatchedRoutes {
         int route = allocateRoute();
         int next = paths.getFirstRoute(pathId);
         write(route, ROUTE_ID, routeId);
-        write(route, PREFIX_HIGH, update.prefixHigh);
-        write(route, PREFIX_LOW, update.prefixLow);
-        write(
-                route,
-                STATE,
-                (long) pathId << 32
-                        | (update.ipVersion & 0xFF) << 16
-                        | (update.prefixLength & 0xFF) << 8
-                        | ResultCodes.AWAITING);
+        long state = (long) pathId << 32 | ResultCodes.AWAITING;
+        if (prefixSource == null) {
+            write(route, PREFIX_HIGH, update.prefixHigh);
+            write(route, PREFIX_LOW, update.prefixLow);
+            state |= (update.ipVersion & 0xFF) << 16 | (update.prefixLength & 0xFF) << 8;
+        }
+        write(route, STATE, state);
         setLinks(route, next, NO_ROUTE);
         if (next != NO_ROUTE) {
             setLinks(next, getNext(next), route);
         }
         paths.setFirstRoute(pathId, route);
+        paths.addRouteCount(pathId, 1);
         return freeRoute(routesById.put(routeId, route));
     }
 
@@ -90,6 +96,10 @@ final class WatchedRoutes {
     }
 
     void loadPrefix(int route, Update update) {
+        if (prefixSource != null) {
+            prefixSource.readPrefix(getRouteId(route), update);
+            return;
+        }
         int state = (int) read(route, STATE);
         update.ipVersion = state >> 16;
         update.prefixLength = state >> 8 & 0xFF;
@@ -99,7 +109,7 @@ final class WatchedRoutes {
 
     /** Returns an upper bound on the memory of the routes. */
     long getByteCount() {
-        return (long) allocatedCount * (STRIDE * Long.BYTES + MAX_INDEX_BYTES_PER_ROUTE);
+        return (long) allocatedCount * (stride * Long.BYTES + MAX_INDEX_BYTES_PER_ROUTE);
     }
 
     private int allocateRoute() {
@@ -113,7 +123,7 @@ final class WatchedRoutes {
             pages = Arrays.copyOf(pages, 2 * page);
         }
         if (pages[page] == null) {
-            pages[page] = new long[STRIDE << PAGE_SHIFT];
+            pages[page] = new long[stride << PAGE_SHIFT];
         }
         return allocatedCount++;
     }
@@ -135,6 +145,7 @@ final class WatchedRoutes {
         }
         setLinks(route, firstFreeRoute, NO_ROUTE);
         firstFreeRoute = route;
+        paths.addRouteCount(pathId, -1);
         paths.freeIfUnused(pathId);
         return getResultCode(route);
     }
@@ -148,10 +159,10 @@ final class WatchedRoutes {
     }
 
     private long read(int route, int field) {
-        return pages[route >> PAGE_SHIFT][(route & ((1 << PAGE_SHIFT) - 1)) * STRIDE + field];
+        return pages[route >> PAGE_SHIFT][(route & ((1 << PAGE_SHIFT) - 1)) * stride + field];
     }
 
     private void write(int route, int field, long value) {
-        pages[route >> PAGE_SHIFT][(route & ((1 << PAGE_SHIFT) - 1)) * STRIDE + field] = value;
+        pages[route >> PAGE_SHIFT][(route & ((1 << PAGE_SHIFT) - 1)) * stride + field] = value;
     }
 }
