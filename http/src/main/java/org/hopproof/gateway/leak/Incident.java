@@ -21,7 +21,7 @@ final class Incident {
 
     final long id;
     final Link link;
-    final NavigableMap<RouteKey, LeakedRoute> routes = new TreeMap<>();
+    final SortedRoutes routes;
 
     /** The monotonic time at which the hold-down ends; meaningful while there is no route. */
     long closeNanos;
@@ -37,7 +37,8 @@ final class Incident {
     private int prefixCount;
     private int peakPrefixCount;
 
-    Incident(long id, Link link, LeakedPath path, Prefix prefix, long nowMillis) {
+    Incident(long id, Link link, LeakedPath path, Prefix prefix, RouteRecords records, long nowMillis) {
+        routes = new SortedRoutes(records);
         this.id = id;
         this.link = link;
         start = Instant.ofEpochMilli(nowMillis);
@@ -45,7 +46,8 @@ final class Incident {
     }
 
     /** Restores a stored incident. One that was open ends at {@code nowMillis}, unless its routes return. */
-    Incident(IncidentStore.Entry entry, long nowMillis) {
+    Incident(IncidentStore.Entry entry, RouteRecords records, long nowMillis) {
+        routes = new SortedRoutes(records);
         IncidentReport report = entry.report();
         id = report.id();
         link = new Link((int) report.verifier(), (int) report.leaker(), (int) report.receiver());
@@ -59,7 +61,8 @@ final class Incident {
         isEndNotificationDue = entry.isEndNotificationDue();
     }
 
-    private static IncidentReport.Example createExample(LeakedPath path, Prefix prefix) {
+    private static IncidentReport.Example createExample(LeakedPath leakedPath, Prefix prefix) {
+        DecodedPath path = leakedPath.decode();
         return new IncidentReport.Example(
                 JsonValues.buildObject(generator -> path.writeRouteFields(generator, prefix)),
                 path.describeLeak(),
@@ -68,14 +71,14 @@ final class Incident {
     }
 
     boolean isOpen() {
-        return !routes.isEmpty();
+        return routes.getSize() > 0;
     }
 
-    void addRoute(LeakedRoute route) {
+    void addRoute(LeakedRoute route, int index) {
         if (!hasPrefix(route.key().prefix())) {
             peakPrefixCount = Math.max(peakPrefixCount, ++prefixCount);
         }
-        routes.put(route.key(), route);
+        routes.addRoute(route.key(), index);
         if (neighbors.size() < MAX_NEIGHBOR_COUNT) {
             neighbors.add(route.path().getNeighbor());
         }
@@ -83,28 +86,21 @@ final class Incident {
     }
 
     void removeRoute(LeakedRoute route, long nowMillis) {
-        routes.remove(route.key());
+        routes.removeRoute(route.key());
         if (!hasPrefix(route.key().prefix())) {
             prefixCount--;
         }
-        if (routes.isEmpty()) {
+        if (!isOpen()) {
             end = Instant.ofEpochMilli(nowMillis);
         }
     }
 
-    /** Returns the first key that is {@code prefix} or follows it. */
-    private @Nullable RouteKey findFirstKey(Prefix prefix) {
-        return routes.ceilingKey(RouteKey.createLowerBound(prefix));
-    }
-
     private boolean hasPrefix(Prefix prefix) {
-        RouteKey key = findFirstKey(prefix);
-        return key != null && key.prefix().equals(prefix);
+        return routes.testFirstPrefix(prefix, prefix::equals);
     }
 
     boolean hasRouteWithin(Prefix prefix) {
-        RouteKey key = findFirstKey(prefix);
-        return key != null && prefix.contains(key.prefix());
+        return routes.testFirstPrefix(prefix, prefix::contains);
     }
 
     /** Returns true for every ASN once the set of neighbors is full. */
@@ -115,7 +111,7 @@ final class Incident {
     /** The example of an open incident is one of its present routes. */
     IncidentReport createReport() {
         if (isOpen()) {
-            LeakedRoute first = routes.firstEntry().getValue();
+            LeakedRoute first = routes.getFirstRoute();
             example = createExample(first.path(), first.key().prefix());
         }
         return new IncidentReport(
@@ -127,7 +123,7 @@ final class Incident {
                 end == null ? null : end.toString(),
                 prefixCount,
                 peakPrefixCount,
-                routes.size(),
+                routes.getSize(),
                 neighbors.intStream().mapToObj(Asn::toLong).toList(),
                 example);
     }

@@ -28,6 +28,9 @@ final class IncidentTable {
 
     final List<Incident> evictedIncidents = new ArrayList<>();
 
+    /** The routes of all incidents. */
+    final RouteRecords records = new RouteRecords();
+
     private final Clock clock;
     private final long holdDownNanos;
     private final boolean hasWebhook;
@@ -44,7 +47,7 @@ final class IncidentTable {
 
     /** Adds a stored incident. Must be called in order of id, before any new incident. */
     void restoreIncident(IncidentStore.Entry entry) {
-        Incident incident = new Incident(entry, clock.getWallMillis());
+        Incident incident = new Incident(entry, records, clock.getWallMillis());
         incident.closeNanos = clock.getMonotonicNanos() + RESTART_HOLD_DOWN_FACTOR * holdDownNanos;
         addIncident(incident);
         if (entry.report().end() == null || incident.isStartNotificationDue || incident.isEndNotificationDue) {
@@ -75,7 +78,7 @@ final class IncidentTable {
         }
         Incident incident = unclosedIncidents.get(link);
         if (incident == null) {
-            incident = new Incident(lastId + 1, link, path, prefix, clock.getWallMillis());
+            incident = new Incident(lastId + 1, link, path, prefix, records, clock.getWallMillis());
             incident.isStartNotificationDue = hasWebhook;
             addIncident(incident);
         }

@@ -1,5 +1,6 @@
 package org.hopproof.gateway.leak;
 
+import org.hopproof.core.Labels;
 import com.fasterxml.jackson.core.JsonGenerator;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.io.IOException;
@@ -9,7 +10,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The latest starts and ends of leaks on a host, in one ring that all its networks and readers share. Each network's
+ * The latest starts and ends of leaks, and malformed routes, on a host,
+ * in one ring that all its networks and readers share. Each network's
  * events are numbered from 1 since the host started. A slow reader delays nobody: it gets a gap. Thread-safe.
  */
 public final class LeakEventLog {
@@ -18,13 +20,24 @@ public final class LeakEventLog {
     /** An event on a long path counts as several, so that the ring is bounded in bytes. */
     private static final int HOPS_PER_UNIT = 16;
 
-    private record Event(int verifier, long sequence, long wallMillis, boolean isStart, LeakedRoute route) {
-        int getWeight() {
-            return 1 + route.path().getHopCount() / HOPS_PER_UNIT;
-        }
+    enum Type {
+        LEAK,
+        LEAK_END,
+        MALFORMED
     }
 
-    private final Event[] events = new Event[CAPACITY];
+    private static final Type[] TYPES = Type.values();
+
+    private record Event(long sequence, long wallMillis, Type type, LeakedRoute route) {}
+
+    /** The ring, one array for each field, so that it has no object for an event. */
+    private final int[] verifiers = new int[CAPACITY];
+
+    private final long[] sequences = new long[CAPACITY];
+    private final long[] wallTimes = new long[CAPACITY];
+    private final byte[] types = new byte[CAPACITY];
+    private final int[] routeIndices = new int[CAPACITY];
+    private final RouteRecords routes = new RouteRecords();
     private final Int2LongOpenHashMap lastSequences = new Int2LongOpenHashMap();
     private final List<Runnable> subscribers = new CopyOnWriteArrayList<>();
     private long firstPosition;
@@ -45,7 +58,7 @@ public final class LeakEventLog {
             nextSequence = lastSequences.get(verifier) + 1;
             position = endPosition;
             for (int count = 0; count < recentCount && nextSequence > 1 && position > firstPosition; ) {
-                if (getEvent(--position).verifier() == verifier) {
+                if (verifiers[getSlot(--position)] == verifier) {
                     nextSequence--;
                     count++;
                 }
@@ -75,7 +88,7 @@ public final class LeakEventLog {
                         "missed_count", Math.min(availableSequence - 1, lastSequence) + 1 - nextSequence);
                 nextSequence = availableSequence;
             } else {
-                generator.writeStringField("type", event.isStart() ? "leak" : "leak_end");
+                generator.writeStringField("type", Labels.format(event.type()));
                 generator.writeNumberField("sequence", nextSequence++);
                 generator.writeStringField(
                         "time", Instant.ofEpochMilli(event.wallMillis()).toString());
@@ -88,7 +101,7 @@ public final class LeakEventLog {
 
         private @Nullable Event findNextEvent() {
             for (position = Math.max(position, firstPosition); position < endPosition; position++) {
-                if (getEvent(position).verifier() == verifier) {
+                if (verifiers[getSlot(position)] == verifier) {
                     return getEvent(position);
                 }
             }
@@ -110,14 +123,23 @@ public final class LeakEventLog {
         subscribers.remove(subscriber);
     }
 
-    synchronized void addEvent(int verifier, long wallMillis, boolean isStart, LeakedRoute route) {
-        Event event = new Event(verifier, lastSequences.addTo(verifier, 1) + 1, wallMillis, isStart, route);
-        totalWeight += event.getWeight();
+    synchronized void addEvent(int verifier, long wallMillis, Type type, LeakedRoute route) {
+        totalWeight += getWeight(route.path());
         while (totalWeight > CAPACITY) {
-            totalWeight -= getEvent(firstPosition).getWeight();
-            events[(int) (firstPosition++ % CAPACITY)] = null;
+            int routeIndex = routeIndices[getSlot(firstPosition++)];
+            totalWeight -= getWeight(routes.getPath(routeIndex));
+            routes.removeRoute(routeIndex);
         }
-        events[(int) (endPosition++ % CAPACITY)] = event;
+        int slot = getSlot(endPosition++);
+        verifiers[slot] = verifier;
+        sequences[slot] = lastSequences.addTo(verifier, 1) + 1;
+        wallTimes[slot] = wallMillis;
+        types[slot] = (byte) type.ordinal();
+        routeIndices[slot] = routes.addRoute(route);
+    }
+
+    private static int getWeight(LeakedPath path) {
+        return 1 + path.getHopCount() / HOPS_PER_UNIT;
     }
 
     /** Called by the thread that adds the events. */
@@ -129,6 +151,11 @@ public final class LeakEventLog {
     }
 
     private Event getEvent(long position) {
-        return events[(int) (position % CAPACITY)];
+        int slot = getSlot(position);
+        return new Event(sequences[slot], wallTimes[slot], TYPES[types[slot]], routes.getRoute(routeIndices[slot]));
+    }
+
+    private static int getSlot(long position) {
+        return (int) (position % CAPACITY);
     }
 }

@@ -27,7 +27,7 @@ public record LeakQuery(
 
     /** {@code incident} must match. */
     boolean matchesPath(Incident incident, LeakedPath path) {
-        return (leaker == 0 || incident.link.leaker() == leaker || path.findLeaker() == leaker)
+        return (leaker == 0 || incident.link.leaker() == leaker || path.getLeaker() == leaker)
                 && (neighbor == 0 || path.getNeighbor() == neighbor);
     }
 }

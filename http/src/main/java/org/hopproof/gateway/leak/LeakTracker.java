@@ -22,7 +22,6 @@ import org.hopproof.net.HttpUrls;
 import org.hopproof.node.host.Host;
 import org.hopproof.node.host.Node;
 import org.hopproof.node.verifier.WatchedTable;
-import org.hopproof.node.verifier.WatchedTable.Leak;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,7 +29,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps the routes that leak now on a host, groups them into incidents, saves those and notifies the webhook.
  *
- * <p>A verifier's thread only appends to a queue, and never waits or wakes another thread. One thread of the tracker
+ * <p>A verifier's thread only appends to a queue, and never waits for the tracker or wakes it. One thread of the tracker
  * owns all other state, polls that queue and runs the queries. Thread-safe.
  */
 public final class LeakTracker implements AutoCloseable {
@@ -49,19 +48,13 @@ public final class LeakTracker implements AutoCloseable {
         static final Limits DEFAULT = new Limits(Runtime.getRuntime().maxMemory() / 5, Duration.ofSeconds(1));
     }
 
-    private interface Change {
-        /** Returns the index that has changed. */
-        LeakIndex applyAt(long nowMillis);
-    }
-
     private final ScheduledExecutorService executor =
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("leak-tracker", true));
-    private final Queue<Change> changes = new ConcurrentLinkedQueue<>();
     private final AtomicLong usedBytes = new AtomicLong();
     private final LeakEventLog events = new LeakEventLog();
     private final Map<Integer, LeakIndex> indexes = new HashMap<>();
     private final Clock clock;
-    private final long maxBytes;
+    private final ChangeQueue changes;
     private final IncidentTable incidents;
     private final @Nullable Webhook webhook;
     private final long lastRestoredId;
@@ -81,7 +74,7 @@ public final class LeakTracker implements AutoCloseable {
     /** An unreadable history does not stop the node; {@link #getStatus} reports it. */
     LeakTracker(LeakSettings settings, List<Integer> asns, Path dataDirectory, Clock clock, Limits limits) {
         this.clock = clock;
-        maxBytes = limits.maxBytes();
+        changes = new ChangeQueue(asn -> Objects.requireNonNull(indexes.get(asn)), usedBytes, limits.maxBytes());
         incidents = new IncidentTable(settings, clock);
         String url = settings.webhookUrl();
         webhook = url == null
@@ -101,47 +94,7 @@ public final class LeakTracker implements AutoCloseable {
     }
 
     WatchedTable.Listener createListener(int asn) {
-        return new Listener(Objects.requireNonNull(indexes.get(asn)));
-    }
-
-    private final class Listener implements WatchedTable.Listener {
-        private final LeakIndex index;
-
-        Listener(LeakIndex index) {
-            this.index = index;
-        }
-
-        @Override
-        public void onLeakStart(Leak leak) {
-            long sessionId = leak.sessionId();
-            long routeId = leak.routeId();
-            if (usedBytes.get() >= maxBytes) {
-                changes.add(nowMillis -> {
-                    index.addUnindexedLeak(sessionId, routeId, nowMillis);
-                    return index;
-                });
-                return;
-            }
-            // The queue holds compact copies, so that a backlog gives the collector little to move.
-            RouteKey key = new RouteKey(Prefix.of(leak.route()), sessionId, routeId);
-            LeakedPath path = new LeakedPath(leak.route(), leak.result());
-            String clientName = leak.clientName();
-            int queuedBytes = LeakedRoute.BYTES + path.estimateBytes();
-            usedBytes.addAndGet(queuedBytes);
-            changes.add(nowMillis -> {
-                usedBytes.addAndGet(-queuedBytes);
-                index.addLeak(key, path, clientName, nowMillis);
-                return index;
-            });
-        }
-
-        @Override
-        public void onLeakEnd(long sessionId, long routeId) {
-            changes.add(nowMillis -> {
-                index.removeLeak(sessionId, routeId, nowMillis);
-                return index;
-            });
-        }
+        return changes.createListener(asn);
     }
 
     private void restoreHistory(Path dataDirectory) {
@@ -167,13 +120,14 @@ public final class LeakTracker implements AutoCloseable {
     private void applyChanges() {
         long nowMillis = clock.getWallMillis();
         Set<LeakIndex> changedIndexes = new HashSet<>();
-        for (int count = 0; count < MAX_SLICE_CHANGE_COUNT && !changes.isEmpty(); count++) {
-            changedIndexes.add(changes.remove().applyAt(nowMillis));
+        int count = 0;
+        for (LeakIndex index; count < MAX_SLICE_CHANGE_COUNT && (index = changes.applyChange(nowMillis)) != null; count++) {
+            changedIndexes.add(index);
         }
         changedIndexes.forEach(LeakIndex::publishCounts);
         startedIncidentCount = incidents.getLastId() - lastRestoredId;
         events.notifySubscribers();
-        if (!changes.isEmpty() && !isSliceScheduled && !executor.isShutdown()) {
+        if (count == MAX_SLICE_CHANGE_COUNT && !isSliceScheduled && !executor.isShutdown()) {
             isSliceScheduled = true;
             executor.execute(() -> {
                 isSliceScheduled = false;

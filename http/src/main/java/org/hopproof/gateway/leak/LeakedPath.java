@@ -1,5 +1,8 @@
 package org.hopproof.gateway.leak;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import org.hopproof.gateway.client.ResultCodec;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -15,117 +18,85 @@ import org.hopproof.gateway.format.ResultJson;
 import org.hopproof.gateway.format.ResultText;
 import org.hopproof.gateway.format.UpdateJson;
 
-/** An AS path with the result that proves its leak. Routes with equal ones share an instance. Immutable. */
+/**
+ * An AS path with the result that proves its leak, or that refuses it as malformed. Routes with equal ones share an
+ * instance, which holds both in one array to give the collector little to do. Immutable, except for {@link #routeCount}.
+ */
 final class LeakedPath {
-    private static final int FIXED_BYTES = 300;
-    private static final int BYTES_PER_HOP = 20;
+    /** This object, the array's header and a slot in a hash set. */
+    private static final int FIXED_BYTES = 72;
 
-    private final Role role;
-    private final int[] asPath;
-    private final Result result;
+    private static final Role[] ROLES = Role.values();
 
-    /** Keeps {@code result}, which must not be modified afterwards. */
-    LeakedPath(Update route, Result result) {
-        role = route.role;
-        asPath = Arrays.copyOf(route.path, route.pathLength);
-        this.result = result;
+    /** The indexed routes on this path. Confined to the tracker's thread. */
+    int routeCount;
+
+    private final byte[] encoded;
+    private final int neighbor;
+    private final int hopCount;
+    private final int leaker;
+    private final int receiver;
+
+    /** Parses what {@link #encode} wrote. */
+    LeakedPath(byte[] encoded) {
+        this.encoded = encoded;
+        DecodedPath path = decode();
+        Update route = path.route();
+        neighbor = route.neighborAsn != 0 || route.pathLength == 0 ? route.neighborAsn : route.path[0];
+        hopCount = route.pathLength;
+        boolean isLeak = path.result().leakProven;
+        int leakHop = isLeak ? path.findLeakHop() : 0;
+        leaker = isLeak ? path.result().asns[leakHop] : 0;
+        receiver = isLeak ? path.result().asns[leakHop + 1] : 0;
     }
 
-    /** Returns the index of the leak that is nearest to the origin. */
-    private int findLeakHop() {
-        int[] leakHops = VerdictRules.findLeakHops(result, role);
-        return leakHops.length == 0 ? result.hopCount - 1 : leakHops[0];
+    /** Appends {@code result} and the path of {@code route}, without its prefix and communities. */
+    static void encode(ByteBuf output, Update route, Result result) {
+        int pathLength = Math.min(route.pathLength, Update.MAX_PATH_LENGTH);
+        output.writeByte(route.role.ordinal()).writeBoolean(route.hasAsSet);
+        output.writeInt(route.neighborAsn).writeShort(pathLength);
+        for (int position = 0; position < pathLength; position++) {
+            output.writeInt(route.path[position]);
+        }
+        ResultCodec.writeResult(output, result);
+    }
+
+    DecodedPath decode() {
+        ByteBuf input = Unpooled.wrappedBuffer(encoded);
+        Update route = new Update();
+        route.role = ROLES[input.readByte()];
+        route.hasAsSet = input.readBoolean();
+        route.neighborAsn = input.readInt();
+        for (int count = input.readUnsignedShort(); count > 0; count--) {
+            route.addAsn(input.readInt());
+        }
+        Result result = new Result();
+        ResultCodec.readResult(input, encoded.length, result);
+        return new DecodedPath(route, result);
+    }
+
+    byte[] getEncoded() {
+        return encoded;
     }
 
     int estimateBytes() {
-        return FIXED_BYTES + BYTES_PER_HOP * result.hopCount;
+        return FIXED_BYTES + encoded.length;
     }
 
     int getHopCount() {
-        return result.hopCount;
+        return hopCount;
     }
 
     int getNeighbor() {
-        return asPath[0];
+        return neighbor;
+    }
+
+    int getLeaker() {
+        return leaker;
     }
 
     /** Returns the leaker and the network to which it announced the route. */
-    Incident.Link findLink(int verifier) {
-        int leakHop = findLeakHop();
-        return new Incident.Link(verifier, result.asns[leakHop], result.asns[leakHop + 1]);
-    }
-
-    int findLeaker() {
-        return result.asns[findLeakHop()];
-    }
-
-    /** Returns false if the answers leave open that a network before {@link #findLeaker} leaked the route instead. */
-    boolean isLeakerCertain() {
-        int leakHop = findLeakHop();
-        return leakHop > 0
-                && (isProvenNotUp(leakHop - 1)
-                        || result.getReceiverAnswer(leakHop - 1) == Answer.PROVIDER
-                        || result.getReceiverAspaAnswer(leakHop - 1) == Answer.PROVIDER);
-    }
-
-    private boolean isProvenNotUp(int hop) {
-        return result.getSenderAnswer(hop) == Answer.NOT_PROVIDER
-                || result.getSenderAnswer(hop) == Answer.PEER
-                || result.getSenderAspaAnswer(hop) == Answer.NOT_PROVIDER;
-    }
-
-    String describeLeak() {
-        return ResultText.describeCause(result, role);
-    }
-
-    /** Returns the two hops that prove the leak: the last one before it that does not ascend, and the leak itself. */
-    List<JsonNode> createEvidence() {
-        JsonNode hops = JsonValues.buildObject(generator -> ResultJson.writeFields(generator, result))
-                .path("hops");
-        int leakHop = findLeakHop();
-        int entryHop = leakHop - 1;
-        while (entryHop >= 0 && !isProvenNotUp(entryHop)) {
-            entryHop--;
-        }
-        return entryHop < 0 ? List.of(hops.get(leakHop)) : List.of(hops.get(entryHop), hops.get(leakHop));
-    }
-
-    void writeRouteFields(JsonGenerator generator, Prefix prefix) throws IOException {
-        Update route = Update.of(role, asPath);
-        prefix.copyTo(route);
-        UpdateJson.writeRouteFields(generator, route);
-    }
-
-    void writeResultFields(JsonGenerator generator) throws IOException {
-        ResultJson.writeFields(generator, result);
-        ResultJson.writeExplanationFields(generator, result, role);
-    }
-
-    @Override
-    public boolean equals(Object other) {
-        return other instanceof LeakedPath path
-                && role == path.role
-                && Arrays.equals(asPath, path.asPath)
-                && result.verdict == path.result.verdict
-                && result.reason == path.result.reason
-                && hasSameCitations(path.result);
-    }
-
-    private boolean hasSameCitations(Result other) {
-        boolean isSame = result.hopCount == other.hopCount;
-        for (int hop = 0; isSame && hop < result.hopCount; hop++) {
-            isSame = result.hopCodes[hop] == other.hopCodes[hop]
-                    && result.getAspaCode(hop) == other.getAspaCode(hop)
-                    && (result.getSenderAnswer(hop) == Answer.NONE
-                            || result.getSenderEpoch(hop) == other.getSenderEpoch(hop))
-                    && (result.getReceiverAnswer(hop) == Answer.NONE
-                            || result.getReceiverEpoch(hop) == other.getReceiverEpoch(hop));
-        }
-        return isSame;
-    }
-
-    @Override
-    public int hashCode() {
-        return Arrays.hashCode(asPath);
+    Incident.Link createLink(int verifier) {
+        return new Incident.Link(verifier, leaker, receiver);
     }
 }

@@ -11,16 +11,19 @@ import org.hopproof.core.path.Asn;
  * @param clientName the router session or stream client that announced it
  */
 record LeakedRoute(RouteKey key, LeakedPath path, long incidentId, String clientName, long sinceMillis) {
-    /** With its key, its prefix and its entries in the two indexes. */
-    static final int BYTES = 184;
+    /** The {@code incidentId} of a route that was refused as malformed, which is only an event. */
+    static final long NO_INCIDENT = 0;
 
     void writeFields(JsonGenerator generator, int verifierAsn) throws IOException {
         generator.writeNumberField("verifier", Asn.toLong(verifierAsn));
-        generator.writeNumberField("incident", incidentId);
-        generator.writeStringField("since", Instant.ofEpochMilli(sinceMillis).toString());
+        if (incidentId != NO_INCIDENT) {
+            generator.writeNumberField("incident", incidentId);
+            generator.writeStringField("since", Instant.ofEpochMilli(sinceMillis).toString());
+        }
         generator.writeStringField("session", clientName);
         generator.writeNumberField("neighbor", Asn.toLong(path.getNeighbor()));
-        path.writeRouteFields(generator, key.prefix());
-        path.writeResultFields(generator);
+        DecodedPath decoded = path.decode();
+        decoded.writeRouteFields(generator, key.prefix());
+        decoded.writeResultFields(generator);
     }
 }

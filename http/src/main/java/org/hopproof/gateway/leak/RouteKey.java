@@ -2,6 +2,8 @@ package org.hopproof.gateway.leak;
 
 /** The position of a route among those of its incident: by prefix, then by session and route id. */
 record RouteKey(Prefix prefix, long sessionId, long routeId) implements Comparable<RouteKey> {
+    static final RouteKey FIRST = createLowerBound(new Prefix((byte) 0, 0, 0, (short) 0));
+
     /** Returns a key that precedes every route of {@code prefix}. */
     static RouteKey createLowerBound(Prefix prefix) {
         return new RouteKey(prefix, Long.MIN_VALUE, Long.MIN_VALUE);

@@ -31,6 +31,9 @@ public final class RoutePage extends JsonSerializable.Base {
             ByteBuffer bytes = ByteBuffer.wrap(HexFormat.of().parseHex(cursor));
             long incidentId = bytes.getLong();
             Prefix prefix = new Prefix(bytes.get(), bytes.getLong(), bytes.getLong(), bytes.getShort());
+            if (prefix.ipVersion() != 0 && prefix.ipVersion() != 4 && prefix.ipVersion() != 6) {
+                throw new BadInputException("cursor has the IP version " + prefix.ipVersion());
+            }
             return new Position(incidentId, new RouteKey(prefix, bytes.getLong(), bytes.getLong()));
         }
 
@@ -66,20 +69,22 @@ public final class RoutePage extends JsonSerializable.Base {
 
     private void addRoutes(Incident incident, LeakQuery query, @Nullable RouteKey startKey) {
         Prefix prefix = query.prefix();
-        RouteKey firstKey = startKey == null && prefix != null ? RouteKey.createLowerBound(prefix) : startKey;
-        for (LeakedRoute route : (firstKey == null ? incident.routes : incident.routes.tailMap(firstKey)).values()) {
-            if (prefix != null && !prefix.contains(route.key().prefix())) {
-                return;
+        RouteRecords records = incident.routes.records;
+        RouteKey lowerBound = prefix == null ? RouteKey.FIRST : RouteKey.createLowerBound(prefix);
+        incident.routes.findRoute(startKey == null ? lowerBound : startKey, index -> {
+            if (prefix != null && !prefix.contains(records.getKey(index).prefix())) {
+                return true;
             }
-            if (query.matchesPath(incident, route.path())) {
+            if (query.matchesPath(incident, records.getPath(index))) {
                 if (routes.size() == query.limit() || hopCount >= MAX_HOP_COUNT) {
-                    next = new Position(incident.id, route.key());
-                    return;
+                    next = new Position(incident.id, records.getKey(index));
+                    return true;
                 }
-                routes.add(route);
-                hopCount += route.path().getHopCount();
+                routes.add(records.getRoute(index));
+                hopCount += records.getPath(index).getHopCount();
             }
-        }
+            return false;
+        });
     }
 
     /** Writes an object with {@code routes} and {@code next_cursor}, which is null on the last page. */

@@ -1,5 +1,6 @@
 package org.hopproof.gateway.leak;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.net.Polling.waitUntil;
 
@@ -32,7 +33,7 @@ import org.hopproof.gateway.format.PrefixText;
 import org.hopproof.net.Clock;
 import org.hopproof.net.Json;
 import org.hopproof.node.verifier.WatchedTable;
-import org.hopproof.node.verifier.WatchedTable.Leak;
+import org.hopproof.node.verifier.WatchedTable.RouteReport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -90,7 +91,7 @@ class LeakTrackerTest {
     }
 
     /** AS1 is a provider of {@code leaker}, which passes its route to another provider, {@code neighbor}. */
-    private static Leak createLeak(long sessionId, long routeId, String prefix, int leaker, int neighbor) {
+    private static RouteReport createLeak(long sessionId, long routeId, String prefix, int leaker, int neighbor) {
         Update route = Update.of(Role.PROVIDER, neighbor, leaker, 1);
         PrefixText.parse(prefix, route);
         Result result = new Result();
@@ -103,7 +104,7 @@ class LeakTrackerTest {
         result.rampCheck = Verdict.INVALID;
         result.reason = Reason.ROUTE_LEAK;
         result.leakProven = true;
-        return new Leak(sessionId, "router", routeId, route, result);
+        return new RouteReport(sessionId, "router", routeId, route, result);
     }
 
     private static String formatPrefix(int index) {
@@ -140,9 +141,9 @@ class LeakTrackerTest {
         return prefixes;
     }
 
-    private static List<String> selectPrefixes(Map<?, Leak> leaks, Predicate<Update> filter) {
+    private static List<String> selectPrefixes(Map<?, RouteReport> leaks, Predicate<Update> filter) {
         return leaks.values().stream()
-                .map(Leak::route)
+                .map(RouteReport::route)
                 .filter(filter)
                 .map(PrefixText::format)
                 .toList();
@@ -152,7 +153,7 @@ class LeakTrackerTest {
     void pagesAndFiltersMatchAModelAfterRandomChanges() {
         startTracker(false, Long.MAX_VALUE);
         Random random = new Random(15);
-        Map<List<Integer>, Leak> expected = new HashMap<>();
+        Map<List<Integer>, RouteReport> expected = new HashMap<>();
         for (int step = 0; step < 5000; step++) {
             List<Integer> key = List.of(random.nextInt(3), random.nextInt(200));
             if (random.nextInt(3) > 0) {
@@ -187,6 +188,24 @@ class LeakTrackerTest {
             assertThat(incident.prefixCount())
                     .isEqualTo(prefixes.stream().distinct().count());
         });
+    }
+
+    @Test
+    void listsALargeIncidentInOrderAndEndsOnlyTheClosedSessionsRoutes() throws Exception {
+        startTracker(false, Long.MAX_VALUE);
+        int routeCount = 20_000;
+        for (int id = 0; id < routeCount; id++) {
+            int index = id * 7919 % routeCount;
+            listener.onLeakStart(createLeak(index % 50 == 0 ? 2 : 1, id, formatPrefix(index), 20, 30));
+        }
+        awaitRouteCount(routeCount);
+        assertThat(listPrefixes(0, 0, "10.8.0.0/13"))
+                .isEqualTo(IntStream.range(8 << 8, 16 << 8).mapToObj(LeakTrackerTest::formatPrefix).toList());
+        listener.onSessionEnd(1);
+        awaitRouteCount(routeCount / 50);
+        assertThat(listPrefixes(0, 0, null))
+                .isEqualTo(IntStream.range(0, routeCount / 50).mapToObj(index -> formatPrefix(50 * index)).toList());
+        assertThat(listIncidents().get(0).prefixCount()).isEqualTo(routeCount / 50);
     }
 
     @Test

@@ -118,7 +118,7 @@ final class Session extends RequestSource implements VerifierSession, RouteTable
     public void onLeakStart(long routeId, Update route, Result result, boolean isNew) {
         loop.counters.provenLeakCount += isNew ? 1 : 0;
         loop.counters.leakingRouteCount += isNew ? 1 : 0;
-        WatchedTable.Leak leak = new WatchedTable.Leak(id, clientName, routeId, route, result);
+        WatchedTable.RouteReport leak = new WatchedTable.RouteReport(id, clientName, routeId, route, result);
         verifier.leakListeners.forEach(leakListener -> runGuarded(() -> leakListener.onLeakStart(leak)));
     }
 
@@ -126,6 +126,18 @@ final class Session extends RequestSource implements VerifierSession, RouteTable
     public void onLeakEnd(long routeId) {
         loop.counters.leakingRouteCount--;
         verifier.leakListeners.forEach(leakListener -> runGuarded(() -> leakListener.onLeakEnd(id, routeId)));
+    }
+
+    @Override
+    public void onTableClose(int leakCount) {
+        loop.counters.leakingRouteCount -= leakCount;
+        verifier.leakListeners.forEach(leakListener -> runGuarded(() -> leakListener.onSessionEnd(id)));
+    }
+
+    @Override
+    public void onMalformedRoute(long routeId, Update route, Result result) {
+        WatchedTable.RouteReport report = new WatchedTable.RouteReport(id, clientName, routeId, route, result);
+        verifier.leakListeners.forEach(leakListener -> runGuarded(() -> leakListener.onMalformedRoute(report)));
     }
 
     void flushResults() {

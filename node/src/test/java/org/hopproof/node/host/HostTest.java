@@ -84,15 +84,18 @@ class HostTest {
 
     @Test
     void watchedLeakReachesTheListenersWithItsPrefix() throws Exception {
-        List<WatchedTable.Leak> leaks = new CopyOnWriteArrayList<>();
+        List<Update> leaks = new CopyOnWriteArrayList<>();
         federation.getNode(VERIFIER).getWatchedTable().addListener(new WatchedTable.Listener() {
             @Override
-            public void onLeakStart(WatchedTable.Leak leak) {
-                leaks.add(leak);
+            public void onLeakStart(WatchedTable.RouteReport leak) {
+                leaks.add(leak.route().copy());
             }
 
             @Override
             public void onLeakEnd(long sessionId, long routeId) {}
+
+            @Override
+            public void onSessionEnd(long sessionId) {}
         });
         Update update = Update.of(Role.PROVIDER, LEAKED_PATH);
         update.prefixLength = 24;
@@ -100,8 +103,8 @@ class HostTest {
         router.runOnSession(session -> session.announce(1, update));
 
         router.waitForReason(1, Reason.ROUTE_LEAK);
-        assertThat(leaks.get(0).route().path).startsWith(LEAKED_PATH);
-        assertThat(leaks.get(0).route().prefixLength).isEqualTo(24);
+        assertThat(leaks.get(0).path).startsWith(LEAKED_PATH);
+        assertThat(leaks.get(0).prefixLength).isEqualTo(24);
     }
 
     @Test

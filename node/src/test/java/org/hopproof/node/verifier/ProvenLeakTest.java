@@ -137,7 +137,7 @@ class ProvenLeakTest extends SimulationTestBase {
         for (boolean fails : new boolean[] {true, false}) {
             verifier.addListener(new WatchedTable.Listener() {
                 @Override
-                public void onLeakStart(WatchedTable.Leak leak) {
+                public void onLeakStart(WatchedTable.RouteReport leak) {
                     if (fails && leak.routeId() == 1) {
                         throw new IllegalStateException("a planted failure");
                     } else if (!fails) {
@@ -149,6 +149,13 @@ class ProvenLeakTest extends SimulationTestBase {
                 public void onLeakEnd(long sessionId, long routeId) {
                     if (!fails) {
                         events.add("-" + routeId);
+                    }
+                }
+
+                @Override
+                public void onSessionEnd(long sessionId) {
+                    if (!fails) {
+                        events.add("closed");
                     }
                 }
             });
@@ -164,7 +171,7 @@ class ProvenLeakTest extends SimulationTestBase {
         router.session.close();
 
         assertThat(counts).isCompletedWithValue(List.of(new WatchedTable.NeighborCount(STUB, Role.OBSERVER, 3)));
-        assertThat(events).containsExactly("router +1", "router +2", "router +3", "-1", "-2", "-3");
+        assertThat(events).containsExactly("router +1", "router +2", "router +3", "-1", "-2", "closed");
         assertThat(federation.group.getStatistics(0).provenLeaks()).isEqualTo(3);
         assertThat(federation.group.getStatistics(0).leakingRoutes()).isZero();
     }

@@ -30,14 +30,19 @@ import org.hopproof.node.verifier.fetch.Querier;
  * evaluation. Confined to the session's event loop.
  */
 public final class RouteTable extends RequestSource {
-    /** Receives what happens to the routes. It must not call back into the table. */
+    /** Receives what happens to the routes. It must not call back into the table, or keep an argument. */
     public interface Listener {
         void onRouteResult(long routeId, Result result, boolean isFirstResult);
 
-        /** Both objects may be kept. {@code isNew} is false when the route had another result with a proven leak. */
+        /** {@code isNew} is false when the route had another result with a proven leak. */
         void onLeakStart(long routeId, Update route, Result result, boolean isNew);
 
         void onLeakEnd(long routeId);
+
+        /** Ends all leaks in one call. Not called for a table without a leak. */
+        void onTableClose(int leakCount);
+
+        void onMalformedRoute(long routeId, Update route, Result result);
     }
 
     /** Sixteen full tables. */
@@ -47,15 +52,15 @@ public final class RouteTable extends RequestSource {
             Result.refuse(Reason.OVERLOADED, "the route is not watched: the node holds its limit of watched routes");
     private static final long MEMORY_REPORT_BYTES = 16 * 1024;
 
-    /** The id, and what a listener keeps of a leak. */
-    private static final long BYTES_PER_LEAK = 768;
+    /** What a listener keeps of a leak once it has reached its own memory limit. */
+    private static final long BYTES_PER_LEAK = 64;
 
     final WatchedPaths paths = new WatchedPaths();
     final WatchedRoutes routes;
     final RouteRefresher refresher;
     private final WatchScheduler watcher;
     private final Listener listener;
-    private final LongSet leakingRouteIds = new LongOpenHashSet(0);
+    private int leakCount;
     private long reportedBytes;
     private boolean isClosed;
 
@@ -78,8 +83,7 @@ public final class RouteTable extends RequestSource {
         if (error != null || !hasCapacity(routeId, request.path)) {
             watcher.scheduler.releaseRequest(request);
             withdrawRoute(routeId);
-            listener.onRouteResult(
-                    routeId, error != null ? Result.refuse(Reason.MALFORMED_PATH, error) : TABLE_FULL, true);
+            listener.onRouteResult(routeId, error != null ? reportMalformedRoute(routeId, update, error) : TABLE_FULL, true);
             return;
         }
         int pathId = paths.internPath(request.path);
@@ -106,7 +110,9 @@ public final class RouteTable extends RequestSource {
         watcher.removeTable(this);
         watcher.watchedRouteCount -= routes.getSize();
         watcher.routeMemory.addUsage(-reportedBytes);
-        leakingRouteIds.forEach((long routeId) -> listener.onLeakEnd(routeId));
+        if (leakCount > 0) {
+            listener.onTableClose(leakCount);
+        }
     }
 
     OwnPolicy getOwnPolicy() {
@@ -135,7 +141,6 @@ public final class RouteTable extends RequestSource {
             paths.setFlags(pathId, DECIDED, result.verdict == Verdict.VALID || result.leakProven);
         }
         scheduleRetry(request, result, pathId);
-        Result leakResult = null;
         // The routes that await their first result are the newest, and so come first.
         for (int route = paths.getFirstRoute(pathId); route != NO_ROUTE; route = routes.getNext(route)) {
             int oldCode = routes.getResultCode(route);
@@ -145,8 +150,7 @@ public final class RouteTable extends RequestSource {
             if (oldCode != resultCode) {
                 routes.setResultCode(route, resultCode);
                 if (result.leakProven) {
-                    leakResult = leakResult == null ? result.copy() : leakResult;
-                    startLeak(route, request.path, leakResult);
+                    startLeak(route, request.path, result, !ResultCodes.isLeakProven(oldCode));
                 } else {
                     endLeak(routes.getRouteId(route), oldCode);
                 }
@@ -201,17 +205,26 @@ public final class RouteTable extends RequestSource {
         }
     }
 
-    private void startLeak(int route, NormalizedPath path, Result result) {
-        Update update = new Update();
-        routes.loadPrefix(route, update);
-        path.storeUpdate(update);
-        long routeId = routes.getRouteId(route);
-        listener.onLeakStart(routeId, update, result, leakingRouteIds.add(routeId));
+    private Result reportMalformedRoute(long routeId, Update update, String error) {
+        Result refusal = Result.refuse(Reason.MALFORMED_PATH, error);
+        Update route = update.copy();
+        if (routes.prefixSource != null) {
+            routes.prefixSource.readPrefix(routeId, route);
+        }
+        listener.onMalformedRoute(routeId, route, refusal);
+        return refusal;
+    }
+
+    private void startLeak(int route, NormalizedPath path, Result result, boolean isNew) {
+        routes.loadPrefix(route, watcher.leakedRoute);
+        path.storeUpdate(watcher.leakedRoute);
+        leakCount += isNew ? 1 : 0;
+        listener.onLeakStart(routes.getRouteId(route), watcher.leakedRoute, result, isNew);
     }
 
     private void endLeak(long routeId, int oldCode) {
         if (ResultCodes.isLeakProven(oldCode)) {
-            leakingRouteIds.remove(routeId);
+            leakCount--;
             listener.onLeakEnd(routeId);
         }
     }
@@ -240,7 +253,7 @@ public final class RouteTable extends RequestSource {
 
     private void reportMemory() {
         long growthBytes =
-                paths.getByteCount() + routes.getByteCount() + BYTES_PER_LEAK * leakingRouteIds.size() - reportedBytes;
+                paths.getByteCount() + routes.getByteCount() + BYTES_PER_LEAK * leakCount - reportedBytes;
         if (growthBytes >= MEMORY_REPORT_BYTES) {
             watcher.routeMemory.addUsage(growthBytes);
             reportedBytes += growthBytes;

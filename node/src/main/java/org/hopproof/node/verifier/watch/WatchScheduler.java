@@ -1,5 +1,6 @@
 package org.hopproof.node.verifier.watch;
 
+import org.hopproof.core.path.Update;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntCollection;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
@@ -35,6 +36,10 @@ public final class WatchScheduler {
     final LogReader log;
     final RequestScheduler scheduler;
     final MemoryLimit routeMemory;
+
+    /** Reused for each leak that a table reports. */
+    final Update leakedRoute = new Update();
+
     long watchedRouteCount;
     private final Supplier<AspaRecords> aspaSupplier;
     private final Set<RouteTable> tables = new ObjectLinkedOpenHashSet<>();

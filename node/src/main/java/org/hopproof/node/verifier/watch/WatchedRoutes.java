@@ -28,7 +28,7 @@ final class WatchedRoutes {
     private static final int MAX_INDEX_BYTES_PER_ROUTE = 32;
 
     private final WatchedPaths paths;
-    private final @Nullable PrefixSource prefixSource;
+    final @Nullable PrefixSource prefixSource;
     private final int stride;
     private final RouteIndex routesById = new RouteIndex();
     private long[][] pages = new long[1][];
