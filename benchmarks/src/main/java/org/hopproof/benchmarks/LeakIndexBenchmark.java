@@ -85,7 +85,9 @@ public class LeakIndexBenchmark {
             VerifierSession leaking =
                     announceTable(round, "leaking", Update.of(Role.PROVIDER, 2, 3, 1, 0), ROUTE_COUNT);
             if (round < 2) {
+                maxDelayNanos = 0;
                 closeSession(leaking);
+                System.out.printf("%nclosing: longest task %d ms%n", TimeUnit.NANOSECONDS.toMillis(maxDelayNanos));
             } else {
                 Update route = Update.of(Role.PROVIDER, 4, 2, 3, 1);
                 route.ipVersion = 6;
