@@ -15,7 +15,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** The {@code events} command. */
-@Command(name = "events", description = "Prints when watched routes began and ceased to leak.")
+@Command(name = "events", description = "Prints when watched routes began and ceased to leak, and the malformed ones.")
 public final class EventsCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec;
@@ -56,7 +56,7 @@ public final class EventsCommand implements Callable<Integer> {
         if (event.has("missed_count")) {
             return event.path("missed_count") + " events were missed because this client read too slowly";
         }
-        return "%s  %-8s  %s"
+        return "%s  %-9s  %s"
                 .formatted(event.path("time").asText(), event.path("type").asText(), RoutesCommand.formatRoute(event));
     }
 }

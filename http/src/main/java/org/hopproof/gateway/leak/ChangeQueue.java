@@ -88,7 +88,11 @@ final class ChangeQueue {
             chunk = new Chunk(Unpooled.buffer(chunk == null ? 1024 : CHUNK_BYTES + 1024), new ArrayDeque<>());
             chunks.add(chunk);
         }
-        chunk.changes().writeByte(type.ordinal()).writeInt(asn).writeLong(sessionId).writeLong(routeId);
+        chunk.changes()
+                .writeByte(type.ordinal())
+                .writeInt(asn)
+                .writeLong(sessionId)
+                .writeLong(routeId);
         return chunk;
     }
 
@@ -97,7 +101,10 @@ final class ChangeQueue {
         chunk.clientNames().add(report.clientName());
         Update route = report.route();
         ByteBuf output = chunk.changes().writeByte(route.ipVersion).writeLong(route.prefixHigh);
-        int start = output.writeLong(route.prefixLow).writeShort(route.prefixLength).writeInt(0).writerIndex();
+        int start = output.writeLong(route.prefixLow)
+                .writeShort(route.prefixLength)
+                .writeInt(0)
+                .writerIndex();
         LeakedPath.encode(output, route, report.result());
         int length = output.writerIndex() - start;
         output.setInt(start - Integer.BYTES, length);
@@ -149,7 +156,8 @@ final class ChangeQueue {
                 if (type == Type.LEAK) {
                     index.addLeak(key, encodedPath, chunk.clientNames().remove(), nowMillis);
                 } else {
-                    index.reportMalformedRoute(key, encodedPath, chunk.clientNames().remove(), nowMillis);
+                    index.reportMalformedRoute(
+                            key, encodedPath, chunk.clientNames().remove(), nowMillis);
                 }
             }
         }

@@ -3,8 +3,6 @@ package org.hopproof.gateway.leak;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.time.Instant;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import org.hopproof.core.path.Asn;
 import org.hopproof.gateway.format.JsonValues;
 import org.jspecify.annotations.Nullable;

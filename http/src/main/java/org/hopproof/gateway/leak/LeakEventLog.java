@@ -1,12 +1,12 @@
 package org.hopproof.gateway.leak;
 
-import org.hopproof.core.Labels;
 import com.fasterxml.jackson.core.JsonGenerator;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.hopproof.core.Labels;
 import org.jspecify.annotations.Nullable;
 
 /**

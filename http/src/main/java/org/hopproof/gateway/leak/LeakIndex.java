@@ -2,17 +2,16 @@ package org.hopproof.gateway.leak;
 
 import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenCustomHashMap;
 import java.util.Arrays;
-import java.util.concurrent.ThreadLocalRandom;
-import org.jspecify.annotations.Nullable;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One network's leaking routes, by session and by incident. Confined to the tracker's thread, except that any thread
@@ -102,7 +101,8 @@ final class LeakIndex {
     }
 
     void reportMalformedRoute(RouteKey key, byte[] encodedPath, String clientName, long nowMillis) {
-        LeakedRoute route = new LeakedRoute(key, new LeakedPath(encodedPath), LeakedRoute.NO_INCIDENT, clientName, nowMillis);
+        LeakedRoute route =
+                new LeakedRoute(key, new LeakedPath(encodedPath), LeakedRoute.NO_INCIDENT, clientName, nowMillis);
         events.addEvent(verifier, nowMillis, LeakEventLog.Type.MALFORMED, route);
     }
 

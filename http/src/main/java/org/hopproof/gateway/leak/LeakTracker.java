@@ -9,10 +9,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -121,7 +119,9 @@ public final class LeakTracker implements AutoCloseable {
         long nowMillis = clock.getWallMillis();
         Set<LeakIndex> changedIndexes = new HashSet<>();
         int count = 0;
-        for (LeakIndex index; count < MAX_SLICE_CHANGE_COUNT && (index = changes.applyChange(nowMillis)) != null; count++) {
+        for (LeakIndex index;
+                count < MAX_SLICE_CHANGE_COUNT && (index = changes.applyChange(nowMillis)) != null;
+                count++) {
             changedIndexes.add(index);
         }
         changedIndexes.forEach(LeakIndex::publishCounts);

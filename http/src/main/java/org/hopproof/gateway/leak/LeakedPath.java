@@ -2,21 +2,10 @@ package org.hopproof.gateway.leak;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import org.hopproof.gateway.client.ResultCodec;
-import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.io.IOException;
-import java.util.Arrays;
-import java.util.List;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
-import org.hopproof.core.verdict.Answer;
 import org.hopproof.core.verdict.Result;
-import org.hopproof.core.verdict.VerdictRules;
-import org.hopproof.gateway.format.JsonValues;
-import org.hopproof.gateway.format.ResultJson;
-import org.hopproof.gateway.format.ResultText;
-import org.hopproof.gateway.format.UpdateJson;
+import org.hopproof.gateway.client.ResultCodec;
 
 /**
  * An AS path with the result that proves its leak, or that refuses it as malformed. Routes with equal ones share an

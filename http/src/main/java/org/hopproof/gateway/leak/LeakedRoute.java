@@ -18,7 +18,8 @@ record LeakedRoute(RouteKey key, LeakedPath path, long incidentId, String client
         generator.writeNumberField("verifier", Asn.toLong(verifierAsn));
         if (incidentId != NO_INCIDENT) {
             generator.writeNumberField("incident", incidentId);
-            generator.writeStringField("since", Instant.ofEpochMilli(sinceMillis).toString());
+            generator.writeStringField(
+                    "since", Instant.ofEpochMilli(sinceMillis).toString());
         }
         generator.writeStringField("session", clientName);
         generator.writeNumberField("neighbor", Asn.toLong(path.getNeighbor()));

@@ -88,7 +88,8 @@ final class RouteRecords {
         int offset = STRIDE * (index % PAGE_SIZE);
         long qualifier = words[offset + QUALIFIER];
         Prefix prefix = new Prefix(
-                (byte) (qualifier >> Short.SIZE), words[offset + PREFIX_HIGH], words[offset + PREFIX_LOW], (short) qualifier);
+                (byte) (qualifier >> Short.SIZE), words[offset + PREFIX_HIGH], words[offset + PREFIX_LOW], (short)
+                        qualifier);
         return new RouteKey(prefix, words[offset + SESSION_ID], words[offset + ROUTE_ID]);
     }
 }

@@ -442,6 +442,16 @@ components:
                 type: {type: string, enum: [leak, leak_end]}
                 sequence: {type: integer, format: int64, description: Counts from 1 at each start of the host}
                 time: {type: string, format: date-time}
+        - allOf:
+            - $ref: "#/components/schemas/Update"
+            - $ref: "#/components/schemas/Result"
+            - type: object
+              required: [type, sequence, time, session]
+              properties:
+                type: {type: string, enum: [malformed]}
+                sequence: {type: integer, format: int64}
+                time: {type: string, format: date-time}
+                session: {type: string}
         - type: object
           required: [type, missed_count]
           properties:

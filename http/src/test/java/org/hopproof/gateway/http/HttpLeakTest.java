@@ -132,6 +132,23 @@ class HttpLeakTest extends HttpTestBase {
     }
 
     @Test
+    void reportsAnAnnouncedMalformedPathAsAnEventAndListsNoLeak() throws Exception {
+        try (BufferedReader events = client.openLines("events")) {
+            Update route = createRoute("192.0.2.0/24", Role.PROVIDER, VALID_PATH);
+            route.neighborAsn = 64999;
+            route.addCommunity(1, 2, 3);
+            router.accept(session -> session.announce(7, route));
+            assertThat(events.readLine())
+                    .contains("\"type\":\"malformed\",\"sequence\":1,", "192.0.2.0/24", "\"neighbor\":64999")
+                    .contains("\"reason\":\"malformed_path\"", "but the neighbor is AS64999")
+                    .doesNotContain("communities", "incident");
+            router.accept(session -> session.announce(7, Update.of(Role.PROVIDER)));
+            assertThat(events.readLine()).contains("\"sequence\":2,", "as_path is empty");
+        }
+        assertThat(client.getNetworkStatus().leakCount()).isZero();
+    }
+
+    @Test
     void accountsForEveryEventThatASlowSubscriberMissed() throws Exception {
         int leakCount = LeakEventLog.CAPACITY + 40_000;
         try (BufferedReader events = client.openLines("events")) {

@@ -1,6 +1,5 @@
 package org.hopproof.gateway.leak;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.net.Polling.waitUntil;
 
@@ -22,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Answer;
@@ -200,11 +200,15 @@ class LeakTrackerTest {
         }
         awaitRouteCount(routeCount);
         assertThat(listPrefixes(0, 0, "10.8.0.0/13"))
-                .isEqualTo(IntStream.range(8 << 8, 16 << 8).mapToObj(LeakTrackerTest::formatPrefix).toList());
+                .isEqualTo(IntStream.range(8 << 8, 16 << 8)
+                        .mapToObj(LeakTrackerTest::formatPrefix)
+                        .toList());
         listener.onSessionEnd(1);
         awaitRouteCount(routeCount / 50);
         assertThat(listPrefixes(0, 0, null))
-                .isEqualTo(IntStream.range(0, routeCount / 50).mapToObj(index -> formatPrefix(50 * index)).toList());
+                .isEqualTo(IntStream.range(0, routeCount / 50)
+                        .mapToObj(index -> formatPrefix(50 * index))
+                        .toList());
         assertThat(listIncidents().get(0).prefixCount()).isEqualTo(routeCount / 50);
     }
 

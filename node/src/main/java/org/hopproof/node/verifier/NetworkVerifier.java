@@ -1,7 +1,5 @@
 package org.hopproof.node.verifier;
 
-import org.hopproof.node.verifier.watch.NeighborScan;
-import org.hopproof.node.verifier.watch.NeighborScan.NeighborRole;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,13 +11,14 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
-import org.hopproof.core.path.Role;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.node.prover.CommittedPolicy;
 import org.hopproof.node.verifier.cache.AnswerCache;
 import org.hopproof.node.verifier.evaluation.OwnPolicy;
 import org.hopproof.node.verifier.fetch.Querier;
 import org.hopproof.node.verifier.fetch.SubjectLimit;
+import org.hopproof.node.verifier.watch.NeighborScan;
+import org.hopproof.node.verifier.watch.NeighborScan.NeighborRole;
 import org.hopproof.node.verifier.watch.PolicyPreview;
 import org.hopproof.node.verifier.watch.RouteTable;
 import org.hopproof.node.verifier.watch.WatchScheduler;

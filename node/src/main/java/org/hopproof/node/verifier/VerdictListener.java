@@ -1,8 +1,8 @@
 package org.hopproof.node.verifier;
 
+import org.hopproof.core.verdict.Result;
 import org.hopproof.node.verifier.watch.PrefixSource;
 import org.jspecify.annotations.Nullable;
-import org.hopproof.core.verdict.Result;
 
 /**
  * Receives a session's results on the session's event loop. It must not block or call back into a session. The

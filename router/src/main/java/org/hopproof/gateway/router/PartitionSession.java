@@ -1,16 +1,16 @@
 package org.hopproof.gateway.router;
 
-import java.util.Objects;
-import org.hopproof.node.verifier.watch.PrefixSource;
 import io.netty.channel.EventLoop;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.concurrent.RejectedExecutionException;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.node.verifier.VerdictListener;
 import org.hopproof.node.verifier.VerifierClient;
 import org.hopproof.node.verifier.VerifierSession;
+import org.hopproof.node.verifier.watch.PrefixSource;
 import org.jspecify.annotations.Nullable;
 
 /**

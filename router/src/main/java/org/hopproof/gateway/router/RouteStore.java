@@ -30,7 +30,8 @@ public final class RouteStore {
     private static final int NEIGHBOR_KEY = 1;
     private static final int ROUTE_ID = 2;
     private static final int ENTRY_LENGTH = 3;
-    private static final int BYTES_PER_ROUTE = PrefixIndex.BYTES_PER_ROUTE + ENTRY_LENGTH * Long.BYTES + Integer.BYTES + 1;
+    private static final int BYTES_PER_ROUTE =
+            PrefixIndex.BYTES_PER_ROUTE + ENTRY_LENGTH * Long.BYTES + Integer.BYTES + 1;
 
     private final PrefixIndex prefixes = new PrefixIndex();
     private final RouterConnection connection;

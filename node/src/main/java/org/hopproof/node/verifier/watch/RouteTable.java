@@ -1,20 +1,15 @@
 package org.hopproof.node.verifier.watch;
 
-import org.jspecify.annotations.Nullable;
 import static org.hopproof.node.verifier.watch.WatchedPaths.DECIDED;
 import static org.hopproof.node.verifier.watch.WatchedPaths.DEFERRED;
 import static org.hopproof.node.verifier.watch.WatchedPaths.EVALUATING;
-import static org.hopproof.node.verifier.watch.WatchedPaths.FREE;
 import static org.hopproof.node.verifier.watch.WatchedPaths.LACKS_TOKEN;
 import static org.hopproof.node.verifier.watch.WatchedPaths.MIXED;
 import static org.hopproof.node.verifier.watch.WatchedPaths.NO_ROUTE;
 import static org.hopproof.node.verifier.watch.WatchedPaths.POSTPONED;
 import static org.hopproof.node.verifier.watch.WatchedPaths.RETRY;
 
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import org.hopproof.core.path.NormalizedPath;
-import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.HopType;
 import org.hopproof.core.verdict.Reason;
@@ -24,6 +19,7 @@ import org.hopproof.node.verifier.evaluation.OwnPolicy;
 import org.hopproof.node.verifier.evaluation.PathRequest;
 import org.hopproof.node.verifier.evaluation.RequestSource;
 import org.hopproof.node.verifier.fetch.Querier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One session's watched routes and the results that they were told. Routes with the same path and tokens share one
@@ -65,7 +61,12 @@ public final class RouteTable extends RequestSource {
     private boolean isClosed;
 
     /** The log must have been refreshed since the last task of the event loop. */
-    public RouteTable(OwnPolicy ownPolicy, Querier querier, WatchScheduler watcher, Listener listener, @Nullable PrefixSource prefixSource) {
+    public RouteTable(
+            OwnPolicy ownPolicy,
+            Querier querier,
+            WatchScheduler watcher,
+            Listener listener,
+            @Nullable PrefixSource prefixSource) {
         super(ownPolicy, querier);
         routes = new WatchedRoutes(paths, prefixSource);
         this.watcher = watcher;
@@ -83,7 +84,8 @@ public final class RouteTable extends RequestSource {
         if (error != null || !hasCapacity(routeId, request.path)) {
             watcher.scheduler.releaseRequest(request);
             withdrawRoute(routeId);
-            listener.onRouteResult(routeId, error != null ? reportMalformedRoute(routeId, update, error) : TABLE_FULL, true);
+            listener.onRouteResult(
+                    routeId, error != null ? reportMalformedRoute(routeId, update, error) : TABLE_FULL, true);
             return;
         }
         int pathId = paths.internPath(request.path);
@@ -252,8 +254,7 @@ public final class RouteTable extends RequestSource {
     }
 
     private void reportMemory() {
-        long growthBytes =
-                paths.getByteCount() + routes.getByteCount() + BYTES_PER_LEAK * leakCount - reportedBytes;
+        long growthBytes = paths.getByteCount() + routes.getByteCount() + BYTES_PER_LEAK * leakCount - reportedBytes;
         if (growthBytes >= MEMORY_REPORT_BYTES) {
             watcher.routeMemory.addUsage(growthBytes);
             reportedBytes += growthBytes;

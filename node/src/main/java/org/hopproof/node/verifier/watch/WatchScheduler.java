@@ -1,6 +1,5 @@
 package org.hopproof.node.verifier.watch;
 
-import org.hopproof.core.path.Update;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntCollection;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
@@ -9,6 +8,7 @@ import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.hopproof.core.path.Update;
 import org.hopproof.core.policy.AspaRecords;
 import org.hopproof.log.client.LogView;
 import org.hopproof.node.verifier.cache.MemoryLimit;

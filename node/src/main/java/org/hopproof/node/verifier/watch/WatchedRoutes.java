@@ -1,8 +1,8 @@
 package org.hopproof.node.verifier.watch;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
 import org.hopproof.core.path.Update;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One session's watched routes in fixed-size pages, so that growth copies nothing. The routes of one path form a doubly
