@@ -93,11 +93,11 @@ final class BgpSession extends RouterConnection {
     }
 
     @Override
-    protected int getMessageLength(ByteBuf header) {
-        int start = header.readerIndex();
-        int length = header.getUnsignedShort(start + MessageHeader.MARKER_LENGTH);
-        int type = header.getUnsignedByte(start + MessageHeader.LENGTH - 1);
-        if ((header.getLong(start) & header.getLong(start + Long.BYTES)) != -1) {
+    protected int readMessageLength(ByteReader header) {
+        long marker = header.readLong() & header.readLong();
+        int length = header.readUnsignedShort();
+        int type = header.readUnsignedByte();
+        if (marker != -1) {
             throw rejectHeader(Notification.BAD_MARKER, new ByteWriter(), "the message marker is not all ones");
         }
         if (type < MessageHeader.OPEN || type > MessageHeader.ROUTE_REFRESH) {
@@ -125,7 +125,7 @@ final class BgpSession extends RouterConnection {
                 : MessageHeader.MAX_MESSAGE_LENGTH;
     }
 
-    /** Ends the session and returns the exception that stops the frame decoder. */
+    /** Ends the session and returns the exception that stops the reading. */
     private MalformedMessageException rejectHeader(Notification notification, ByteWriter data, String cause) {
         failSession(notification, data, cause);
         return new MalformedMessageException(cause);

@@ -102,7 +102,7 @@ final class VerdictSender {
     /** A write can call back into this object's owner, so the batch is cleared first. */
     private void writeBatch() {
         if (batch.getLength() > 0) {
-            ByteBuf bytes = batch.copyToBuffer();
+            ByteBuf bytes = batch.copyToBuffer(channel.alloc());
             batch.clear();
             channel.write(bytes);
         }

@@ -37,9 +37,9 @@ final class BmpSession extends RouterConnection {
     }
 
     @Override
-    protected int getMessageLength(ByteBuf header) {
-        int version = header.getUnsignedByte(header.readerIndex());
-        long length = header.getUnsignedInt(header.readerIndex() + 1);
+    protected int readMessageLength(ByteReader header) {
+        int version = header.readUnsignedByte();
+        long length = Integer.toUnsignedLong(header.readInt());
         if (version != BmpFormat.VERSION) {
             throw new MalformedMessageException("BMP version " + version + " is not " + BmpFormat.VERSION);
         }

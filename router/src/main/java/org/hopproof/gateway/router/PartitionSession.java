@@ -185,7 +185,7 @@ final class PartitionSession {
                 spareBatch = appliedBatch;
             }
         }
-        connection.finishBurst();
+        connection.scheduleBurstEnd();
     }
 
     void close() {
@@ -193,7 +193,7 @@ final class PartitionSession {
         executeTask(eventLoop, worker::close);
     }
 
-    private static void executeTask(EventLoop target, Runnable task) {
+    static void executeTask(EventLoop target, Runnable task) {
         try {
             target.execute(task);
         } catch (RejectedExecutionException hostIsClosing) {

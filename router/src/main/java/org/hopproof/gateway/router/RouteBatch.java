@@ -17,6 +17,7 @@ final class RouteBatch {
     private int[] words = new int[256];
     private int length;
 
+    private boolean hasWithdrawal;
     private long lastContentHash;
 
     int getByteCount() {
@@ -25,12 +26,14 @@ final class RouteBatch {
 
     void clear() {
         length = 0;
+        hasWithdrawal = false;
         lastContentHash = 0;
     }
 
     void addWithdrawal(int routeId) {
         int offset = reserveWords(1);
         words[offset] = ~routeId;
+        hasWithdrawal = true;
     }
 
     /** A route with the previous one's {@code contentHash} omits its lists, so a batch is never much longer than its input. */
@@ -61,7 +64,7 @@ final class RouteBatch {
     }
 
     void forEachWithdrawal(IntConsumer routeIdConsumer) {
-        for (int offset = 0; offset < length; offset = getNextOffset(offset)) {
+        for (int offset = 0; hasWithdrawal && offset < length; offset = getNextOffset(offset)) {
             if (words[offset] < 0) {
                 routeIdConsumer.accept(~words[offset]);
             }

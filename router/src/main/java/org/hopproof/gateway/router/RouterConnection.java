@@ -1,5 +1,7 @@
 package org.hopproof.gateway.router;
 
+import java.util.Arrays;
+import io.netty.channel.WriteBufferWaterMark;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -37,7 +39,9 @@ public abstract class RouterConnection extends ChannelInboundHandlerAdapter {
     private static final int MAX_PARTITION_COUNT = 8;
 
     /** The bytes a partition that one turn of the event loop reads, which bounds the delay to other connections. */
-    private static final int READ_SIZE = 1 << 15;
+    private static final int READ_SIZE = 1 << 16;
+
+    private static final WriteBufferWaterMark WRITE_BUFFER = new WriteBufferWaterMark(1 << 17, 1 << 18);
 
     /** The input, the output up to its high water mark and the parser, apart from the longest message. */
     private static final int BUFFER_BYTES = 1 << 20;
@@ -47,11 +51,16 @@ public abstract class RouterConnection extends ChannelInboundHandlerAdapter {
     private final int headerLength;
     private final int maxRouteCount;
     private final ByteReader message = new ByteReader();
-    private byte[] messageBytes = new byte[4096];
+    private final ByteReader unread = new ByteReader();
+
+    /** Small enough for the CPU cache, unless a message is longer. */
+    private byte[] input = new byte[1 << 15];
+
+    private int inputLength;
     private @Nullable Channel channel;
     private boolean isEstablished;
     private boolean isClosed;
-    private int maxMessageLength;
+    private boolean isBurstEndScheduled;
     private long usedBytes = BUFFER_BYTES;
     private long reportedBytes;
 
@@ -76,35 +85,8 @@ public abstract class RouterConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
-    /** Takes each length from the subclass, which checks the whole header, and discards the input of a closed session. */
-    private final class FrameDecoder extends LengthFieldBasedFrameDecoder {
-        FrameDecoder() {
-            super(Integer.MAX_VALUE, 0, headerLength, -headerLength, 0);
-        }
-
-        @Override
-        protected long getUnadjustedFrameLength(ByteBuf input, int offset, int length, ByteOrder order) {
-            int messageLength = getMessageLength(input);
-            maxMessageLength = Math.max(maxMessageLength, messageLength);
-            return messageLength;
-        }
-
-        @Override
-        protected @Nullable Object decode(ChannelHandlerContext context, ByteBuf input) throws Exception {
-            try {
-                if (!isClosed) {
-                    return super.decode(context, input);
-                }
-            } catch (MalformedMessageException e) {
-                onMalformedStream("malformed message: " + e.getMessage());
-            }
-            input.skipBytes(input.readableBytes());
-            return null;
-        }
-    }
-
-    /** Returns the length of the message, header included, whose header starts at the reader index. */
-    protected abstract int getMessageLength(ByteBuf header);
+    /** Returns the length of the message, header included, that starts with {@code header}. */
+    protected abstract int readMessageLength(ByteReader header);
 
     /** Handles one whole message. A {@link MalformedMessageException} goes to {@link #onMalformedStream}. */
     protected abstract void onMessage(ByteReader message);
@@ -189,26 +171,48 @@ public abstract class RouterConnection extends ChannelInboundHandlerAdapter {
         channel.config()
                 .setRecvByteBufAllocator(
                         new FixedRecvByteBufAllocator(READ_SIZE * partitions.length).maxMessagesPerRead(1));
-        context.pipeline().addBefore(context.name(), null, new FrameDecoder());
+        channel.config().setWriteBufferWaterMark(WRITE_BUFFER);
         router.addConnection(this);
     }
 
     @Override
     public final void channelRead(ChannelHandlerContext context, Object received) {
-        ByteBuf frame = (ByteBuf) received;
-        int length = frame.readableBytes();
-        if (length > messageBytes.length) {
-            messageBytes = new byte[length];
-        }
-        frame.getBytes(frame.readerIndex(), messageBytes, 0, length);
-        frame.release();
+        ByteBuf bytes = (ByteBuf) received;
         try {
-            onMessage(message.wrap("message", messageBytes, length));
+            while (bytes.isReadable() && !isClosed) {
+                int count = Math.min(bytes.readableBytes(), input.length - inputLength);
+                bytes.readBytes(input, inputLength, count);
+                inputLength += count;
+                handleMessages();
+            }
         } catch (MalformedMessageException e) {
             onMalformedStream("malformed message: " + e.getMessage());
+        } finally {
+            bytes.release();
         }
-        if (routeCount > maxRouteCount) {
-            onRouteLimit("the router sent more than max_routes = " + maxRouteCount + " routes");
+    }
+
+    /**
+     * Handles the whole messages of {@link #input} in place, and keeps the rest. Netty's frame decoder would take a
+     * tenth of the loop for its buffer slices; see journal/routers-throughput.md.
+     */
+    private void handleMessages() {
+        unread.wrap("input", input, inputLength);
+        int length = 0;
+        while (unread.getRemaining() >= headerLength && !isClosed) {
+            length = readMessageLength(message.copyRange("message", unread));
+            if (length > unread.getRemaining()) {
+                break;
+            }
+            onMessage(unread.readField("message", length, message));
+            if (routeCount > maxRouteCount) {
+                onRouteLimit("the router sent more than max_routes = " + maxRouteCount + " routes");
+            }
+        }
+        System.arraycopy(input, inputLength - unread.getRemaining(), input, 0, unread.getRemaining());
+        inputLength = unread.getRemaining();
+        if (length > input.length) {
+            input = Arrays.copyOf(input, length);
         }
     }
 
@@ -220,7 +224,7 @@ public abstract class RouterConnection extends ChannelInboundHandlerAdapter {
         for (PartitionSession partition : partitions) {
             partition.sendBatch();
         }
-        long growthBytes = usedBytes + queuedBytes + 2L * maxMessageLength + neighbors.getByteCount() - reportedBytes;
+        long growthBytes = usedBytes + queuedBytes + input.length + neighbors.getByteCount() - reportedBytes;
         reportedBytes += growthBytes;
         RouterMemory memory = getContext().memory();
         if (memory.addUsage(growthBytes)) {
@@ -233,7 +237,20 @@ public abstract class RouterConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
-    final void finishBurst() {
+    /** Ends the burst after the verdicts that other partitions have queued already, so that they share one flush. */
+    final void scheduleBurstEnd() {
+        if (!isBurstEndScheduled) {
+            isBurstEndScheduled = true;
+            PartitionSession.executeTask(getContext().eventLoop(), () -> {
+                isBurstEndScheduled = false;
+                if (!isClosed) {
+                    finishBurst();
+                }
+            });
+        }
+    }
+
+    private void finishBurst() {
         getChannel()
                 .config()
                 .setAutoRead(pendingWeight < MAX_PENDING_ROUTES * partitions.length

@@ -1,5 +1,6 @@
 package org.hopproof.gateway.bgp.message;
 
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.Arrays;
@@ -84,6 +85,10 @@ public final class ByteWriter {
 
     public ByteBuf copyToBuffer() {
         return Unpooled.wrappedBuffer(copyBytes());
+    }
+
+    public ByteBuf copyToBuffer(ByteBufAllocator allocator) {
+        return allocator.ioBuffer(length).writeBytes(bytes, 0, length);
     }
 
     /** Reserves {@code count} bytes, which may replace the array, and returns their offset. */
