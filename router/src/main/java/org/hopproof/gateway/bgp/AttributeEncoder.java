@@ -22,6 +22,12 @@ final class AttributeEncoder {
     private final int clusterId;
     private final UpdateParser parser = new UpdateParser();
     private final ByteReader value = new ByteReader();
+    private final ByteReader input = new ByteReader();
+    private final ByteReader clusterList = new ByteReader();
+    private final ByteReader communities = new ByteReader();
+    private final PathAttributes copied = new PathAttributes();
+    private final ByteWriter copiedBytes = new ByteWriter();
+    private final ByteWriter keptCommunities = new ByteWriter();
     private final ByteWriter output = new ByteWriter();
     private @Nullable ReceivedAttributes parsed;
 
@@ -33,9 +39,9 @@ final class AttributeEncoder {
 
     /** Returns whether a node returned this route to the router, which is now sending it back. */
     boolean isReturnedRoute(PathAttributes attributes) {
-        attributes.getValue(AttributeType.CLUSTER_LIST, value);
-        while (value.getRemaining() >= Integer.BYTES) {
-            if (value.readInt() == clusterId) {
+        attributes.getValue(AttributeType.CLUSTER_LIST, clusterList);
+        while (clusterList.getRemaining() >= Integer.BYTES) {
+            if (clusterList.readInt() == clusterId) {
                 return true;
             }
         }
@@ -73,27 +79,28 @@ final class AttributeEncoder {
      * @param rank orders the external alternatives of a prefix in the router's last tie-break; 0 for any other route
      */
     ByteWriter encodeCopy(ReceivedAttributes received, int code, int rank) {
-        PathAttributes attributes = parseAttributes(received);
+        // The readers keep their array, which is cheaper than pointing them to each route's own.
+        copied.parse(copiedBytes.clear().writeBytes(received.encoded).getContent("path attributes", input), false, true);
         output.clear();
-        for (int index = 0; index < attributes.getCount(); index++) {
-            int type = attributes.getCodeAt(index);
+        for (int index = 0; index < copied.getCount(); index++) {
+            int type = copied.getCodeAt(index);
             if (isCopied(type)) {
-                attributes.getValueAt(index, value);
-                UpdateWriter.writeAttributeHeader(output, attributes.getFlagsAt(index), type, value.getRemaining());
+                copied.getValueAt(index, value);
+                UpdateWriter.writeAttributeHeader(output, copied.getFlagsAt(index), type, value.getRemaining());
                 value.readRemaining(output);
             }
         }
         if (rank > 0) {
             writeIntAttribute(AttributeType.ORIGINATOR_ID, FIRST_ORIGINATOR_ID + rank);
         }
-        attributes.getValue(AttributeType.CLUSTER_LIST, value);
-        if (value.hasRemaining()) {
+        copied.getValue(AttributeType.CLUSTER_LIST, clusterList);
+        if (clusterList.hasRemaining()) {
             // The router put its own cluster id first, and would drop a route that has it.
-            value.skip(Integer.BYTES);
+            clusterList.skip(Integer.BYTES);
         }
-        UpdateWriter.writeAttributeHeader(output, AttributeType.CLUSTER_LIST, Integer.BYTES + value.getRemaining());
-        value.readRemaining(output.writeInt(clusterId));
-        writeCommunities(parser.getRoute(), code);
+        UpdateWriter.writeAttributeHeader(output, AttributeType.CLUSTER_LIST, Integer.BYTES + clusterList.getRemaining());
+        clusterList.readRemaining(output.writeInt(clusterId));
+        writeCommunities(code);
         return output;
     }
 
@@ -143,22 +150,20 @@ final class AttributeEncoder {
         output.writeInt(attributeValue);
     }
 
-    private void writeCommunities(Update route, int code) {
-        int keptCount = 0;
-        for (int offset = 0; offset < 3 * route.communityCount; offset += 3) {
-            keptCount += isVerdict(route, offset) ? 0 : 1;
-        }
-        UpdateWriter.writeAttributeHeader(output, AttributeType.LARGE_COMMUNITY, 12 * (keptCount + 1));
-        for (int offset = 0; offset < 3 * route.communityCount; offset += 3) {
-            if (!isVerdict(route, offset)) {
-                output.writeInt(route.communities[offset]).writeInt(route.communities[offset + 1]);
-                output.writeInt(route.communities[offset + 2]);
+    /** Copies the large communities, except for any verdict, and adds the verdict {@code code}. */
+    private void writeCommunities(int code) {
+        long verdictKey = (long) asn << Integer.SIZE | RouterCommunities.VERDICT_FUNCTION;
+        copied.getValue(AttributeType.LARGE_COMMUNITY, communities);
+        keptCommunities.clear();
+        while (communities.hasRemaining()) {
+            long key = communities.readLong();
+            int lastField = communities.readInt();
+            if (key != verdictKey) {
+                keptCommunities.writeLong(key).writeInt(lastField);
             }
         }
-        output.writeInt(asn).writeInt(RouterCommunities.VERDICT_FUNCTION).writeInt(code);
-    }
-
-    private boolean isVerdict(Update route, int offset) {
-        return route.communities[offset] == asn && route.communities[offset + 1] == RouterCommunities.VERDICT_FUNCTION;
+        keptCommunities.writeLong(verdictKey).writeInt(code);
+        UpdateWriter.writeAttributeHeader(output, AttributeType.LARGE_COMMUNITY, keptCommunities.getLength());
+        output.writeBytes(keptCommunities);
     }
 }

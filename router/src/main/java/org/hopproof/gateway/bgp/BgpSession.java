@@ -60,7 +60,7 @@ final class BgpSession extends RouterConnection {
     private final OpenMessage ownOpen = new OpenMessage();
     private final UpdateParser parser = new UpdateParser();
     private final ByteReader body = new ByteReader();
-    private final ByteReader attributes = new ByteReader();
+    private final ByteReader withdrawals = new ByteReader();
     private State state = State.OPEN_SENT;
     private OpenMessage routerOpen = new OpenMessage();
     private UpdateEncoding encoding = new UpdateEncoding(true, 0, true);
@@ -231,7 +231,7 @@ final class BgpSession extends RouterConnection {
     }
 
     private void handleUpdate() {
-        attributes.copyRange("UPDATE", body);
+        int bodyLength = body.getRemaining();
         parser.parseUpdate(body, encoding);
         if (parser.getAttributeError() != null) {
             logWarning("treating the routes of an UPDATE as withdrawn: " + parser.getAttributeError());
@@ -242,12 +242,11 @@ final class BgpSession extends RouterConnection {
             }
             return;
         }
-        Family completeFamily = findEndOfRib(attributes.getRemaining());
+        Family completeFamily = findEndOfRib(bodyLength);
         if (completeFamily != null) {
             routes.returnedRoutes.onEndOfRib(completeFamily);
         }
-        attributes.skip(attributes.readUnsignedShort());
-        routes.applyUpdate(parser, attributes.readField("path attributes", attributes.readUnsignedShort(), attributes));
+        routes.applyUpdate(parser);
     }
 
     /** Returns the family whose End-of-RIB marker (RFC 4724) the parsed UPDATE is, or null. */
@@ -255,9 +254,9 @@ final class BgpSession extends RouterConnection {
         if (bodyLength == 2 * Short.BYTES) {
             return Family.IPV4;
         }
-        parser.getAttributes().getValue(AttributeType.MP_UNREACH_NLRI, body);
-        return body.getRemaining() == END_OF_RIB_ATTRIBUTE_LENGTH
-                ? Family.find(body.readUnsignedShort(), body.readUnsignedByte())
+        parser.getAttributes().getValue(AttributeType.MP_UNREACH_NLRI, withdrawals);
+        return withdrawals.getRemaining() == END_OF_RIB_ATTRIBUTE_LENGTH
+                ? Family.find(withdrawals.readUnsignedShort(), withdrawals.readUnsignedByte())
                 : null;
     }
 

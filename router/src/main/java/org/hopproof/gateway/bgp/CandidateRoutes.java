@@ -31,7 +31,9 @@ final class CandidateRoutes {
     private final RouterConnection connection;
     private final ByteReader field = new ByteReader();
     private final ByteWriter buffer = new ByteWriter();
-    private byte[] lastNextHop = {};
+
+    /** The last next hop in NEXT_HOP and in MP_REACH_NLRI, which the following routes usually share. */
+    private final byte[][] lastNextHops = {{}, {}};
 
     /** Null for a withdrawn route, which keeps its index until the router has been told. */
     private @Nullable ReceivedAttributes[] attributes = {};
@@ -66,10 +68,10 @@ final class CandidateRoutes {
     }
 
     /**
-     * Applies a parsed UPDATE, whose path attributes are {@code encodedAttributes}. A route with malformed attributes,
-     * or one that a node returned, replaces a route as a withdrawal does.
+     * Applies a parsed UPDATE. A route with malformed attributes, or one that a node returned,
+     * replaces a route as a withdrawal does.
      */
-    void applyUpdate(UpdateParser parser, ByteReader encodedAttributes) {
+    void applyUpdate(UpdateParser parser) {
         Update route = parser.getRoute();
         while (parser.nextWithdrawal()) {
             withdrawRoute(route, parser.getPathId());
@@ -85,7 +87,7 @@ final class CandidateRoutes {
             }
             if (shared == null || isSharedMultiprotocol != parser.isMultiprotocol()) {
                 shared = new ReceivedAttributes(
-                        copyNextHop(parser), shared == null ? encodedAttributes.readRemainingBytes() : shared.encoded);
+                        copyNextHop(parser), shared == null ? parser.getAttributes().copyBytes() : shared.encoded);
                 isSharedMultiprotocol = parser.isMultiprotocol();
             }
             announceRoute(route, parser.getPathId(), shared);
@@ -94,10 +96,11 @@ final class CandidateRoutes {
 
     private byte[] copyNextHop(UpdateParser parser) {
         parser.getNextHop(field).readRemaining(buffer.clear());
-        if (!buffer.hasContent(lastNextHop)) {
-            lastNextHop = buffer.copyBytes();
+        int slot = parser.isMultiprotocol() ? 1 : 0;
+        if (!buffer.hasContent(lastNextHops[slot])) {
+            lastNextHops[slot] = buffer.copyBytes();
         }
-        return lastNextHop;
+        return lastNextHops[slot];
     }
 
     private void announceRoute(Update route, int pathId, ReceivedAttributes received) {

@@ -15,30 +15,39 @@ public final class ByteReader {
 
     /** Covers the first {@code length} bytes of {@code bytes}, which are not copied. */
     public ByteReader wrap(String name, byte[] bytes, int length) {
-        buffer = bytes;
-        fieldName = name;
-        position = 0;
-        limit = length;
-        return this;
+        return setRange(name, bytes, 0, length);
     }
 
     /** Covers the unread bytes of {@code source}, which does not advance. */
     public ByteReader copyRange(String name, ByteReader source) {
-        buffer = source.buffer;
-        fieldName = name;
-        position = source.position;
-        limit = source.limit;
-        return this;
+        return setRange(name, source.buffer, source.position, source.limit);
+    }
+
+    /** Covers {@code length} bytes that {@code source} has read, from what was its {@link #getPosition}. */
+    ByteReader copyRange(String name, ByteReader source, int start, int length) {
+        return setRange(name, source.buffer, start, start + length);
     }
 
     /** Advances over {@code length} bytes and returns {@code target}, set to cover them. */
     public ByteReader readField(String name, int length, ByteReader target) {
         int start = advance(length);
-        target.buffer = buffer;
-        target.fieldName = name;
-        target.position = start;
-        target.limit = start + length;
-        return target;
+        return target.setRange(name, buffer, start, start + length);
+    }
+
+    /** A store of a reference costs the collector's memory fence, so a hot reader should keep one name and one array. */
+    @SuppressWarnings("ReferenceEquality")
+    private ByteReader setRange(String name, byte[] bytes, int start, int end) {
+        if (buffer != bytes || fieldName != name) {
+            buffer = bytes;
+            fieldName = name;
+        }
+        position = start;
+        limit = end;
+        return this;
+    }
+
+    int getPosition() {
+        return position;
     }
 
     public int getRemaining() {
@@ -74,6 +83,14 @@ public final class ByteReader {
         return (long) Sha256.LONG.get(buffer, advance(8));
     }
 
+    /** Reads {@code count} integers into {@code target}, from its index {@code offset} on. */
+    void readInts(int[] target, int offset, int count) {
+        int start = advance(Integer.BYTES * count);
+        for (int index = 0; index < count; index++) {
+            target[offset + index] = (int) Sha256.INT.get(buffer, start + Integer.BYTES * index);
+        }
+    }
+
     public int readAsn(boolean hasFourByteAsns) {
         return hasFourByteAsns ? readInt() : readUnsignedShort();
     }
@@ -91,10 +108,14 @@ public final class ByteReader {
 
     private int advance(int length) {
         if (length < 0 || length > limit - position) {
-            throw new MalformedMessageException(fieldName + " is truncated: " + Integer.toUnsignedString(length)
-                    + " bytes are required and " + getRemaining() + " remain");
+            throw createTruncationError(length);
         }
         position += length;
         return position - length;
+    }
+
+    private MalformedMessageException createTruncationError(int length) {
+        return new MalformedMessageException(fieldName + " is truncated: " + Integer.toUnsignedString(length)
+                + " bytes are required and " + getRemaining() + " remain");
     }
 }

@@ -79,6 +79,11 @@ public final class ByteWriter {
         return Arrays.equals(bytes, 0, length, other.bytes, 0, other.length);
     }
 
+    /** Returns {@code target}, set to cover the content until the next write. */
+    public ByteReader getContent(String name, ByteReader target) {
+        return target.wrap(name, bytes, length);
+    }
+
     public byte[] copyBytes() {
         return Arrays.copyOf(bytes, length);
     }

@@ -11,17 +11,15 @@ public final class PathAttributes {
     private static final int CODE_COUNT = 256;
     private static final int MAX_ORIGIN = 2;
 
-    private final ByteReader[] values = new ByteReader[CODE_COUNT];
+    private final ByteReader source = new ByteReader();
+    private final int[] starts = new int[CODE_COUNT];
+    private final int[] lengths = new int[CODE_COUNT];
     private final int[] flags = new int[CODE_COUNT];
     private final int[] codes = new int[CODE_COUNT];
     private final boolean[] isPresent = new boolean[CODE_COUNT];
     private final ByteReader scratch = new ByteReader();
     private int count;
     private @Nullable String error;
-
-    public PathAttributes() {
-        Arrays.setAll(values, code -> new ByteReader());
-    }
 
     /**
      * Indexes all of {@code input}. An error that invalidates only this message's routes is left in {@link #getError}.
@@ -34,6 +32,7 @@ public final class PathAttributes {
             isPresent[codes[--count]] = false;
         }
         error = null;
+        source.copyRange("path attributes", input);
         while (input.hasRemaining()) {
             int attributeFlags = input.readUnsignedByte();
             int lengthSize = (attributeFlags & AttributeType.Flags.EXTENDED_LENGTH) == 0 ? 1 : 2;
@@ -56,7 +55,9 @@ public final class PathAttributes {
             if (isPresent[code]) {
                 input.skip(length);
             } else {
-                input.readField("path attribute", length, values[code]);
+                starts[code] = input.getPosition();
+                lengths[code] = length;
+                input.skip(length);
                 AttributeType type = isTableEntry ? AttributeType.find(code) : null;
                 addAttribute(code, type == null ? attributeFlags : type.flags, length, isInternalSession);
             }
@@ -91,11 +92,14 @@ public final class PathAttributes {
 
     /** Returns {@code target}, set to cover the value of {@code type}; an absent attribute is empty. */
     public ByteReader getValue(AttributeType type, ByteReader target) {
-        target.copyRange(type.name(), values[type.code]);
-        if (!isPresent[type.code]) {
-            target.skipRemaining();
-        }
-        return target;
+        return isPresent[type.code]
+                ? target.copyRange(type.name(), source, starts[type.code], lengths[type.code])
+                : target.copyRange(type.name(), source, 0, 0);
+    }
+
+    /** Returns a copy of all attributes as they were received. */
+    public byte[] copyBytes() {
+        return new ByteReader().copyRange("path attributes", source).readRemainingBytes();
     }
 
     /** Returns the number of attributes, unknown types included, which have indices in message order. */
@@ -112,6 +116,6 @@ public final class PathAttributes {
     }
 
     public ByteReader getValueAt(int index, ByteReader target) {
-        return target.copyRange("path attribute", values[codes[index]]);
+        return target.copyRange("path attribute", source, starts[codes[index]], lengths[codes[index]]);
     }
 }

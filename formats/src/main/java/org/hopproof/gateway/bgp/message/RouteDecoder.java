@@ -16,6 +16,7 @@ public final class RouteDecoder {
     public static final int AS_TRANS = 23456;
 
     private final ByteReader value = new ByteReader();
+    private final ByteReader communities = new ByteReader();
     private boolean hasConfederationSegment;
 
     /**
@@ -34,10 +35,12 @@ public final class RouteDecoder {
         if (usesAs4Path) {
             appendHops(attributes.getValue(AttributeType.AS4_PATH, value), true, as4HopCount, route);
         }
-        attributes.getValue(AttributeType.LARGE_COMMUNITY, value);
-        while (value.hasRemaining()) {
-            route.addCommunity(value.readInt(), value.readInt(), value.readInt());
+        int intCount = attributes.getValue(AttributeType.LARGE_COMMUNITY, communities).getRemaining() / Integer.BYTES;
+        if (intCount > route.communities.length) {
+            route.communities = new int[intCount];
         }
+        communities.readInts(route.communities, 0, intCount);
+        route.communityCount = intCount / 3;
     }
 
     /** Returns whether the last decoded route came from another member of the receiver's confederation. */

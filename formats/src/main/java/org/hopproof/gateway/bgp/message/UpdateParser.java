@@ -23,7 +23,9 @@ public final class UpdateParser {
                 input.skipRemaining();
                 return;
             }
-            family = listFamily;
+            if (family != listFamily) {
+                family = listFamily;
+            }
             hasPathIds = family.isIn(encoding.addPathFamilies());
             if (detector != null && input.hasRemaining()) {
                 hasPathIds = detector.detectPathIds(input, family, hasPathIds);
@@ -49,6 +51,7 @@ public final class UpdateParser {
     private final PathAttributes attributes = new PathAttributes();
     private final RouteDecoder decoder = new RouteDecoder();
     private final ByteReader scratch = new ByteReader();
+    private final ByteReader attributeBytes = new ByteReader();
     private final ByteReader multiprotocolNextHop = new ByteReader();
     private final PrefixList withdrawn = new PrefixList();
     private final PrefixList multiprotocolWithdrawn = new PrefixList();
@@ -72,7 +75,7 @@ public final class UpdateParser {
     public void parseUpdate(ByteReader body, UpdateEncoding encoding, @Nullable PathIdDetector detector) {
         body.readField("withdrawn routes", body.readUnsignedShort(), withdrawn.input);
         attributes.parse(
-                body.readField("path attributes", body.readUnsignedShort(), scratch), encoding.isInternal(), false);
+                body.readField("path attributes", body.readUnsignedShort(), attributeBytes), encoding.isInternal(), false);
         body.readField("NLRI", body.getRemaining(), announced.input);
         withdrawn.check(Family.IPV4, encoding, detector);
         announced.check(Family.IPV4, encoding, detector);
@@ -102,8 +105,8 @@ public final class UpdateParser {
     }
 
     /** Parses the attributes of a table dump entry. None is mandatory there, and the caller sets the prefix. */
-    public void parseTableEntry(ByteReader attributeBytes, boolean hasFourByteAsns) {
-        attributes.parse(attributeBytes, false, true);
+    public void parseTableEntry(ByteReader input, boolean hasFourByteAsns) {
+        attributes.parse(input, false, true);
         decodeRoute(hasFourByteAsns);
     }
 
