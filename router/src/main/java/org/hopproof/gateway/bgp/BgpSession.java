@@ -1,5 +1,6 @@
 package org.hopproof.gateway.bgp;
 
+import org.hopproof.gateway.bgp.message.FirstPrefixReader;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -59,6 +60,7 @@ final class BgpSession extends RouterConnection {
     private final RouterState router;
     private final OpenMessage ownOpen = new OpenMessage();
     private final UpdateParser parser = new UpdateParser();
+    private final FirstPrefixReader firstPrefix = new FirstPrefixReader();
     private final ByteReader body = new ByteReader();
     private final ByteReader withdrawals = new ByteReader();
     private State state = State.OPEN_SENT;
@@ -114,6 +116,25 @@ final class BgpSession extends RouterConnection {
                     "length " + length + " is outside the range of message type " + type);
         }
         return length;
+    }
+
+    @Override
+    protected void prefetchSlots(ByteReader messages) {
+        if (routes == null) {
+            return;
+        }
+        while (messages.getRemaining() >= MessageHeader.LENGTH) {
+            messages.skip(MessageHeader.MARKER_LENGTH);
+            int bodyLength = messages.readUnsignedShort() - MessageHeader.LENGTH;
+            messages.skip(1);
+            if (bodyLength < 0 || bodyLength > messages.getRemaining()) {
+                break;
+            }
+            if (firstPrefix.readPrefix(messages.readField("BGP message", bodyLength, body), encoding.addPathFamilies())) {
+                routes.prefixes.noteSlot(firstPrefix.getRoute());
+            }
+        }
+        routes.prefixes.loadNotedSlots();
     }
 
     private int getMaxLength(int type) {

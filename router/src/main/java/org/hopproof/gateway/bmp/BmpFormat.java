@@ -4,6 +4,7 @@ package org.hopproof.gateway.bmp;
 public final class BmpFormat {
     public static final int VERSION = 3;
     public static final int HEADER_LENGTH = 6;
+    public static final int PEER_HEADER_LENGTH = 42;
     public static final int MAX_MESSAGE_LENGTH = 1 << 20;
 
     public static final int ROUTE_MONITORING = 0;

@@ -1,5 +1,8 @@
 package org.hopproof.gateway.bmp;
 
+import org.hopproof.gateway.bgp.message.FirstPrefixReader;
+import java.util.List;
+import java.util.ArrayList;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.HashMap;
@@ -21,12 +24,17 @@ import org.hopproof.gateway.router.RouterConnection;
 final class BmpSession extends RouterConnection {
     private static final int MAX_PEER_COUNT = 16_384;
 
+    /** The end of the per-peer header, after the ASN: the BGP identifier and the timestamp. */
+    private static final int PEER_TRAILER_LENGTH = 4 + 8;
+
     private record PeerKey(int type, long distinguisher, long addressHigh, long addressLow) {}
 
     private final int asn;
     private final IntPredicate isListed;
     private final Map<PeerKey, MonitoredPeer> peers = new HashMap<>();
     private final UpdateParser parser = new UpdateParser();
+    private final FirstPrefixReader firstPrefix = new FirstPrefixReader();
+    private final List<MonitoredPeer> notedPeers = new ArrayList<>();
     private final ByteReader body = new ByteReader();
 
     BmpSession(BmpSettings settings, IntPredicate isListed, ConfiguredRouter router) {
@@ -51,6 +59,34 @@ final class BmpSession extends RouterConnection {
     }
 
     @Override
+    protected void prefetchSlots(ByteReader messages) {
+        while (messages.getRemaining() >= BmpFormat.HEADER_LENGTH) {
+            messages.skip(1);
+            int contentLength = messages.readInt() - BmpFormat.HEADER_LENGTH;
+            int type = messages.readUnsignedByte();
+            if (contentLength < 0 || contentLength > messages.getRemaining()) {
+                break;
+            }
+            messages.readField("BGP message", contentLength, body);
+            if (type == BmpFormat.ROUTE_MONITORING && contentLength > BmpFormat.PEER_HEADER_LENGTH + MessageHeader.LENGTH) {
+                int peerType = body.readUnsignedByte();
+                body.skip(1);
+                MonitoredPeer peer = peers.get(readPeerKey(peerType, body));
+                body.skip(PEER_TRAILER_LENGTH + Integer.BYTES + MessageHeader.LENGTH);
+                if (peer != null && peer.noteSlot(body, firstPrefix)) {
+                    notedPeers.add(peer);
+                }
+            }
+        }
+        notedPeers.forEach(MonitoredPeer::loadNotedSlots);
+        notedPeers.clear();
+    }
+
+    private static PeerKey readPeerKey(int peerType, ByteReader message) {
+        return new PeerKey(peerType, message.readLong(), message.readLong(), message.readLong());
+    }
+
+    @Override
     protected void onMessage(ByteReader message) {
         message.skip(BmpFormat.HEADER_LENGTH - 1);
         int type = message.readUnsignedByte();
@@ -68,10 +104,9 @@ final class BmpSession extends RouterConnection {
     private void handlePeerMessage(int type, ByteReader message) {
         int peerType = message.readUnsignedByte();
         int flags = message.readUnsignedByte();
-        PeerKey key = new PeerKey(peerType, message.readLong(), message.readLong(), message.readLong());
+        PeerKey key = readPeerKey(peerType, message);
         int peerAsn = message.readInt();
-        // The peer's BGP identifier and the timestamp.
-        message.skip(4 + 8);
+        message.skip(PEER_TRAILER_LENGTH);
         if (type == BmpFormat.PEER_DOWN) {
             MonitoredPeer peer = peers.remove(key);
             if (peer != null) {

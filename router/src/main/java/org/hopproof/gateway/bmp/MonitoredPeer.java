@@ -1,5 +1,6 @@
 package org.hopproof.gateway.bmp;
 
+import org.hopproof.gateway.bgp.message.FirstPrefixReader;
 import java.util.function.IntPredicate;
 import org.hopproof.core.path.Asn;
 import org.hopproof.core.path.Role;
@@ -44,6 +45,15 @@ final class MonitoredPeer {
     void applyOpenMessages(OpenMessage sentOpen, OpenMessage receivedOpen) {
         encoding.applyOpenMessages(sentOpen, receivedOpen);
         role = PeeringRoles.getOpposite(sentOpen.role);
+    }
+
+    /** Returns whether the slot of {@code update} is the first that awaits {@link #loadNotedSlots}. */
+    boolean noteSlot(ByteReader update, FirstPrefixReader reader) {
+        return reader.readPrefix(update, encoding.getAddPathFamilies()) && routes.getPrefixes().noteSlot(reader.getRoute());
+    }
+
+    void loadNotedSlots() {
+        routes.getPrefixes().loadNotedSlots();
     }
 
     void parseUpdate(ByteReader message, int flags, UpdateParser parser) {

@@ -32,6 +32,10 @@ final class PeerEncoding {
         return isInternal;
     }
 
+    int getAddPathFamilies() {
+        return fourByteEncoding.addPathFamilies();
+    }
+
     /** A router may send one Peer Up for each family, and ADD-PATH has no direction in a Loc-RIB (RFC 9069). */
     void applyOpenMessages(OpenMessage sentOpen, OpenMessage receivedOpen) {
         UpdateEncoding negotiated = receivedOpen.negotiateEncoding(sentOpen);

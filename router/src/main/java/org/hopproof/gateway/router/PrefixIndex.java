@@ -34,6 +34,13 @@ public final class PrefixIndex {
 
     private volatile long[] entries = new long[ENTRY_LENGTH * INITIAL_CAPACITY];
     private long[] slots = new long[2 * INITIAL_CAPACITY];
+    private final int[] notedPositions = new int[32];
+    private int notedCount;
+
+    /** Keeps the compiler from dropping the loads. */
+    @SuppressWarnings("UnusedVariable")
+    private long loadedSlotSum;
+
     private int indexLimit;
     private int firstFreeIndex = ABSENT;
     private int size;
@@ -53,6 +60,25 @@ public final class PrefixIndex {
     public int findRoute(Update route, int pathId) {
         long slot = slots[findPosition(route, hashPrefix(route))];
         return slot == 0 ? ABSENT : findPathId(getIndex(slot), pathId);
+    }
+
+    /** Notes the slot of {@code route}'s prefix for the next {@link #loadNotedSlots}, and returns whether it is the first. */
+    public boolean noteSlot(Update route) {
+        if (notedCount == notedPositions.length) {
+            loadNotedSlots();
+        }
+        notedPositions[notedCount++] = wrapPosition(hashPrefix(route));
+        return notedCount == 1;
+    }
+
+    /** Brings the noted slots into the CPU cache. In so short a loop their misses overlap. */
+    public void loadNotedSlots() {
+        long sum = 0;
+        for (int index = 0; index < notedCount; index++) {
+            sum += slots[notedPositions[index]];
+        }
+        loadedSlotSum = sum;
+        notedCount = 0;
     }
 
     /** Returns the index of the route, which is added if it is new. */
@@ -138,10 +164,16 @@ public final class PrefixIndex {
         for (int position = 0; position < route.pathLength; position++) {
             hash = mixBits(hash + route.path[position]);
         }
-        for (int offset = 0; offset < 3 * route.communityCount; offset++) {
-            hash = mixBits(hash + route.communities[offset]);
+        // One chain for each field of the communities, so that their multiplications overlap.
+        long first = seed;
+        long second = seed;
+        long third = seed;
+        for (int offset = 0; offset < 3 * route.communityCount; offset += 3) {
+            first = mixBits(first + route.communities[offset]);
+            second = mixBits(second + route.communities[offset + 1]);
+            third = mixBits(third + route.communities[offset + 2]);
         }
-        return hash | 1;
+        return mixBits(mixBits(mixBits(hash + first) + second) + third) | 1;
     }
 
     private int findPathId(int firstIndex, int pathId) {

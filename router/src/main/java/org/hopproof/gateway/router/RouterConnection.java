@@ -88,6 +88,12 @@ public abstract class RouterConnection extends ChannelInboundHandlerAdapter {
     /** Returns the length of the message, header included, that starts with {@code header}. */
     protected abstract int readMessageLength(ByteReader header);
 
+    /**
+     * Loads the table slots of the coming {@code messages} into the CPU cache, since a miss for each route would take a
+     * fifth of the loop. The bytes are unchecked and may end inside a message. Must have no other effect.
+     */
+    protected abstract void prefetchSlots(ByteReader messages);
+
     /** Handles one whole message. A {@link MalformedMessageException} goes to {@link #onMalformedStream}. */
     protected abstract void onMessage(ByteReader message);
 
@@ -198,6 +204,7 @@ public abstract class RouterConnection extends ChannelInboundHandlerAdapter {
      */
     private void handleMessages() {
         unread.wrap("input", input, inputLength);
+        prefetchSlots(message.copyRange("message", unread));
         int length = 0;
         while (unread.getRemaining() >= headerLength && !isClosed) {
             length = readMessageLength(message.copyRange("message", unread));

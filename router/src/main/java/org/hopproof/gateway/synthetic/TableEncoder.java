@@ -40,7 +40,6 @@ public record TableEncoder(int asn, int routeCount, RouteSource source) {
     private static final int ROUTER_ID = 0xC6336402;
     private static final byte[] IPV4_NEXT_HOP = ByteBufUtil.decodeHexDump("c6336401");
     private static final byte[] IPV6_NEXT_HOP = ByteBufUtil.decodeHexDump("20010db8000000000000000000000001");
-    private static final int BMP_PEER_HEADER_LENGTH = 42;
     private static final int MRT_MESSAGE_AS4 = 4;
     private static final int MRT_PEER_HEADER_LENGTH = 20;
 
@@ -84,7 +83,7 @@ public record TableEncoder(int asn, int routeCount, RouteSource source) {
     /** The peer's ASN doubles as its address and its BGP identifier. */
     private static void writeBmpMessage(ByteWriter output, int type, int peerAsn, ByteWriter content) {
         output.writeByte(BmpFormat.VERSION);
-        output.writeInt(BmpFormat.HEADER_LENGTH + BMP_PEER_HEADER_LENGTH + content.getLength());
+        output.writeInt(BmpFormat.HEADER_LENGTH + BmpFormat.PEER_HEADER_LENGTH + content.getLength());
         output.writeByte(type).writeBytes(new byte[2 + 8 + 12]);
         output.writeInt(peerAsn).writeInt(peerAsn).writeInt(peerAsn).writeLong(0);
         output.writeBytes(content);

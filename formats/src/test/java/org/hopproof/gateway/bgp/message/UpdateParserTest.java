@@ -1,5 +1,7 @@
 package org.hopproof.gateway.bgp.message;
 
+import java.util.Map;
+import java.util.HexFormat;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.hopproof.gateway.bgp.message.TestMessages.*;
@@ -17,6 +19,25 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class UpdateParserTest {
+    @Test
+    void guessesTheFirstPrefixAndNeverThrowsForATruncatedOrDamagedUpdate() {
+        String reach = "900e001a" + "000201" + "10" + "00".repeat(16) + "00" + "2020010db8";
+        Map<String, String> bodiesByPrefix =
+                Map.of("192.0.2.0/24", "0002080a" + "000440010100" + "18c00002", "2001:db8::/32", "0000001e" + reach);
+        FirstPrefixReader reader = new FirstPrefixReader();
+        bodiesByPrefix.forEach((prefix, hex) -> {
+            byte[] body = HexFormat.of().parseHex(hex);
+            assertThat(reader.readPrefix(new ByteReader().wrap("body", body, body.length), 0)).isTrue();
+            assertThat(PrefixText.format(reader.getRoute())).isEqualTo(prefix);
+            Random random = new Random(1);
+            for (int round = 0; round < 20_000; round++) {
+                byte[] damaged = body.clone();
+                damaged[random.nextInt(body.length)] = (byte) random.nextInt();
+                reader.readPrefix(new ByteReader().wrap("body", damaged, random.nextInt(body.length + 1)), round % 4);
+            }
+        });
+    }
+
     private static final UpdateEncoding AS4 = new UpdateEncoding(true, 0, true);
     private static final UpdateEncoding AS2 = new UpdateEncoding(false, 0, false);
     private static final UpdateEncoding ADD_PATH = new UpdateEncoding(true, Family.ALL_MASK, true);
