@@ -1,5 +1,6 @@
 package org.hopproof.cli;
 
+import java.util.List;
 import java.nio.file.Path;
 import org.hopproof.core.path.Update;
 import org.hopproof.gateway.client.ClientProfile;
@@ -8,8 +9,8 @@ import org.hopproof.gateway.client.ClientProfile;
 public interface LabTarget {
     Path getDirectory();
 
-    /** Returns the operator's profile of the member {@code asn}. */
-    ClientProfile getProfile(int asn);
+    /** Returns the operator's profiles of the member {@code asn}: for its first host, then for its standbys. */
+    List<ClientProfile> getProfiles(int asn);
 
     /** Returns the ASN of any one member. */
     int getAnyMember();

@@ -1,5 +1,9 @@
 package org.hopproof.cli;
 
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Spec;
+import picocli.CommandLine.Model.CommandSpec;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.hopproof.core.BadInputException;
@@ -22,14 +26,20 @@ public final class TargetOptions {
     @Option(
             names = "--profile",
             paramLabel = "FILE",
-            description = "A node's address and credential, as written by 'init'. Default: $" + PROFILE_VARIABLE + ".")
-    private @Nullable Path profileFile;
+            description = "A node's address and credential, as written by 'init'. Default: $" + PROFILE_VARIABLE
+                    + ". Repeat it for standbys: a command that only reads uses the first host that responds.")
+    private List<Path> profileFiles = new ArrayList<>();
+
+    @Spec(Spec.Target.MIXEE)
+    private CommandSpec spec;
+
+    private final HostSelector selector = new HostSelector(warning -> spec.commandLine().getErr().println(warning));
 
     private @Nullable LabTarget lab;
 
     /** Returns the lab of {@code --lab}, or null when the target is a profile. */
     public @Nullable LabTarget findLab() throws IOException {
-        if (labDirectory != null && profileFile != null) {
+        if (labDirectory != null && !profileFiles.isEmpty()) {
             throw new BadInputException("--lab and --profile exclude each other");
         }
         if (lab == null && labDirectory != null) {
@@ -44,7 +54,7 @@ public final class TargetOptions {
     /** Returns the ASN of {@code --as}, else that of the profile, else 0. */
     public int findAsn() throws IOException {
         if (asnText == null) {
-            return findLab() == null ? loadProfileFile().asn() : 0;
+            return findLab() == null ? loadProfileFiles().get(0).asn() : 0;
         }
         int asn = Asn.parse(asnText);
         if (asn == 0) {
@@ -53,38 +63,59 @@ public final class TargetOptions {
         return asn;
     }
 
-    /** Returns the profile of the selected network. A lab gives the operator credential. */
+    /** Returns the profile of the selected network's first host. A lab gives the operator credential. */
     public ClientProfile loadProfile() throws IOException {
+        return loadProfiles(requireAsn()).get(0);
+    }
+
+    public int requireAsn() throws IOException {
         int asn = findAsn();
         if (asn == 0) {
             throw new BadInputException("--lab needs --as ASN to select a network");
         }
-        return loadProfile(asn);
+        return asn;
     }
 
-    /** Returns the profile of any member of the lab, or the profile file if it is that of {@code asn}. */
-    public ClientProfile loadProfile(int asn) throws IOException {
-        LabTarget openLab = findLab();
-        ClientProfile profile = openLab == null ? loadProfileFile() : openLab.getProfile(asn);
-        if (profile.asn() != asn) {
-            throw new BadInputException(
-                    "the profile is for " + Asn.format(profile.asn()) + ", not for " + Asn.format(asn));
-        }
-        return profile;
+    /** Returns the profile of the first host of {@code asn} that accepts a stream session. */
+    public ClientProfile selectStreamProfile(int asn) throws IOException {
+        return selector.selectStreamHost(loadProfiles(asn));
     }
 
+    /** Returns a client of the first host. A change never moves to a standby by itself, since that would take over. */
     public ApiClient createClient() throws IOException {
         return new ApiClient(loadProfile());
     }
 
-    private ClientProfile loadProfileFile() throws IOException {
-        if (profileFile != null) {
-            return ClientProfile.load(profileFile);
+    /** Returns a client of the first host that responds, for requests that change nothing. */
+    public ApiClient createReadClient() throws IOException {
+        return new ApiClient(selector.selectHttpHost(loadProfiles(requireAsn())));
+    }
+
+    /** Returns the profiles of any member of the lab, or the profile files if they are those of {@code asn}. */
+    private List<ClientProfile> loadProfiles(int asn) throws IOException {
+        LabTarget openLab = findLab();
+        List<ClientProfile> profiles = openLab == null ? loadProfileFiles() : openLab.getProfiles(asn);
+        for (ClientProfile profile : profiles) {
+            if (profile.asn() != asn) {
+                throw new BadInputException(
+                        "the profile is for " + Asn.format(profile.asn()) + ", not for " + Asn.format(asn));
+            }
+        }
+        return profiles;
+    }
+
+    private List<ClientProfile> loadProfileFiles() throws IOException {
+        List<ClientProfile> profiles = new ArrayList<>();
+        for (Path file : profileFiles) {
+            profiles.add(ClientProfile.load(file));
+        }
+        if (!profiles.isEmpty()) {
+            return profiles;
         }
         String variable = System.getenv(PROFILE_VARIABLE);
         if (variable == null || variable.isEmpty()) {
             throw new BadInputException("give --lab DIR or --profile FILE, or set " + PROFILE_VARIABLE);
         }
-        return ClientProfile.load(Path.of(variable));
+        return List.of(ClientProfile.load(Path.of(variable)));
     }
 }

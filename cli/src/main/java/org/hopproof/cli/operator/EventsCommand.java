@@ -41,7 +41,7 @@ public final class EventsCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         PrintWriter output = spec.commandLine().getOut();
         try (BufferedReader events =
-                target.createClient().openLines("events?recent=" + recentCount + "&follow=" + isFollowing)) {
+                target.createReadClient().openLines("events?recent=" + recentCount + "&follow=" + isFollowing)) {
             for (String line = events.readLine(); line != null; line = events.readLine()) {
                 output.println(isJson ? line : formatEvent(Json.MAPPER.readTree(line)));
                 if (output.checkError() || System.out.checkError()) {

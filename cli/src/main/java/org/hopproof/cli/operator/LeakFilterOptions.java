@@ -43,7 +43,7 @@ final class LeakFilterOptions {
     private boolean isJson;
 
     ApiClient createClient() throws IOException {
-        return target.createClient();
+        return target.createReadClient();
     }
 
     static String formatParameter(String name, @Nullable String value) {

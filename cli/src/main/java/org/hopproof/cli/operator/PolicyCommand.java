@@ -29,7 +29,7 @@ public final class PolicyCommand {
     @Command(name = "show", description = "Prints the policy as a file that 'policy set' reads back.")
     void showPolicy(@Mixin TargetOptions target, @Option(names = "--json", description = "Prints JSON.") boolean isJson)
             throws IOException {
-        JsonNode policy = target.createClient().get("policy", JsonNode.class);
+        JsonNode policy = target.createReadClient().get("policy", JsonNode.class);
         PrintWriter output = spec.commandLine().getOut();
         if (isJson) {
             output.println(policy);
@@ -48,7 +48,7 @@ public final class PolicyCommand {
     void suggestPolicy(
             @Mixin TargetOptions target, @Option(names = "--json", description = "Prints JSON.") boolean isJson)
             throws IOException {
-        JsonNode suggestion = target.createClient().get("policy/suggestion", JsonNode.class);
+        JsonNode suggestion = target.createReadClient().get("policy/suggestion", JsonNode.class);
         spec.commandLine()
                 .getOut()
                 .println(

@@ -1,5 +1,6 @@
 package org.hopproof.cli.operator;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -39,13 +40,20 @@ public final class StatusCommand implements Callable<Integer> {
     @Option(names = "--show-credential", description = "Also prints the credential, for the web page or curl.")
     private boolean isCredentialShown;
 
+    @Option(names = "--metrics-credential", description = "Prints only the read-only credential for Prometheus.")
+    private boolean printsMetricsCredential;
+
     @Option(names = "--json", description = "Prints JSON.")
     private boolean isJson;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        ApiClient client = target.createClient();
+        ApiClient client = waitSeconds > 0 ? target.createClient() : target.createReadClient();
         HostStatus host = waitUntilReady(client);
+        if (printsMetricsCredential) {
+            spec.commandLine().getOut().println(client.get("metrics-credential", JsonNode.class).path("credential").asText());
+            return ExitCode.OK;
+        }
         NetworkStatus network = client.getNetworkStatus();
         ClientProfile profile = client.getProfile();
         String url = (host.tlsOnly() ? "https://" : "http://") + profile.httpAddress();
@@ -61,7 +69,8 @@ public final class StatusCommand implements Callable<Integer> {
                 output.println("credential: " + profile.credential());
             }
         }
-        return host.ready() && network.operatorAction() == null ? ExitCode.OK : ExitCode.SOFTWARE;
+        boolean isFirstHost = profile.equals(target.loadProfile());
+        return isFirstHost && host.ready() && network.operatorAction() == null ? ExitCode.OK : ExitCode.SOFTWARE;
     }
 
     private HostStatus waitUntilReady(ApiClient client) throws IOException, InterruptedException {

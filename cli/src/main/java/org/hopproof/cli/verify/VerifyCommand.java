@@ -120,7 +120,7 @@ public final class VerifyCommand implements Callable<Integer> {
         }
         int defaultVerifier = target.findAsn();
         if (defaultVerifier != 0) {
-            profiles.put(defaultVerifier, target.loadProfile());
+            profiles.put(defaultVerifier, target.selectStreamProfile(defaultVerifier));
         }
         try (UpdateReader reader = UpdateReader.open(inputFile)) {
             verifyRoutes(pipeline -> readRoutes(reader, defaultVerifier, pipeline));
@@ -132,7 +132,7 @@ public final class VerifyCommand implements Callable<Integer> {
     private Route parseArguments() throws IOException {
         Update update = PastedText.parseRoute(String.join(" ", pathWords));
         applyDefaultRole(update);
-        return new Route(0, createRequest(target.loadProfile(), update));
+        return new Route(0, createRequest(target.selectStreamProfile(target.requireAsn()), update));
     }
 
     private void applyDefaultRole(Update update) {
@@ -227,7 +227,7 @@ public final class VerifyCommand implements Callable<Integer> {
         int asn = verifier != 0 ? verifier : requireNonNull(target.findLab()).getAnyMember();
         try {
             if (!profiles.containsKey(asn)) {
-                profiles.put(asn, target.loadProfile(asn));
+                profiles.put(asn, target.selectStreamProfile(asn));
             }
             return new Route(record.number, createRequest(profiles.get(asn), update));
         } catch (BadInputException e) {

@@ -1,5 +1,7 @@
 package org.hopproof.gateway.daemon;
 
+import org.hopproof.gateway.http.ApiClient;
+import com.fasterxml.jackson.databind.JsonNode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.hopproof.net.Polling.waitUntil;
@@ -33,6 +35,7 @@ class CredentialRotationTest {
         try (var federation = new PrivateFederation(POLICIES, 0, Environment.SYSTEM);
                 var routerClient = new VerifyClient();
                 var operatorClient = new VerifyClient();
+                var scraperClient = new VerifyClient();
                 NodeStore store = NodeStore.open(federation.getDataDirectory())) {
             federation.getDaemon().whenReady().join();
             ClientProfile operator = federation.getProfiles().get(0);
@@ -42,6 +45,11 @@ class CredentialRotationTest {
             waitUntil(() -> verifyRoute(routerClient, router) == Verdict.VALID);
             waitUntil(() -> verifyRoute(operatorClient, operator) == Verdict.VALID);
 
+            String metricsCredential = new ApiClient(router).get("metrics-credential", JsonNode.class).path("credential").asText();
+            ClientProfile scraper = federation.getDaemon().createProfile(1, metricsCredential);
+            new ApiClient(scraper).openLines("/metrics").close();
+            assertThatThrownBy(scraperClient.openSession(scraper)::join).hasMessageContaining("credential");
+
             store.addRequest(1, SecretsRequest.replaceCredential(Access.ROUTER, "replacement"));
 
             waitUntil(() -> routerClient
@@ -50,6 +58,7 @@ class CredentialRotationTest {
                     .join());
             assertThatThrownBy(routerClient.openSession(router)::join).hasMessageContaining("credential");
             assertThat(verifyRoute(routerClient, router)).isEqualTo(Verdict.REFUSED);
+            assertThatThrownBy(() -> new ApiClient(scraper).openLines("/metrics")).hasMessageContaining("not valid");
             waitUntil(() -> verifyRoute(operatorClient, operator) == Verdict.VALID);
         }
     }

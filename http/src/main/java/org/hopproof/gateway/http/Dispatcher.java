@@ -1,5 +1,9 @@
 package org.hopproof.gateway.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.security.MessageDigest;
+import java.util.function.Predicate;
+import org.hopproof.node.store.Credentials;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
@@ -30,6 +34,8 @@ final class Dispatcher {
 
     private record Operation(String path, Access access, ExchangeFactory factory) {}
 
+    static final String METRICS_PATH = "/metrics";
+
     private static final Pattern NETWORK_PATH = Pattern.compile("/v1/networks/([^/]+)/(.+)");
     private static final Set<HttpMethod> READ_METHODS = Set.of(HttpMethod.GET, HttpMethod.HEAD);
     private static final Pattern BEARER = Pattern.compile("(?i)Bearer +(\\S+)");
@@ -42,6 +48,7 @@ final class Dispatcher {
     private final Executor workers;
     private final Quota routerQuota = new Quota(Access.ROUTER);
     private final Quota operatorQuota = new Quota(Access.OPERATOR);
+    private final Quota metricsQuota = Quota.createForMetrics();
     private final Map<String, Supplier<ApiResponse>> publicResponses = new HashMap<>();
     private final Map<String, Operation> hostOperations = new HashMap<>();
     private final Map<String, Map<HttpMethod, Operation>> operations = new HashMap<>();
@@ -97,7 +104,10 @@ final class Dispatcher {
         if (hostOperation != null) {
             checkMethod(request.method(), READ_METHODS);
             String credential = parseCredential(request);
-            return openOperation(hostOperation, findOwner(credential), credential, query, connection);
+            if (credential.startsWith(Credentials.METRICS_PREFIX)) {
+                return openMetrics(hostOperation, credential, query, connection);
+            }
+            return openOperation(hostOperation, findOwner(node -> node.authenticate(credential) != null), credential, query, connection);
         }
         Matcher path = NETWORK_PATH.matcher(query.getPath());
         Map<HttpMethod, Operation> byMethod = path.matches() ? operations.get(path.group(2)) : null;
@@ -114,9 +124,24 @@ final class Dispatcher {
         return openOperation(operation, node, parseCredential(request), query, connection);
     }
 
-    private Node findOwner(String credential) throws ApiException {
+    private Exchange openMetrics(Operation operation, String credential, Query query, HttpConnection connection)
+            throws ApiException {
+        if (!query.getPath().equals(METRICS_PATH)) {
+            throw new ApiException(HttpResponseStatus.FORBIDDEN, "the metrics credential opens only " + METRICS_PATH);
+        }
+        Node node = findOwner(owner -> hasMetricsCredential(owner, credential));
+        connection.admitRequest(metricsQuota, () -> hasMetricsCredential(node, credential));
+        return operation.factory().openExchange(node, operation.access(), query, connection);
+    }
+
+    private static boolean hasMetricsCredential(Node node, String credential) {
+        String expected = node.getProver().findMetricsCredential();
+        return expected != null && MessageDigest.isEqual(expected.getBytes(UTF_8), credential.getBytes(UTF_8));
+    }
+
+    private Node findOwner(Predicate<Node> isOwner) throws ApiException {
         for (Node node : host.getNodes()) {
-            if (node.authenticate(credential) != null) {
+            if (isOwner.test(node)) {
                 return node;
             }
         }

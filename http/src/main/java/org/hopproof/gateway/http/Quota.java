@@ -6,11 +6,11 @@ import org.hopproof.core.Labels;
 import org.hopproof.node.store.Access;
 
 /**
- * The requests and the memory that all clients with one kind of credential may hold on a host. Routers and operators
- * have a quota each, so that neither can exhaust the other's. Thread-safe.
+ * The requests and the memory that all clients with one kind of credential may hold on a host. Routers, operators
+ * and scrapers have a quota each, so that none can exhaust another's. Thread-safe.
  */
 final class Quota {
-    /** Both quotas together stay below {@link ConnectionTable#MAX_CONNECTION_COUNT}. */
+    /** All quotas together stay below {@link ConnectionTable#MAX_CONNECTION_COUNT}. */
     static final int MAX_REQUEST_COUNT = 448;
 
     /** The part of a reservation that is not charged, so that a small request succeeds when the quota is exhausted. */
@@ -19,9 +19,11 @@ final class Quota {
     private static final int MAX_BYTES =
             (int) Math.max(32 << 20, Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 8));
 
-    private final Access access;
-    private final Semaphore requestPermits = new Semaphore(MAX_REQUEST_COUNT);
-    private final Semaphore bytePermits = new Semaphore(MAX_BYTES);
+    private final String credentialName;
+    private final int maxRequestCount;
+    private final int maxBytes;
+    private final Semaphore requestPermits;
+    private final Semaphore bytePermits;
 
     /** The memory of one buffer. It starts empty. Thread-safe. */
     final class Reservation {
@@ -42,8 +44,8 @@ final class Quota {
             if (!tryResize(byteCount)) {
                 throw new ApiException(
                         HttpResponseStatus.SERVICE_UNAVAILABLE,
-                        "requests with the " + Labels.format(access) + " credential hold the limit of "
-                                + (MAX_BYTES >> 20) + " MiB on this host; retry later");
+                        "requests with the " + credentialName + " credential hold the limit of "
+                                + (maxBytes >> 20) + " MiB on this host; retry later");
             }
         }
 
@@ -53,7 +55,19 @@ final class Quota {
     }
 
     Quota(Access access) {
-        this.access = access;
+        this(Labels.format(access), MAX_REQUEST_COUNT, MAX_BYTES);
+    }
+
+    private Quota(String credentialName, int maxRequestCount, int maxBytes) {
+        this.credentialName = credentialName;
+        this.maxRequestCount = maxRequestCount;
+        this.maxBytes = maxBytes;
+        requestPermits = new Semaphore(maxRequestCount);
+        bytePermits = new Semaphore(maxBytes);
+    }
+
+    static Quota createForMetrics() {
+        return new Quota("metrics", 16, 8 << 20);
     }
 
     Reservation createReservation() {
@@ -64,8 +78,8 @@ final class Quota {
         if (!requestPermits.tryAcquire()) {
             throw new ApiException(
                     HttpResponseStatus.TOO_MANY_REQUESTS,
-                    "this host is serving its limit of " + MAX_REQUEST_COUNT + " requests with the "
-                            + Labels.format(access) + " credential; retry later");
+                    "this host is serving its limit of " + maxRequestCount + " requests with the "
+                            + credentialName + " credential; retry later");
         }
     }
 

@@ -1,5 +1,6 @@
 package org.hopproof.gateway.http;
 
+import org.hopproof.node.prover.Prover;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.ArrayList;
@@ -28,8 +29,18 @@ record StatusEndpoints(Host host, NodeServices services, EventLoopMonitor eventL
         dispatcher.addPublicPath("/health", this::getHealth);
         dispatcher.addHostPath("/status", Access.ROUTER, request -> getHostStatus());
         dispatcher.addHostPath("/status/questions", Access.OPERATOR, request -> countQuestions());
-        dispatcher.addHostPath("/metrics", Access.ROUTER, request -> Metrics.formatResponse(getHostStatus()));
+        dispatcher.addHostPath(Dispatcher.METRICS_PATH, Access.ROUTER, request -> Metrics.formatResponse(getHostStatus()));
         dispatcher.addEndpoint(new Endpoint(HttpMethod.GET, "status", Access.ROUTER, this::getNetworkStatus));
+        dispatcher.addEndpoint(new Endpoint(HttpMethod.GET, "metrics-credential", Access.ROUTER, StatusEndpoints::getMetricsCredential));
+    }
+
+    private static Map<String, String> getMetricsCredential(ApiRequest request) {
+        Prover prover = request.getNode().getProver();
+        String credential = prover.findMetricsCredential();
+        if (credential == null) {
+            throw prover.createUnavailable();
+        }
+        return Map.of("credential", credential);
     }
 
     private ApiResponse getHealth() {

@@ -39,11 +39,22 @@ paths:
   /metrics:
     get:
       operationId: getMetrics
-      summary: Prometheus metrics
+      summary: Prometheus metrics. The only path that accepts the metrics credential
       responses:
         "200":
           description: The Prometheus text format
           content: {text/plain: {schema: {type: string}}}
+  /v1/networks/{asn}/metrics-credential:
+    parameters: [$ref: "#/components/parameters/Asn"]
+    get:
+      operationId: getMetricsCredential
+      summary: A credential that opens only /metrics, and changes with the router credential
+      responses:
+        "200":
+          description: The credential
+          content:
+            application/json:
+              schema: {type: object, required: [credential], properties: {credential: {type: string}}}
   /v1/networks/{asn}/status:
     parameters: [$ref: "#/components/parameters/Asn"]
     get:

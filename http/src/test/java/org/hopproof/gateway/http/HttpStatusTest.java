@@ -1,5 +1,6 @@
 package org.hopproof.gateway.http;
 
+import org.hopproof.net.Json;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.gateway.http.HttpFixture.LEAKED_PATH;
 import static org.hopproof.gateway.http.HttpFixture.VERIFIER;
@@ -35,6 +36,22 @@ class HttpStatusTest extends HttpTestBase {
         assertThat(getText("/metrics")).contains("hopproof_ready 0.0");
         fixture.log.setAvailable(true);
         waitUntil(() -> fixture.getJson("/health").path("ready").asBoolean(), isReady -> isReady);
+    }
+
+    @Test
+    void metricsCredentialOpensOnlyTheMetrics() throws Exception {
+        String credential = Json.MAPPER
+                .readTree(fixture.sendAsOperator("GET", "metrics-credential", "").body())
+                .path("credential")
+                .asText();
+        assertThat(fixture.send("GET", "/metrics", credential, "").body()).contains("hopproof_ready 1.0");
+        assertThat(fixture.send("GET", "/metrics", credential + "0", "").statusCode()).isEqualTo(401);
+        for (String operation : fixture.server.listOperations()) {
+            String[] words = operation.replace("{asn}", "" + VERIFIER).split(" ");
+            if (!words[1].equals("/metrics")) {
+                assertThat(fixture.send(words[0], words[1], credential, "").statusCode()).as(operation).isIn(401, 403);
+            }
+        }
     }
 
     /** The disk may be older than a rotation of the credential. */

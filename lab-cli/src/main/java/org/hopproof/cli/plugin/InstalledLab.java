@@ -28,8 +28,8 @@ public final class InstalledLab implements LabExtension {
         }
 
         @Override
-        public ClientProfile getProfile(int asn) {
-            return lab.getProfile(asn);
+        public List<ClientProfile> getProfiles(int asn) {
+            return lab.getHost(asn).createOperatorProfiles(asn);
         }
 
         @Override

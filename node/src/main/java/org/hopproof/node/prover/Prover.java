@@ -77,6 +77,11 @@ public final class Prover {
         return isOutdated ? null : network.secrets().authenticate(credential);
     }
 
+    /** Returns the credential that opens only the host's metrics; null if it may have been replaced. */
+    public @Nullable String findMetricsCredential() {
+        return isOutdated ? null : network.secrets().deriveMetricsCredential();
+    }
+
     /** Raises {@link ProverUnavailableException} if the prover accepts no credential because its store is outdated. */
     public void checkCredentialsCurrent() {
         if (isOutdated) {

@@ -71,6 +71,10 @@ public record NetworkSecrets(
         return MessageDigest.isEqual(hash, routerCredentialHash) ? Access.ROUTER : null;
     }
 
+    public String deriveMetricsCredential() {
+        return Credentials.deriveMetricsCredential(routerCredentialHash);
+    }
+
     public boolean hasSameCredentials(NetworkSecrets other) {
         return Arrays.equals(routerCredentialHash, other.routerCredentialHash)
                 && Arrays.equals(operatorCredentialHash, other.operatorCredentialHash);

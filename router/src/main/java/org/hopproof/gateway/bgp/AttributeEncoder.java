@@ -80,7 +80,8 @@ final class AttributeEncoder {
      */
     ByteWriter encodeCopy(ReceivedAttributes received, int code, int rank) {
         // The readers keep their array, which is cheaper than pointing them to each route's own.
-        copied.parse(copiedBytes.clear().writeBytes(received.encoded).getContent("path attributes", input), false, true);
+        copied.parse(
+                copiedBytes.clear().writeBytes(received.encoded).getContent("path attributes", input), false, true);
         output.clear();
         for (int index = 0; index < copied.getCount(); index++) {
             int type = copied.getCodeAt(index);
@@ -98,7 +99,8 @@ final class AttributeEncoder {
             // The router put its own cluster id first, and would drop a route that has it.
             clusterList.skip(Integer.BYTES);
         }
-        UpdateWriter.writeAttributeHeader(output, AttributeType.CLUSTER_LIST, Integer.BYTES + clusterList.getRemaining());
+        UpdateWriter.writeAttributeHeader(
+                output, AttributeType.CLUSTER_LIST, Integer.BYTES + clusterList.getRemaining());
         clusterList.readRemaining(output.writeInt(clusterId));
         writeCommunities(code);
         return output;

@@ -1,7 +1,5 @@
 package org.hopproof.gateway.bgp;
 
-import org.hopproof.gateway.bgp.message.FirstPrefixReader;
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.timeout.IdleState;
@@ -15,6 +13,7 @@ import org.hopproof.gateway.bgp.message.AttributeType;
 import org.hopproof.gateway.bgp.message.ByteReader;
 import org.hopproof.gateway.bgp.message.ByteWriter;
 import org.hopproof.gateway.bgp.message.Family;
+import org.hopproof.gateway.bgp.message.FirstPrefixReader;
 import org.hopproof.gateway.bgp.message.MalformedMessageException;
 import org.hopproof.gateway.bgp.message.MessageHeader;
 import org.hopproof.gateway.bgp.message.OpenMessage;
@@ -96,7 +95,8 @@ final class BgpSession extends RouterConnection {
 
     @Override
     protected int readMessageLength(ByteReader header) {
-        long marker = header.readLong() & header.readLong();
+        long marker = header.readLong();
+        marker &= header.readLong();
         int length = header.readUnsignedShort();
         int type = header.readUnsignedByte();
         if (marker != -1) {
@@ -130,7 +130,8 @@ final class BgpSession extends RouterConnection {
             if (bodyLength < 0 || bodyLength > messages.getRemaining()) {
                 break;
             }
-            if (firstPrefix.readPrefix(messages.readField("BGP message", bodyLength, body), encoding.addPathFamilies())) {
+            if (firstPrefix.readPrefix(
+                    messages.readField("BGP message", bodyLength, body), encoding.addPathFamilies())) {
                 routes.prefixes.noteSlot(firstPrefix.getRoute());
             }
         }

@@ -87,7 +87,8 @@ final class CandidateRoutes {
             }
             if (shared == null || isSharedMultiprotocol != parser.isMultiprotocol()) {
                 shared = new ReceivedAttributes(
-                        copyNextHop(parser), shared == null ? parser.getAttributes().copyBytes() : shared.encoded);
+                        copyNextHop(parser),
+                        shared == null ? parser.getAttributes().copyBytes() : shared.encoded);
                 isSharedMultiprotocol = parser.isMultiprotocol();
             }
             announceRoute(route, parser.getPathId(), shared);

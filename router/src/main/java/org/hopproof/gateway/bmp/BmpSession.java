@@ -1,15 +1,14 @@
 package org.hopproof.gateway.bmp;
 
-import org.hopproof.gateway.bgp.message.FirstPrefixReader;
-import java.util.List;
-import java.util.ArrayList;
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import org.hopproof.core.path.Asn;
 import org.hopproof.gateway.bgp.message.ByteReader;
+import org.hopproof.gateway.bgp.message.FirstPrefixReader;
 import org.hopproof.gateway.bgp.message.MalformedMessageException;
 import org.hopproof.gateway.bgp.message.MessageHeader;
 import org.hopproof.gateway.bgp.message.OpenMessage;
@@ -68,7 +67,8 @@ final class BmpSession extends RouterConnection {
                 break;
             }
             messages.readField("BGP message", contentLength, body);
-            if (type == BmpFormat.ROUTE_MONITORING && contentLength > BmpFormat.PEER_HEADER_LENGTH + MessageHeader.LENGTH) {
+            if (type == BmpFormat.ROUTE_MONITORING
+                    && contentLength > BmpFormat.PEER_HEADER_LENGTH + MessageHeader.LENGTH) {
                 int peerType = body.readUnsignedByte();
                 body.skip(1);
                 MonitoredPeer peer = peers.get(readPeerKey(peerType, body));

@@ -1,11 +1,11 @@
 package org.hopproof.gateway.bmp;
 
-import org.hopproof.gateway.bgp.message.FirstPrefixReader;
 import java.util.function.IntPredicate;
 import org.hopproof.core.path.Asn;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.gateway.bgp.message.ByteReader;
+import org.hopproof.gateway.bgp.message.FirstPrefixReader;
 import org.hopproof.gateway.bgp.message.OpenMessage;
 import org.hopproof.gateway.bgp.message.PeeringRoles;
 import org.hopproof.gateway.bgp.message.RouteDecoder;
@@ -49,7 +49,8 @@ final class MonitoredPeer {
 
     /** Returns whether the slot of {@code update} is the first that awaits {@link #loadNotedSlots}. */
     boolean noteSlot(ByteReader update, FirstPrefixReader reader) {
-        return reader.readPrefix(update, encoding.getAddPathFamilies()) && routes.getPrefixes().noteSlot(reader.getRoute());
+        return reader.readPrefix(update, encoding.getAddPathFamilies())
+                && routes.getPrefixes().noteSlot(reader.getRoute());
     }
 
     void loadNotedSlots() {

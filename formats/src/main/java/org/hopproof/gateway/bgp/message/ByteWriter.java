@@ -1,7 +1,7 @@
 package org.hopproof.gateway.bgp.message;
 
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import java.util.Arrays;
 import org.hopproof.core.crypto.Sha256;

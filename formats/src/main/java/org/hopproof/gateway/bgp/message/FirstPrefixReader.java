@@ -31,7 +31,10 @@ public final class FirstPrefixReader {
             int code = body.readUnsignedByte();
             body.skip(lengthSize);
             family = Family.find(body.readUnsignedShort(), body.readUnsignedByte());
-            if (code != AttributeType.MP_REACH_NLRI.code || family == null || !skipField(body, 1) || !skipBytes(body, 1)) {
+            if (code != AttributeType.MP_REACH_NLRI.code
+                    || family == null
+                    || !skipField(body, 1)
+                    || !skipBytes(body, 1)) {
                 return false;
             }
         }

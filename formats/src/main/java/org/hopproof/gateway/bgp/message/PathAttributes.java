@@ -1,6 +1,5 @@
 package org.hopproof.gateway.bgp.message;
 
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**

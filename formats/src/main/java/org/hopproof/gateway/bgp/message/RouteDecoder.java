@@ -35,7 +35,8 @@ public final class RouteDecoder {
         if (usesAs4Path) {
             appendHops(attributes.getValue(AttributeType.AS4_PATH, value), true, as4HopCount, route);
         }
-        int intCount = attributes.getValue(AttributeType.LARGE_COMMUNITY, communities).getRemaining() / Integer.BYTES;
+        int intCount =
+                attributes.getValue(AttributeType.LARGE_COMMUNITY, communities).getRemaining() / Integer.BYTES;
         if (intCount > route.communities.length) {
             route.communities = new int[intCount];
         }

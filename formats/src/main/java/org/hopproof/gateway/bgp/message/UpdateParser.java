@@ -75,7 +75,9 @@ public final class UpdateParser {
     public void parseUpdate(ByteReader body, UpdateEncoding encoding, @Nullable PathIdDetector detector) {
         body.readField("withdrawn routes", body.readUnsignedShort(), withdrawn.input);
         attributes.parse(
-                body.readField("path attributes", body.readUnsignedShort(), attributeBytes), encoding.isInternal(), false);
+                body.readField("path attributes", body.readUnsignedShort(), attributeBytes),
+                encoding.isInternal(),
+                false);
         body.readField("NLRI", body.getRemaining(), announced.input);
         withdrawn.check(Family.IPV4, encoding, detector);
         announced.check(Family.IPV4, encoding, detector);

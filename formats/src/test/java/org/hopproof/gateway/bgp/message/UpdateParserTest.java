@@ -1,7 +1,5 @@
 package org.hopproof.gateway.bgp.message;
 
-import java.util.Map;
-import java.util.HexFormat;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.hopproof.gateway.bgp.message.TestMessages.*;
@@ -9,7 +7,9 @@ import static org.hopproof.gateway.bgp.message.TestMessages.*;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
@@ -27,7 +27,8 @@ class UpdateParserTest {
         FirstPrefixReader reader = new FirstPrefixReader();
         bodiesByPrefix.forEach((prefix, hex) -> {
             byte[] body = HexFormat.of().parseHex(hex);
-            assertThat(reader.readPrefix(new ByteReader().wrap("body", body, body.length), 0)).isTrue();
+            assertThat(reader.readPrefix(new ByteReader().wrap("body", body, body.length), 0))
+                    .isTrue();
             assertThat(PrefixText.format(reader.getRoute())).isEqualTo(prefix);
             Random random = new Random(1);
             for (int round = 0; round < 20_000; round++) {
