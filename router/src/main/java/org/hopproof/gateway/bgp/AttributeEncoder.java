@@ -18,16 +18,18 @@ final class AttributeEncoder {
     /** 240.0.0.0, from a reserved range in which no router has its id. */
     private static final int FIRST_ORIGINATOR_ID = 0xF0000000;
 
+    private static final long REPLACED_CODES = 1L << AttributeType.NEXT_HOP.code
+            | 1L << AttributeType.MP_REACH_NLRI.code
+            | 1L << AttributeType.MP_UNREACH_NLRI.code
+            | 1L << AttributeType.CLUSTER_LIST.code
+            | 1L << AttributeType.LARGE_COMMUNITY.code;
+
     private final int asn;
     private final int clusterId;
     private final UpdateParser parser = new UpdateParser();
     private final ByteReader value = new ByteReader();
-    private final ByteReader input = new ByteReader();
     private final ByteReader clusterList = new ByteReader();
     private final ByteReader communities = new ByteReader();
-    private final PathAttributes copied = new PathAttributes();
-    private final ByteWriter copiedBytes = new ByteWriter();
-    private final ByteWriter keptCommunities = new ByteWriter();
     private final ByteWriter output = new ByteWriter();
     private @Nullable ReceivedAttributes parsed;
 
@@ -73,36 +75,46 @@ final class AttributeEncoder {
     }
 
     /**
-     * Returns the received attributes with {@code code} in the verdict community and with the node in CLUSTER_LIST. The
-     * buffer is reused.
-     *
-     * @param rank orders the external alternatives of a prefix in the router's last tie-break; 0 for any other route
+     * Returns the form in which an UPDATE's attributes are stored: that of a returned copy, so that returning one takes
+     * no parsing. It has the node in CLUSTER_LIST, no next hop, and ends with a verdict community of code 0.
      */
-    ByteWriter encodeCopy(ReceivedAttributes received, int code, int rank) {
-        // The readers keep their array, which is cheaper than pointing them to each route's own.
-        copied.parse(
-                copiedBytes.clear().writeBytes(received.encoded).getContent("path attributes", input), false, true);
-        output.clear();
-        for (int index = 0; index < copied.getCount(); index++) {
-            int type = copied.getCodeAt(index);
-            if (isCopied(type)) {
-                copied.getValueAt(index, value);
-                UpdateWriter.writeAttributeHeader(output, copied.getFlagsAt(index), type, value.getRemaining());
-                value.readRemaining(output);
-            }
-        }
-        if (rank > 0) {
-            writeIntAttribute(AttributeType.ORIGINATOR_ID, FIRST_ORIGINATOR_ID + rank);
-        }
-        copied.getValue(AttributeType.CLUSTER_LIST, clusterList);
+    byte[] encodeStoredForm(PathAttributes attributes, Update route) {
+        attributes.copyAttributes(output.clear(), REPLACED_CODES);
+        attributes.getValue(AttributeType.CLUSTER_LIST, clusterList);
         if (clusterList.hasRemaining()) {
             // The router put its own cluster id first, and would drop a route that has it.
             clusterList.skip(Integer.BYTES);
         }
-        UpdateWriter.writeAttributeHeader(
-                output, AttributeType.CLUSTER_LIST, Integer.BYTES + clusterList.getRemaining());
+        UpdateWriter.writeAttributeHeader(output, AttributeType.CLUSTER_LIST, Integer.BYTES + clusterList.getRemaining());
         clusterList.readRemaining(output.writeInt(clusterId));
-        writeCommunities(code);
+        int keptCount = 0;
+        for (int offset = 0; offset < 3 * route.communityCount; offset += 3) {
+            keptCount += isVerdict(route, offset) ? 0 : 1;
+        }
+        UpdateWriter.writeAttributeHeader(output, AttributeType.LARGE_COMMUNITY, 12 * (keptCount + 1));
+        if (keptCount == route.communityCount) {
+            attributes.getValue(AttributeType.LARGE_COMMUNITY, communities).readRemaining(output);
+        } else {
+            for (int offset = 0; offset < 3 * route.communityCount; offset++) {
+                if (!isVerdict(route, offset - offset % 3)) {
+                    output.writeInt(route.communities[offset]);
+                }
+            }
+        }
+        return output.writeInt(asn).writeInt(RouterCommunities.VERDICT_FUNCTION).writeInt(0).copyBytes();
+    }
+
+    /**
+     * Returns the stored attributes with {@code code} in the verdict community. The buffer is reused.
+     *
+     * @param rank orders the external alternatives of a prefix in the router's last tie-break; 0 for any other route
+     */
+    ByteWriter encodeCopy(ReceivedAttributes received, int code, int rank) {
+        output.clear();
+        if (rank > 0) {
+            writeIntAttribute(AttributeType.ORIGINATOR_ID, FIRST_ORIGINATOR_ID + rank);
+        }
+        output.writeBytes(received.encoded).setByte(output.getLength() - 1, code);
         return output;
     }
 
@@ -139,33 +151,12 @@ final class AttributeEncoder {
                 attributes.contains(type) ? attributes.getValue(type, value).readInt() : defaultValue);
     }
 
-    private static boolean isCopied(int type) {
-        return type != AttributeType.NEXT_HOP.code
-                && type != AttributeType.MP_REACH_NLRI.code
-                && type != AttributeType.MP_UNREACH_NLRI.code
-                && type != AttributeType.CLUSTER_LIST.code
-                && type != AttributeType.LARGE_COMMUNITY.code;
-    }
-
     private void writeIntAttribute(AttributeType type, int attributeValue) {
         UpdateWriter.writeAttributeHeader(output, type, Integer.BYTES);
         output.writeInt(attributeValue);
     }
 
-    /** Copies the large communities, except for any verdict, and adds the verdict {@code code}. */
-    private void writeCommunities(int code) {
-        long verdictKey = (long) asn << Integer.SIZE | RouterCommunities.VERDICT_FUNCTION;
-        copied.getValue(AttributeType.LARGE_COMMUNITY, communities);
-        keptCommunities.clear();
-        while (communities.hasRemaining()) {
-            long key = communities.readLong();
-            int lastField = communities.readInt();
-            if (key != verdictKey) {
-                keptCommunities.writeLong(key).writeInt(lastField);
-            }
-        }
-        keptCommunities.writeLong(verdictKey).writeInt(code);
-        UpdateWriter.writeAttributeHeader(output, AttributeType.LARGE_COMMUNITY, keptCommunities.getLength());
-        output.writeBytes(keptCommunities);
+    private boolean isVerdict(Update route, int offset) {
+        return route.communities[offset] == asn && route.communities[offset + 1] == RouterCommunities.VERDICT_FUNCTION;
     }
 }

@@ -88,7 +88,7 @@ final class CandidateRoutes {
             if (shared == null || isSharedMultiprotocol != parser.isMultiprotocol()) {
                 shared = new ReceivedAttributes(
                         copyNextHop(parser),
-                        shared == null ? parser.getAttributes().copyBytes() : shared.encoded);
+                        shared == null ? encoder.encodeStoredForm(parser.getAttributes(), route) : shared.encoded);
                 isSharedMultiprotocol = parser.isMultiprotocol();
             }
             announceRoute(route, parser.getPathId(), shared);

@@ -1,6 +1,6 @@
 package org.hopproof.gateway.bgp;
 
-/** The next hop and the path attributes of an UPDATE as received, shared by its routes. Not thread-safe. */
+/** An UPDATE's next hop, and its attributes from {@link AttributeEncoder#encodeStoredForm}, shared by its routes. Not thread-safe. */
 final class ReceivedAttributes {
     /** The headers of this object and of its array. */
     private static final int OVERHEAD_BYTES = 48;

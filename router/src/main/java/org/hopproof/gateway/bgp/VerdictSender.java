@@ -25,12 +25,6 @@ final class VerdictSender {
     private final UpdateWriter writer;
     private final ByteWriter batch = new ByteWriter();
 
-    /** The attributes of the writer's current group of announcements, to which the next route can be added. */
-    private @Nullable ByteWriter groupAttributes;
-
-    private byte[] groupNextHop = {};
-    private int groupIpVersion;
-
     VerdictSender(Channel channel, OpenMessage routerOpen, NextHops nextHops) {
         this.channel = channel;
         this.nextHops = nextHops;
@@ -58,21 +52,14 @@ final class VerdictSender {
         if (!writer.hasRoomFor(attributes.getLength())) {
             return false;
         }
-        if (groupAttributes == null
-                || route.ipVersion != groupIpVersion
-                || !Arrays.equals(nextHop, groupNextHop)
-                || !attributes.hasContent(groupAttributes)) {
-            groupIpVersion = route.ipVersion;
-            groupNextHop = nextHop;
-            groupAttributes = writer.startAnnouncements(Family.ofIpVersion(route.ipVersion), nextHop)
-                    .writeBytes(attributes);
+        if (!writer.isAnnouncing(Family.ofIpVersion(route.ipVersion), nextHop, attributes)) {
+            writer.startAnnouncements(Family.ofIpVersion(route.ipVersion), nextHop).writeBytes(attributes);
         }
         writer.addPrefix(route, pathId);
         return true;
     }
 
     void writeWithdrawal(Update route, int pathId) {
-        groupAttributes = null;
         writer.startWithdrawals(Family.ofIpVersion(route.ipVersion));
         writer.addPrefix(route, pathId);
     }
@@ -81,7 +68,6 @@ final class VerdictSender {
     void writeEndOfRib(int markedFamilies) {
         for (Family family : Family.values()) {
             if (family.isIn(markedFamilies & families)) {
-                groupAttributes = null;
                 writer.writeEndOfRib(family);
             }
         }

@@ -46,6 +46,13 @@ public final class ByteReader {
         return this;
     }
 
+    /** Appends the bytes between two earlier values of {@link #getPosition}. */
+    void copyBytes(int start, int end, ByteWriter output) {
+        if (end > start) {
+            output.writeBytes(buffer, start, end - start);
+        }
+    }
+
     int getPosition() {
         return position;
     }

@@ -62,7 +62,7 @@ public final class ByteWriter {
         return this;
     }
 
-    void setByte(int offset, int value) {
+    public void setByte(int offset, int value) {
         bytes[offset] = (byte) value;
     }
 
@@ -77,11 +77,6 @@ public final class ByteWriter {
 
     public boolean hasContent(ByteWriter other) {
         return Arrays.equals(bytes, 0, length, other.bytes, 0, other.length);
-    }
-
-    /** Returns {@code target}, set to cover the content until the next write. */
-    public ByteReader getContent(String name, ByteReader target) {
-        return target.wrap(name, bytes, length);
     }
 
     public byte[] copyBytes() {

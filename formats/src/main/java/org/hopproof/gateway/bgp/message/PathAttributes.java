@@ -96,25 +96,21 @@ public final class PathAttributes {
                 : target.copyRange(type.name(), source, 0, 0);
     }
 
-    /** Returns a copy of all attributes as they were received. */
-    public byte[] copyBytes() {
-        return new ByteReader().copyRange("path attributes", source).readRemainingBytes();
-    }
-
-    /** Returns the number of attributes, unknown types included, which have indices in message order. */
-    public int getCount() {
-        return count;
-    }
-
-    public int getCodeAt(int index) {
-        return codes[index];
-    }
-
-    public int getFlagsAt(int index) {
-        return flags[codes[index]];
-    }
-
-    public ByteReader getValueAt(int index, ByteReader target) {
-        return target.copyRange("path attribute", source, starts[codes[index]], lengths[codes[index]]);
+    /** Appends the attributes of an UPDATE as received, except for those whose code has its bit set in {@code omittedCodes}. */
+    public void copyAttributes(ByteWriter output, long omittedCodes) {
+        int runStart = 0;
+        int runEnd = 0;
+        for (int index = 0; index < count; index++) {
+            int code = codes[index];
+            if (code >= Long.SIZE || (omittedCodes >>> code & 1) == 0) {
+                int start = starts[code] - ((flags[code] & AttributeType.Flags.EXTENDED_LENGTH) == 0 ? 3 : 4);
+                if (start != runEnd) {
+                    source.copyBytes(runStart, runEnd, output);
+                    runStart = start;
+                }
+                runEnd = starts[code] + lengths[code];
+            }
+        }
+        source.copyBytes(runStart, runEnd, output);
     }
 }

@@ -1,5 +1,6 @@
 package org.hopproof.gateway.bgp.message;
 
+import java.util.Arrays;
 import java.util.function.Consumer;
 import org.hopproof.core.path.Update;
 
@@ -52,10 +53,20 @@ public final class UpdateWriter {
         return MAX_OVERHEAD + attributeLength + MAX_PREFIX_LENGTH <= maxMessageLength;
     }
 
+    /** Returns whether the current group announces prefixes with these attributes, so that another can join it. */
+    public boolean isAnnouncing(Family groupFamily, byte[] groupNextHop, ByteWriter groupAttributes) {
+        return !isWithdrawal
+                && family == groupFamily
+                && attributes.hasContent(groupAttributes)
+                && Arrays.equals(nextHop, groupNextHop);
+    }
+
     /** Returns the empty buffer to which the caller writes the group's attributes, except for the next hop. */
     public ByteWriter startAnnouncements(Family groupFamily, byte[] groupNextHop) {
         startGroup(groupFamily, false);
-        nextHop = groupNextHop;
+        if (!Arrays.equals(nextHop, groupNextHop)) {
+            nextHop = groupNextHop;
+        }
         return attributes;
     }
 
@@ -68,7 +79,9 @@ public final class UpdateWriter {
 
     private void startGroup(Family groupFamily, boolean withdraws) {
         finishMessage();
-        family = groupFamily;
+        if (family != groupFamily) {
+            family = groupFamily;
+        }
         isWithdrawal = withdraws;
         attributes.clear();
     }
