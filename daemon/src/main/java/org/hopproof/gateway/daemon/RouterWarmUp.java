@@ -19,9 +19,9 @@ import org.hopproof.net.Transport;
 import org.hopproof.node.host.Host;
 import org.slf4j.helpers.NOPLogger;
 
-/** Sends a table to the warm-up's federation over BGP and over BMP, each only if the node is configured for it. */
+/** Sends a table to the warm-up's federation over BGP, in both modes, and over BMP, each only if the node is configured for it. */
 final class RouterWarmUp implements AutoCloseable {
-    private static final int ROUTE_COUNT = 100_000;
+    private static final int ROUTE_COUNT = 60_000;
     private static final int PATH_COUNT = 2048;
     private static final int ASN = WarmUpTopology.MEMBER_COUNT;
     private static final List<String> ROUTERS = List.of("127.0.0.1");
@@ -51,34 +51,42 @@ final class RouterWarmUp implements AutoCloseable {
 
     static Tables encodeTables(NodeConfig config) {
         return new Tables(
-                config.bgp.isEmpty() ? Unpooled.EMPTY_BUFFER : encodeBgpSession(createEncoder()),
+                config.bgp.isEmpty() ? Unpooled.EMPTY_BUFFER : encodeBgpTable(createEncoder()),
                 config.bmp.isEmpty()
                         ? Unpooled.EMPTY_BUFFER
                         : Unpooled.wrappedBuffer(createEncoder().encodeBmp().bytes()));
     }
 
-    private static ByteBuf encodeBgpSession(TableEncoder encoder) {
-        return Unpooled.copiedBuffer(
-                TableEncoder.encodeSessionStart(encoder.createInternalOpen(Family.ALL_MASK, Family.ALL_MASK)),
-                encoder.encodeUpdates(true).bytes());
+    private static ByteBuf encodeBgpTable(TableEncoder encoder) {
+        return Unpooled.wrappedBuffer(encoder.encodeUpdates(true).bytes());
+    }
+
+    private static ByteBuf encodeSessionStart(int sendFamilies, int receiveFamilies) {
+        TableEncoder encoder = new TableEncoder(ASN, 0, (index, route) -> {});
+        return Unpooled.wrappedBuffer(
+                TableEncoder.encodeSessionStart(encoder.createInternalOpen(sendFamilies, receiveFamilies)));
     }
 
     /** Starts the transfers, which run until they are complete or this object is closed. */
     void sendTables(Tables tables) throws IOException {
         if (tables.bgp().isReadable()) {
-            sendStream(server.listen(BgpSettings.of(ASN, ANY_PORT, ROUTERS)), tables.bgp());
+            BgpSettings settings = BgpSettings.of(ASN, ANY_PORT, ROUTERS);
+            sendStream(server.listen(settings), encodeSessionStart(Family.ALL_MASK, Family.ALL_MASK), tables.bgp());
+            RouterListener strictListener = server.listen(settings);
+            sendStream(strictListener, encodeSessionStart(0, Family.ALL_MASK), Unpooled.EMPTY_BUFFER);
+            sendStream(strictListener, encodeSessionStart(Family.ALL_MASK, 0), tables.bgp());
         }
         if (tables.bmp().isReadable()) {
-            sendStream(server.listen(BmpSettings.of(ASN, ANY_PORT, ROUTERS)), tables.bmp());
+            sendStream(server.listen(BmpSettings.of(ASN, ANY_PORT, ROUTERS)), Unpooled.EMPTY_BUFFER, tables.bmp());
         }
     }
 
-    private void sendStream(RouterListener listener, ByteBuf stream) {
+    private void sendStream(RouterListener listener, ByteBuf head, ByteBuf stream) {
         var connected = transport.connect(
                 transport.getNextEventLoop(),
                 listener.getAddresses().get(0),
                 channel -> channel.pipeline().addLast(new DiscardingHandler()));
-        connected.addListener(ignored -> connected.channel().writeAndFlush(stream.retainedDuplicate()));
+        connected.addListener(ignored -> connected.channel().writeAndFlush(Unpooled.wrappedBuffer(head, stream.retainedDuplicate())));
     }
 
     private static TableEncoder createEncoder() {
