@@ -1,5 +1,7 @@
 package org.hopproof.gateway.http;
 
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.DefaultHttpRequest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -111,7 +113,9 @@ public final class ApiClient {
     private ClientCall startCall(HttpMethod method, String path, @Nullable Object body) throws IOException {
         SslContext tls = TLS_CONTEXTS.computeIfAbsent(
                 profile.hostFingerprint(), pinned -> PinnedTls.createClientContext(null, pinned::equals));
-        ClientCall call = new ClientCall(profile.httpAddress(), tls, createRequest(method, path, body), timeout);
+        byte[] content =
+                body == null ? new byte[0] : body instanceof byte[] raw ? raw : Json.MAPPER.writeValueAsBytes(body);
+        ClientCall call = new ClientCall(profile.httpAddress(), tls, createRequest(method, path, content.length), content, timeout);
         try {
             HttpResponseStatus status = call.readStatus();
             if (status.equals(HttpResponseStatus.OK)) {
@@ -129,17 +133,14 @@ public final class ApiClient {
         }
     }
 
-    private FullHttpRequest createRequest(HttpMethod method, String path, @Nullable Object body) throws IOException {
+    private HttpRequest createRequest(HttpMethod method, String path, int contentLength) {
         String uri = path.startsWith("/") ? path : "/v1/networks/" + Asn.toLong(profile.asn()) + "/" + path;
-        byte[] content =
-                body == null ? new byte[0] : body instanceof byte[] raw ? raw : Json.MAPPER.writeValueAsBytes(body);
-        FullHttpRequest request =
-                new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, method, uri, Unpooled.wrappedBuffer(content));
+        HttpRequest request = new DefaultHttpRequest(HttpVersion.HTTP_1_1, method, uri);
         request.headers()
                 .set(HttpHeaderNames.HOST, HttpSettings.HOST_KEY_SERVER_NAME)
                 .set(HttpHeaderNames.AUTHORIZATION, "Bearer " + profile.credential())
                 .set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
-                .setInt(HttpHeaderNames.CONTENT_LENGTH, content.length);
+                .setInt(HttpHeaderNames.CONTENT_LENGTH, contentLength);
         return request;
     }
 }

@@ -1,5 +1,11 @@
 package org.hopproof.gateway.http;
 
+import java.io.ByteArrayInputStream;
+import java.util.concurrent.atomic.AtomicInteger;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpChunkedInput;
+import io.netty.handler.stream.ChunkedStream;
+import io.netty.handler.stream.ChunkedWriteHandler;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -26,35 +32,40 @@ import org.hopproof.net.Address;
 import org.hopproof.net.Transport;
 
 /**
- * One request on its own TLS connection, with the response body as a blocking stream. The socket is read only when
- * the stream is. One thread reads; any thread may close.
+ * One request on its own TLS connection, with the response body as a blocking stream. The socket is read at most
+ * 1 MiB ahead of the stream. One thread reads; any thread may close.
  */
 final class ClientCall extends InputStream {
     private static final Transport TRANSPORT = new Transport("api-client", 1, Transport.Interceptor.NONE);
+    private static final int READ_AHEAD_BYTES = 1 << 20;
+    private static final int UPLOAD_CHUNK_BYTES = 1 << 16;
     private static final Object END_OF_BODY = new Object();
 
     /** In order: the status, the parts of the body, then {@link #END_OF_BODY}; or a {@link Throwable} at any point. */
     private final BlockingQueue<Object> received = new LinkedBlockingQueue<>();
 
+    private final AtomicInteger queuedBytes = new AtomicInteger();
     private final Address address;
     private final Channel channel;
     private Duration timeout;
     private ByteBuffer part = ByteBuffer.allocate(0);
     private boolean hasEnded;
 
-    ClientCall(Address address, SslContext tls, FullHttpRequest request, Duration timeout) {
+    ClientCall(Address address, SslContext tls, HttpRequest request, byte[] body, Duration timeout) {
         this.address = address;
         this.timeout = timeout;
         ChannelFuture connected = TRANSPORT.connect(TRANSPORT.getNextEventLoop(), address, opened -> {
             opened.config().setAutoRead(false);
             opened.pipeline()
                     .addLast(tls.newHandler(opened.alloc(), HttpSettings.HOST_KEY_SERVER_NAME, address.port()))
-                    .addLast(new HttpClientCodec(), new ResponseHandler(received));
+                    .addLast(new HttpClientCodec(), new ChunkedWriteHandler(), new ResponseHandler(received, queuedBytes));
         });
         channel = connected.channel();
         connected.addListener(ignored -> {
             if (connected.isSuccess()) {
-                channel.writeAndFlush(request).addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
+                channel.write(request);
+                // In chunks, or TLS would encrypt a whole batch before the first result is read.
+                channel.writeAndFlush(new HttpChunkedInput(new ChunkedStream(new ByteArrayInputStream(body), UPLOAD_CHUNK_BYTES))).addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
                 channel.read();
             } else {
                 received.add(connected.cause());
@@ -92,11 +103,12 @@ final class ClientCall extends InputStream {
 
     private boolean fillPart() throws IOException {
         while (!part.hasRemaining() && !hasEnded) {
-            if (received.isEmpty()) {
-                channel.read();
-            }
             if (takeReceived() instanceof ByteBuffer next) {
                 part = next;
+                int previousBytes = queuedBytes.getAndAdd(-next.remaining());
+                if (previousBytes >= READ_AHEAD_BYTES && previousBytes - next.remaining() < READ_AHEAD_BYTES) {
+                    channel.read();
+                }
             } else {
                 hasEnded = true;
             }
@@ -136,9 +148,18 @@ final class ClientCall extends InputStream {
 
     private static final class ResponseHandler extends SimpleChannelInboundHandler<HttpObject> {
         private final BlockingQueue<Object> received;
+        private final AtomicInteger queuedBytes;
 
-        ResponseHandler(BlockingQueue<Object> received) {
+        ResponseHandler(BlockingQueue<Object> received, AtomicInteger queuedBytes) {
             this.received = received;
+            this.queuedBytes = queuedBytes;
+        }
+
+        @Override
+        public void channelReadComplete(ChannelHandlerContext context) {
+            if (queuedBytes.get() < READ_AHEAD_BYTES) {
+                context.read();
+            }
         }
 
         @Override
@@ -151,6 +172,7 @@ final class ClientCall extends InputStream {
                 received.add(response.status());
             }
             if (message instanceof HttpContent content) {
+                queuedBytes.addAndGet(content.content().readableBytes());
                 received.add(ByteBuffer.wrap(ByteBufUtil.getBytes(content.content())));
             }
             if (message instanceof LastHttpContent) {

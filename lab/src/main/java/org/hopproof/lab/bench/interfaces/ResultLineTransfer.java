@@ -1,5 +1,8 @@
 package org.hopproof.lab.bench.interfaces;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedReader;
@@ -14,6 +17,11 @@ import org.hopproof.gateway.router.RouteVerdict;
 /** A transfer that yields one JSON result a line, in input order: an HTTP batch or {@code verify --input}. */
 final class ResultLineTransfer implements Transfer {
     private static final Verdict[] VERDICTS = Verdict.values();
+    private static final int BUFFER_BYTES = 1 << 18;
+    private static final byte LINE_FEED = '\n';
+
+    /** Covers a result's fields up to {@code leak_proven}. */
+    private static final int HEAD_BYTES = 128;
 
     /** The verdict is a result's first field. Parsing the rest would make this reader the bottleneck. */
     private static final String[] LINE_STARTS = Arrays.stream(VERDICTS)
@@ -39,21 +47,25 @@ final class ResultLineTransfer implements Transfer {
     @Override
     public void sendTable() throws IOException {
         long startNanos = System.nanoTime();
-        try (BufferedReader lines =
-                new BufferedReader(new InputStreamReader(starter.startTransfer(), UTF_8), 1 << 16)) {
-            for (int index = 0; index < verdicts.length; index++) {
-                String line = lines.readLine();
-                if (line == null) {
-                    throw new IOException("the results end after " + index + " of " + verdicts.length + " lines");
-                }
-                if (index == 0 && startsProcess) {
+        int lineCount = 0;
+        ByteBuf buffer = Unpooled.buffer(BUFFER_BYTES, BUFFER_BYTES);
+        try (InputStream results = starter.startTransfer()) {
+            while (buffer.discardReadBytes().writeBytes(results, buffer.writableBytes()) > 0) {
+                if (startupNanos == 0 && startsProcess) {
                     startupNanos = System.nanoTime() - startNanos;
                 }
-                verdicts[index] = parseVerdict(line);
+                for (int length = buffer.bytesBefore(LINE_FEED); length >= 0; length = buffer.bytesBefore(LINE_FEED)) {
+                    if (lineCount == verdicts.length) {
+                        throw new IOException("there are more results than the " + verdicts.length + " routes");
+                    }
+                    verdicts[lineCount++] =
+                            parseVerdict(buffer.toString(buffer.readerIndex(), Math.min(length, HEAD_BYTES), US_ASCII));
+                    buffer.skipBytes(length + 1);
+                }
             }
-            if (lines.readLine() != null) {
-                throw new IOException("there are more results than the " + verdicts.length + " routes");
-            }
+        }
+        if (lineCount < verdicts.length || buffer.isReadable()) {
+            throw new IOException("the results end after " + lineCount + " of " + verdicts.length + " lines");
         }
     }
 
