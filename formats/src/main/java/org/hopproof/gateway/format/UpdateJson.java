@@ -145,7 +145,7 @@ public final class UpdateJson {
         while (parser.nextToken() != JsonToken.END_ARRAY) {
             boolean isRead = parser.hasToken(JsonToken.START_ARRAY)
                     ? readCommunityArray(parser, update)
-                    : parseCommunity(parser.getText(), update);
+                    : parseCommunity(parser, update);
             if (!isRead) {
                 throw new BadInputException("large_communities[" + update.communityCount
                         + "] is not \"a:b:c\" or [a, b, c] with three unsigned 32-bit integers");
@@ -169,21 +169,28 @@ public final class UpdateJson {
         return true;
     }
 
-    private static boolean parseCommunity(String text, Update update) {
-        int firstColon = text.indexOf(':');
-        int secondColon = text.indexOf(':', firstColon + 1);
-        if (secondColon < 0) {
-            return false;
+    /** Reads the parser's own characters, because link tokens are most of a line and a string for each is costly. */
+    private static boolean parseCommunity(JsonParser parser, Update update) throws IOException {
+        char[] text = parser.getTextCharacters();
+        int position = parser.getTextOffset();
+        int end = position + parser.getTextLength();
+        int[] parts = new int[3];
+        for (int index = 0; index < parts.length; index++) {
+            int start = position;
+            long value = 0;
+            while (position < end && text[position] >= '0' && text[position] <= '9' && value <= MAX_UNSIGNED_INT) {
+                value = 10 * value + (text[position++] - '0');
+            }
+            boolean isLast = index == parts.length - 1;
+            boolean isTerminated = isLast ? position == end : position < end && text[position] == ':';
+            if (position == start || value > MAX_UNSIGNED_INT || !isTerminated) {
+                return false;
+            }
+            parts[index] = (int) value;
+            position++;
         }
-        try {
-            update.addCommunity(
-                    Integer.parseUnsignedInt(text, 0, firstColon, 10),
-                    Integer.parseUnsignedInt(text, firstColon + 1, secondColon, 10),
-                    Integer.parseUnsignedInt(text, secondColon + 1, text.length(), 10));
-            return true;
-        } catch (NumberFormatException e) {
-            return false;
-        }
+        update.addCommunity(parts[0], parts[1], parts[2]);
+        return true;
     }
 
     private static BadInputException rejectValue(JsonParser parser, String field, String expected) throws IOException {
