@@ -1,16 +1,13 @@
 package org.hopproof.gateway.http;
 
-import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.DefaultHttpRequest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.netty.buffer.Unpooled;
-import io.netty.handler.codec.http.DefaultFullHttpRequest;
-import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.ssl.SslContext;
@@ -115,7 +112,8 @@ public final class ApiClient {
                 profile.hostFingerprint(), pinned -> PinnedTls.createClientContext(null, pinned::equals));
         byte[] content =
                 body == null ? new byte[0] : body instanceof byte[] raw ? raw : Json.MAPPER.writeValueAsBytes(body);
-        ClientCall call = new ClientCall(profile.httpAddress(), tls, createRequest(method, path, content.length), content, timeout);
+        ClientCall call = new ClientCall(
+                profile.httpAddress(), tls, createRequest(method, path, content.length), content, timeout);
         try {
             HttpResponseStatus status = call.readStatus();
             if (status.equals(HttpResponseStatus.OK)) {

@@ -1,25 +1,23 @@
 package org.hopproof.gateway.http;
 
-import java.io.ByteArrayInputStream;
-import java.util.concurrent.atomic.AtomicInteger;
-import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpChunkedInput;
-import io.netty.handler.stream.ChunkedStream;
-import io.netty.handler.stream.ChunkedWriteHandler;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpChunkedInput;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.stream.ChunkedStream;
+import io.netty.handler.stream.ChunkedWriteHandler;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
@@ -28,6 +26,7 @@ import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.hopproof.net.Address;
 import org.hopproof.net.Transport;
 
@@ -58,14 +57,19 @@ final class ClientCall extends InputStream {
             opened.config().setAutoRead(false);
             opened.pipeline()
                     .addLast(tls.newHandler(opened.alloc(), HttpSettings.HOST_KEY_SERVER_NAME, address.port()))
-                    .addLast(new HttpClientCodec(), new ChunkedWriteHandler(), new ResponseHandler(received, queuedBytes));
+                    .addLast(
+                            new HttpClientCodec(),
+                            new ChunkedWriteHandler(),
+                            new ResponseHandler(received, queuedBytes));
         });
         channel = connected.channel();
         connected.addListener(ignored -> {
             if (connected.isSuccess()) {
                 channel.write(request);
                 // In chunks, or TLS would encrypt a whole batch before the first result is read.
-                channel.writeAndFlush(new HttpChunkedInput(new ChunkedStream(new ByteArrayInputStream(body), UPLOAD_CHUNK_BYTES))).addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
+                channel.writeAndFlush(new HttpChunkedInput(
+                                new ChunkedStream(new ByteArrayInputStream(body), UPLOAD_CHUNK_BYTES)))
+                        .addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
                 channel.read();
             } else {
                 received.add(connected.cause());

@@ -1,13 +1,12 @@
 package org.hopproof.gateway.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.security.MessageDigest;
-import java.util.function.Predicate;
-import org.hopproof.node.store.Credentials;
+
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.security.MessageDigest;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -23,6 +23,7 @@ import org.hopproof.core.path.Asn;
 import org.hopproof.node.host.Host;
 import org.hopproof.node.host.Node;
 import org.hopproof.node.store.Access;
+import org.hopproof.node.store.Credentials;
 
 /** Checks a request head, authenticates it and selects its exchange. Thread-safe once the paths are added. */
 final class Dispatcher {
@@ -107,7 +108,12 @@ final class Dispatcher {
             if (credential.startsWith(Credentials.METRICS_PREFIX)) {
                 return openMetrics(hostOperation, credential, query, connection);
             }
-            return openOperation(hostOperation, findOwner(node -> node.authenticate(credential) != null), credential, query, connection);
+            return openOperation(
+                    hostOperation,
+                    findOwner(node -> node.authenticate(credential) != null),
+                    credential,
+                    query,
+                    connection);
         }
         Matcher path = NETWORK_PATH.matcher(query.getPath());
         Map<HttpMethod, Operation> byMethod = path.matches() ? operations.get(path.group(2)) : null;

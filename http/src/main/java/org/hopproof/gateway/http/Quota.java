@@ -44,8 +44,8 @@ final class Quota {
             if (!tryResize(byteCount)) {
                 throw new ApiException(
                         HttpResponseStatus.SERVICE_UNAVAILABLE,
-                        "requests with the " + credentialName + " credential hold the limit of "
-                                + (maxBytes >> 20) + " MiB on this host; retry later");
+                        "requests with the " + credentialName + " credential hold the limit of " + (maxBytes >> 20)
+                                + " MiB on this host; retry later");
             }
         }
 
@@ -78,8 +78,8 @@ final class Quota {
         if (!requestPermits.tryAcquire()) {
             throw new ApiException(
                     HttpResponseStatus.TOO_MANY_REQUESTS,
-                    "this host is serving its limit of " + maxRequestCount + " requests with the "
-                            + credentialName + " credential; retry later");
+                    "this host is serving its limit of " + maxRequestCount + " requests with the " + credentialName
+                            + " credential; retry later");
         }
     }
 

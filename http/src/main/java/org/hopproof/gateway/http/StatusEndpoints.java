@@ -1,6 +1,5 @@
 package org.hopproof.gateway.http;
 
-import org.hopproof.node.prover.Prover;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.ArrayList;
@@ -15,6 +14,7 @@ import org.hopproof.gateway.leak.LeakCounts;
 import org.hopproof.gateway.router.RouterStatus;
 import org.hopproof.node.host.Host;
 import org.hopproof.node.host.Node;
+import org.hopproof.node.prover.Prover;
 import org.hopproof.node.prover.ProverStatus;
 import org.hopproof.node.store.Access;
 import org.jspecify.annotations.Nullable;
@@ -29,9 +29,11 @@ record StatusEndpoints(Host host, NodeServices services, EventLoopMonitor eventL
         dispatcher.addPublicPath("/health", this::getHealth);
         dispatcher.addHostPath("/status", Access.ROUTER, request -> getHostStatus());
         dispatcher.addHostPath("/status/questions", Access.OPERATOR, request -> countQuestions());
-        dispatcher.addHostPath(Dispatcher.METRICS_PATH, Access.ROUTER, request -> Metrics.formatResponse(getHostStatus()));
+        dispatcher.addHostPath(
+                Dispatcher.METRICS_PATH, Access.ROUTER, request -> Metrics.formatResponse(getHostStatus()));
         dispatcher.addEndpoint(new Endpoint(HttpMethod.GET, "status", Access.ROUTER, this::getNetworkStatus));
-        dispatcher.addEndpoint(new Endpoint(HttpMethod.GET, "metrics-credential", Access.ROUTER, StatusEndpoints::getMetricsCredential));
+        dispatcher.addEndpoint(new Endpoint(
+                HttpMethod.GET, "metrics-credential", Access.ROUTER, StatusEndpoints::getMetricsCredential));
     }
 
     private static Map<String, String> getMetricsCredential(ApiRequest request) {

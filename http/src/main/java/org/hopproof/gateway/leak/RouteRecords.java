@@ -43,7 +43,7 @@ final class RouteRecords {
         Page page = pages.get(index / PAGE_SIZE);
         int offset = STRIDE * (index % PAGE_SIZE);
         Prefix prefix = route.key().prefix();
-        page.words[offset + QUALIFIER] = prefix.ipVersion() << Short.SIZE | prefix.length();
+        page.words[offset + QUALIFIER] = (long) prefix.ipVersion() << Short.SIZE | prefix.length();
         page.words[offset + PREFIX_HIGH] = prefix.high();
         page.words[offset + PREFIX_LOW] = prefix.low();
         page.words[offset + SESSION_ID] = route.key().sessionId();

@@ -1,6 +1,5 @@
 package org.hopproof.gateway.http;
 
-import org.hopproof.net.Json;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.gateway.http.HttpFixture.LEAKED_PATH;
 import static org.hopproof.gateway.http.HttpFixture.VERIFIER;
@@ -17,6 +16,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import org.hopproof.net.Json;
 import org.hopproof.net.Transport;
 import org.junit.jupiter.api.Test;
 
@@ -41,15 +41,19 @@ class HttpStatusTest extends HttpTestBase {
     @Test
     void metricsCredentialOpensOnlyTheMetrics() throws Exception {
         String credential = Json.MAPPER
-                .readTree(fixture.sendAsOperator("GET", "metrics-credential", "").body())
+                .readTree(
+                        fixture.sendAsOperator("GET", "metrics-credential", "").body())
                 .path("credential")
                 .asText();
         assertThat(fixture.send("GET", "/metrics", credential, "").body()).contains("hopproof_ready 1.0");
-        assertThat(fixture.send("GET", "/metrics", credential + "0", "").statusCode()).isEqualTo(401);
+        assertThat(fixture.send("GET", "/metrics", credential + "0", "").statusCode())
+                .isEqualTo(401);
         for (String operation : fixture.server.listOperations()) {
             String[] words = operation.replace("{asn}", "" + VERIFIER).split(" ");
             if (!words[1].equals("/metrics")) {
-                assertThat(fixture.send(words[0], words[1], credential, "").statusCode()).as(operation).isIn(401, 403);
+                assertThat(fixture.send(words[0], words[1], credential, "").statusCode())
+                        .as(operation)
+                        .isIn(401, 403);
             }
         }
     }

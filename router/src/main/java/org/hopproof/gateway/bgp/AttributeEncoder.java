@@ -85,7 +85,8 @@ final class AttributeEncoder {
             // The router put its own cluster id first, and would drop a route that has it.
             clusterList.skip(Integer.BYTES);
         }
-        UpdateWriter.writeAttributeHeader(output, AttributeType.CLUSTER_LIST, Integer.BYTES + clusterList.getRemaining());
+        UpdateWriter.writeAttributeHeader(
+                output, AttributeType.CLUSTER_LIST, Integer.BYTES + clusterList.getRemaining());
         clusterList.readRemaining(output.writeInt(clusterId));
         int keptCount = 0;
         for (int offset = 0; offset < 3 * route.communityCount; offset += 3) {
@@ -101,7 +102,10 @@ final class AttributeEncoder {
                 }
             }
         }
-        return output.writeInt(asn).writeInt(RouterCommunities.VERDICT_FUNCTION).writeInt(0).copyBytes();
+        return output.writeInt(asn)
+                .writeInt(RouterCommunities.VERDICT_FUNCTION)
+                .writeInt(0)
+                .copyBytes();
     }
 
     /**

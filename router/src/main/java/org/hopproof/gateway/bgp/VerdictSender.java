@@ -2,14 +2,12 @@ package org.hopproof.gateway.bgp;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import java.util.Arrays;
 import org.hopproof.core.path.Update;
 import org.hopproof.gateway.bgp.message.ByteWriter;
 import org.hopproof.gateway.bgp.message.Family;
 import org.hopproof.gateway.bgp.message.MessageHeader;
 import org.hopproof.gateway.bgp.message.OpenMessage;
 import org.hopproof.gateway.bgp.message.UpdateWriter;
-import org.jspecify.annotations.Nullable;
 
 /** Writes returned routes to the session on which a router receives them. Runs on that session's event loop. */
 final class VerdictSender {
@@ -53,7 +51,8 @@ final class VerdictSender {
             return false;
         }
         if (!writer.isAnnouncing(Family.ofIpVersion(route.ipVersion), nextHop, attributes)) {
-            writer.startAnnouncements(Family.ofIpVersion(route.ipVersion), nextHop).writeBytes(attributes);
+            writer.startAnnouncements(Family.ofIpVersion(route.ipVersion), nextHop)
+                    .writeBytes(attributes);
         }
         writer.addPrefix(route, pathId);
         return true;
