@@ -164,7 +164,7 @@ final class BatchExchange implements Exchange {
             }
             Quota.Reservation memory = connection.createReservation();
             // All of it is charged, because a batch has many groups.
-            long inputBytes = Quota.UNCHARGED_BYTES + nextGroup.bytes().length;
+            long inputBytes = (long) Quota.UNCHARGED_BYTES + nextGroup.bytes().length;
             if (!memory.tryResize(inputBytes + pipeline.getMaxOutputLength(nextGroup))) {
                 return;
             }
