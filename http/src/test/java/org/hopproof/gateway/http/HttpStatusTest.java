@@ -49,7 +49,7 @@ class HttpStatusTest extends HttpTestBase {
         assertThat(fixture.send("GET", "/metrics", credential + "0", "").statusCode())
                 .isEqualTo(401);
         for (String operation : fixture.server.listOperations()) {
-            String[] words = operation.replace("{asn}", "" + VERIFIER).split(" ");
+            String[] words = operation.replace("{asn}", "" + VERIFIER).split(" ", 2);
             if (!words[1].equals("/metrics")) {
                 assertThat(fixture.send(words[0], words[1], credential, "").statusCode())
                         .as(operation)
