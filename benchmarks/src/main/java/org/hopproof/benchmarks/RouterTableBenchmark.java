@@ -82,7 +82,8 @@ public class RouterTableBenchmark {
         int origin = 1000 + (int) (index * 7919L % PATH_COUNT);
         route.clear();
         route.role = Role.PROVIDER;
-        for (int asn : new int[] {2 + origin % 2, 100 + origin % 7, 200 + origin % 11, 300, 400 + origin % 13, origin}) {
+        for (int asn :
+                new int[] {2 + origin % 2, 100 + origin % 7, 200 + origin % 11, 300, 400 + origin % 13, origin}) {
             route.addAsn(asn);
         }
         for (int number = 0; number < 10; number++) {
@@ -144,8 +145,12 @@ public class RouterTableBenchmark {
     private void sendBgpTable() throws IOException {
         try (Socket verdictSession = openSocket();
                 Socket candidateSession = openSocket()) {
-            verdictSession.getOutputStream().write(TableEncoder.encodeSessionStart(encoder.createInternalOpen(0, Family.ALL_MASK)));
-            candidateSession.getOutputStream().write(TableEncoder.encodeSessionStart(encoder.createInternalOpen(Family.ALL_MASK, 0)));
+            verdictSession
+                    .getOutputStream()
+                    .write(TableEncoder.encodeSessionStart(encoder.createInternalOpen(0, Family.ALL_MASK)));
+            candidateSession
+                    .getOutputStream()
+                    .write(TableEncoder.encodeSessionStart(encoder.createInternalOpen(Family.ALL_MASK, 0)));
             CompletableFuture.runAsync(() -> {
                 try {
                     candidateSession.getOutputStream().write(table);

@@ -45,7 +45,8 @@ final class HostSelector {
             boolean isResponsive = isResponsiveByAddress.computeIfAbsent(addresses.apply(profile), address -> {
                 boolean hasResponded = probe.test(profile);
                 if (!hasResponded) {
-                    warnings.accept("warning: the host at " + address + " is unavailable; trying the network's other hosts");
+                    warnings.accept(
+                            "warning: the host at " + address + " is unavailable; trying the network's other hosts");
                 }
                 return hasResponded;
             });

@@ -1,7 +1,7 @@
 package org.hopproof.cli;
 
-import java.util.List;
 import java.nio.file.Path;
+import java.util.List;
 import org.hopproof.core.path.Update;
 import org.hopproof.gateway.client.ClientProfile;
 

@@ -1,17 +1,17 @@
 package org.hopproof.cli;
 
-import java.util.ArrayList;
-import java.util.List;
-import picocli.CommandLine.Spec;
-import picocli.CommandLine.Model.CommandSpec;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
 import org.hopproof.gateway.client.ClientProfile;
 import org.hopproof.gateway.http.ApiClient;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** Selects the node that a client command talks to: a network of a lab, or a production node by its profile. */
 public final class TargetOptions {
@@ -33,7 +33,8 @@ public final class TargetOptions {
     @Spec(Spec.Target.MIXEE)
     private CommandSpec spec;
 
-    private final HostSelector selector = new HostSelector(warning -> spec.commandLine().getErr().println(warning));
+    private final HostSelector selector =
+            new HostSelector(warning -> spec.commandLine().getErr().println(warning));
 
     private @Nullable LabTarget lab;
 

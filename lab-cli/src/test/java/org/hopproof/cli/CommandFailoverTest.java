@@ -40,8 +40,8 @@ class CommandFailoverTest {
         options.replicaCount = 1;
         options.hostCount = 2;
         options.standbyCount = 1;
-        Topology topology =
-                new Topology(List.of(new Policy(1, NONE, NONE, new int[] {2}), new Policy(2, new int[] {1}, NONE, NONE)));
+        Topology topology = new Topology(
+                List.of(new Policy(1, NONE, NONE, new int[] {2}), new Policy(2, new int[] {1}, NONE, NONE)));
         try (Lab lab = Lab.createTemporary(topology, options)) {
             String labTarget = " --as 1 --lab " + lab.getDirectory();
             StringBuilder profileTarget = new StringBuilder();

@@ -89,7 +89,8 @@ public final class BudgetCommand {
 
     private void sendRequest(CommonOptions options, HttpMethod method, String path, @Nullable Object body)
             throws IOException {
-        ApiClient client = method.equals(HttpMethod.GET) ? options.target.createReadClient() : options.target.createClient();
+        ApiClient client =
+                method.equals(HttpMethod.GET) ? options.target.createReadClient() : options.target.createClient();
         BudgetReport report = client.send(method, path, body, BudgetReport.class);
         if (!method.equals(HttpMethod.GET)) {
             ReplicationWarning.printIfNotReplicated(client, spec.commandLine().getErr());

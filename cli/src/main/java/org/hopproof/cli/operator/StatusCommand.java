@@ -51,7 +51,11 @@ public final class StatusCommand implements Callable<Integer> {
         ApiClient client = waitSeconds > 0 ? target.createClient() : target.createReadClient();
         HostStatus host = waitUntilReady(client);
         if (printsMetricsCredential) {
-            spec.commandLine().getOut().println(client.get("metrics-credential", JsonNode.class).path("credential").asText());
+            spec.commandLine()
+                    .getOut()
+                    .println(client.get("metrics-credential", JsonNode.class)
+                            .path("credential")
+                            .asText());
             return ExitCode.OK;
         }
         NetworkStatus network = client.getNetworkStatus();

@@ -86,7 +86,8 @@ final class RouterWarmUp implements AutoCloseable {
                 transport.getNextEventLoop(),
                 listener.getAddresses().get(0),
                 channel -> channel.pipeline().addLast(new DiscardingHandler()));
-        connected.addListener(ignored -> connected.channel().writeAndFlush(Unpooled.wrappedBuffer(head, stream.retainedDuplicate())));
+        connected.addListener(
+                ignored -> connected.channel().writeAndFlush(Unpooled.wrappedBuffer(head, stream.retainedDuplicate())));
     }
 
     private static TableEncoder createEncoder() {

@@ -1,11 +1,10 @@
 package org.hopproof.gateway.daemon;
 
-import org.hopproof.gateway.http.ApiClient;
-import com.fasterxml.jackson.databind.JsonNode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.hopproof.net.Polling.waitUntil;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
@@ -13,6 +12,7 @@ import org.hopproof.core.policy.Policy;
 import org.hopproof.core.verdict.Verdict;
 import org.hopproof.gateway.client.ClientProfile;
 import org.hopproof.gateway.client.VerifyClient;
+import org.hopproof.gateway.http.ApiClient;
 import org.hopproof.net.Environment;
 import org.hopproof.node.store.Access;
 import org.hopproof.node.store.NodeStore;
@@ -45,7 +45,10 @@ class CredentialRotationTest {
             waitUntil(() -> verifyRoute(routerClient, router) == Verdict.VALID);
             waitUntil(() -> verifyRoute(operatorClient, operator) == Verdict.VALID);
 
-            String metricsCredential = new ApiClient(router).get("metrics-credential", JsonNode.class).path("credential").asText();
+            String metricsCredential = new ApiClient(router)
+                    .get("metrics-credential", JsonNode.class)
+                    .path("credential")
+                    .asText();
             ClientProfile scraper = federation.getDaemon().createProfile(1, metricsCredential);
             new ApiClient(scraper).openLines("/metrics").close();
             assertThatThrownBy(scraperClient.openSession(scraper)::join).hasMessageContaining("credential");
@@ -58,7 +61,8 @@ class CredentialRotationTest {
                     .join());
             assertThatThrownBy(routerClient.openSession(router)::join).hasMessageContaining("credential");
             assertThat(verifyRoute(routerClient, router)).isEqualTo(Verdict.REFUSED);
-            assertThatThrownBy(() -> new ApiClient(scraper).openLines("/metrics")).hasMessageContaining("not valid");
+            assertThatThrownBy(() -> new ApiClient(scraper).openLines("/metrics"))
+                    .hasMessageContaining("not valid");
             waitUntil(() -> verifyRoute(operatorClient, operator) == Verdict.VALID);
         }
     }

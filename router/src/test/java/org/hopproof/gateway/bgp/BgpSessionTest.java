@@ -150,7 +150,9 @@ class BgpSessionTest {
                 .containsExactly(ALTERNATIVE, REJECTION);
         String internalAlternative = "+7 192.0.2.0/24 7 [64510, 7908, 6]";
         assertThat(exchange(router, encodeRoute(7, encodePath(7) + REFLECTION))).containsExactly(internalAlternative);
-        assertThat(router.receivedHex).contains(encodeAttribute(0x80, 9, "0a000002")).doesNotContain("0a000001");
+        assertThat(router.receivedHex)
+                .contains(encodeAttribute(0x80, 9, "0a000002"))
+                .doesNotContain("0a000001");
 
         String discriminator = encodeAttribute(0x80, 4, encodeInts(9));
         assertThat(exchange(
