@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class CongestionWindow {
     static final int MIN_SIZE = 4;
-    static final int INITIAL_SIZE = 256;
+    static final int INITIAL_SIZE = 512;
     static final int MAX_SIZE = 8192;
     static final long ACKNOWLEDGEMENT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -56,13 +56,8 @@ final class CongestionWindow {
     boolean admitFrame(int flowId, int length, int pendingBytes, long nowNanos) {
         long usedCount = sentSequence - acknowledgedSequence + (pendingBytes + length) / Datagrams.MAX_FRAGMENT_LENGTH;
         int bucket = HashCommon.mix(flowId) & (flowBytes.length - 1);
-        if (usedCount >= size / 2) {
-            wasUsed = true;
-            if (usedCount >= size || flowBytes[bucket] > size * Datagrams.MAX_FRAGMENT_LENGTH / FLOW_SHARE_DIVISOR) {
-                return false;
-            }
-        }
-        if (!isReachable(nowNanos)) {
+        boolean exceedsShare = flowBytes[bucket] > size * Datagrams.MAX_FRAGMENT_LENGTH / FLOW_SHARE_DIVISOR;
+        if (usedCount >= (exceedsShare ? size / 2 : size) || !isReachable(nowNanos)) {
             return false;
         }
         flowBytes[bucket] += length;
@@ -89,7 +84,9 @@ final class CongestionWindow {
         long newCount = sequence - acknowledgedSequence;
         // Datagrams from before the other end's socket, or from before the last decrease, say nothing of this size.
         boolean isOutdated = acknowledgedSequence == 0 || sequence <= sampleStartSequence;
-        boolean isUsed = sentSequence - acknowledgedSequence >= size / 2;
+        // Well below the half at which a large flow is refused, so that the window grows ahead of the traffic.
+        boolean isUsed = sentSequence - acknowledgedSequence >= size / 4;
+        wasUsed |= isUsed;
         acknowledgedSequence = sequence;
         lostCount = sequence - receivedCount;
         waitStartNanos = nowNanos;
@@ -120,7 +117,7 @@ final class CongestionWindow {
         sampleStartLostCount = lostCount;
     }
 
-    /** Halves a window above the initial size that was not half full since the last call, because it proves nothing. */
+    /** Halves a window above the initial size that was mostly empty since the last call, because it proves nothing. */
     void decayIfUnused() {
         if (!wasUsed && size > INITIAL_SIZE) {
             size = Math.max(INITIAL_SIZE, size / 2);
