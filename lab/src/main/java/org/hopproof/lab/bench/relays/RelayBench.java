@@ -5,6 +5,9 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.hopproof.core.verdict.Reason;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -142,7 +145,8 @@ public final class RelayBench {
         reportProgress("starting the real host");
         double reachSeconds = measureReachSeconds();
         reportProgress("verifying a route from each network");
-        Outcomes table = Outcomes.of(verifyTable());
+        Map<Reason, Long> unknownCounts = new ConcurrentSkipListMap<>();
+        Outcomes table = Outcomes.of(verifyTable(unknownCounts));
         long askedCount = workers.runStep(Step.COUNT_ASKED).totalCount();
         reportProgress("deriving the sessions of the simulated hosts");
         workers.runStep(Step.CONTACT);
@@ -183,6 +187,7 @@ public final class RelayBench {
                 hostCost,
                 relayCost,
                 table,
+                unknownCounts,
                 loads);
     }
 
@@ -207,7 +212,7 @@ public final class RelayBench {
     }
 
     /** Sends the real host one route from each network, open-loop and in a random order. Every route is valid. */
-    private Tally verifyTable() {
+    private Tally verifyTable(Map<Reason, Long> unknownCounts) {
         int[] origins = IntStream.range(Hierarchy.ROOT_ASN, Hierarchy.ROOT_ASN + parameters.hostCount)
                 .toArray();
         Shuffles.shufflePrefix(origins, origins.length, new SplittableRandom(parameters.seed));
@@ -229,6 +234,8 @@ public final class RelayBench {
                                 }
                             } else if (result.verdict == Verdict.INVALID) {
                                 wrongCount.incrementAndGet();
+                            } else {
+                                unknownCounts.merge(result.reason, 1L, Long::sum);
                             }
                         }));
             }

@@ -3,6 +3,8 @@ package org.hopproof.lab.bench.relays;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import org.hopproof.core.verdict.Reason;
 import java.util.concurrent.TimeUnit;
 import org.HdrHistogram.Histogram;
 
@@ -11,6 +13,7 @@ import org.HdrHistogram.Histogram;
  *
  * @param connectedHostCount the simulated hosts that had both their links after the idle interval
  * @param askedHostCount the simulated hosts that the real host asked for {@code table}
+ * @param tableUnknownCounts its unknown verdicts by reason. The origin of a route that the host refused is not asked
  */
 public record RelayBenchReport(
         int hostCount,
@@ -21,6 +24,7 @@ public record RelayBenchReport(
         HostCost host,
         RelayCost relays,
         Outcomes table,
+        Map<Reason, Long> tableUnknownCounts,
         List<Load> loads) {
     private static final long DEADLINE_MICROS = TimeUnit.MILLISECONDS.toMicros(200);
 
@@ -82,7 +86,7 @@ public record RelayBenchReport(
                 """
                 %d of %d simulated hosts connected to %d relays, seed %d
                 host: %d sockets, idle %.1f ms/s, live heap %.1f MB (%.1f MB alone), reached all in %.1f s
-                table: asked %d hosts; %s
+                table: asked %d hosts; %s; unknown %s
                 relays: idle %.0f us/s a host; %d B heap and %d B resident a connection; directory %d B a host""",
                 connectedHostCount,
                 hostCount,
@@ -95,6 +99,7 @@ public record RelayBenchReport(
                 host.reachSeconds,
                 askedHostCount,
                 table.toText(),
+                tableUnknownCounts,
                 relays.idleCpuMicrosPerHostSecond,
                 relays.heapBytesPerConnection,
                 relays.residentBytesPerConnection,
