@@ -21,6 +21,9 @@ final class PacedIoHandler implements IoHandler {
     /** A loop that is busy for less than one part in this of the full interval can afford a shorter one. */
     private static final int INTERVAL_PER_WORK = 4;
 
+    /** Ready sockets lengthen the interval only until the loop is busy for this share of it. See journal/wide-area.md. */
+    private static final double TARGET_UTILIZATION = 0.4;
+
     private final IoHandler delegate;
     private final long intervalNanos;
     private final AtomicLong nanosPerEvent;
@@ -53,9 +56,9 @@ final class PacedIoHandler implements IoHandler {
     }
 
     private long getIntervalNanos(long workNanos) {
+        long eventNanos = Math.min(eventCount * nanosPerEvent.get(), (long) (workNanos / TARGET_UTILIZATION));
         return Math.max(
-                Math.min(intervalNanos, INTERVAL_PER_WORK * workNanos),
-                Math.min(MAX_INTERVAL_NANOS, eventCount * nanosPerEvent.get()));
+                Math.min(intervalNanos, INTERVAL_PER_WORK * workNanos), Math.min(MAX_INTERVAL_NANOS, eventNanos));
     }
 
     /** Passes the event loop's context on, and takes the time that a poll spent on ready sockets. */

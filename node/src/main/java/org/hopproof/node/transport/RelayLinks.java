@@ -39,10 +39,10 @@ final class RelayLinks {
     private static final int MAX_SILENT_TICKS = 3;
 
     /** Bounds the packets that a relay gets from each host. A link with a round trip under 1 ms does not wait. */
-    private static final int WRITE_INTERVAL_MILLIS = 8;
+    private static final int WRITE_INTERVAL_MILLIS = 4;
 
-    /** A host and two relays in each direction wait about one such interval each. */
-    private static final int BATCHING_STEP_COUNT = 6;
+    /** A host and two relays in each direction wait up to 8 ms each. */
+    private static final int BATCHING_MILLIS = 48;
 
     private final Context context;
     private final EventLoop eventLoop;
@@ -96,7 +96,7 @@ final class RelayLinks {
     /** Returns how long a question and its reply may wait for batches on their way, before any delay has been measured. */
     int getBatchingMillis() {
         RelayLink link = links[0] != null ? links[0] : links[1];
-        return link != null && link.getRoundTripMillis() > 0 ? BATCHING_STEP_COUNT * WRITE_INTERVAL_MILLIS : 0;
+        return link != null && link.getRoundTripMillis() > 0 ? BATCHING_MILLIS : 0;
     }
 
     boolean hasReadyLink() {
