@@ -4,9 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import org.hopproof.core.verdict.Reason;
 import java.util.concurrent.TimeUnit;
 import org.HdrHistogram.Histogram;
+import org.hopproof.core.verdict.Reason;
 
 /**
  * The result of a {@link RelayBench}. CPU times are user and system time.
