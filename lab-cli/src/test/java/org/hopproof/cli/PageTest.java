@@ -165,9 +165,9 @@ class PageTest {
 
     /** Asks {@code target} about strangers until the querier, or all queriers together, reach their limit. */
     private static void probeNetwork(int querier, int target, int firstIndex, int endIndex) throws IOException {
-        for (int stranger : Arrays.copyOfRange(NON_MEMBERS, firstIndex, endIndex)) {
+        for (int nonMember : Arrays.copyOfRange(NON_MEMBERS, firstIndex, endIndex)) {
             JsonNode result = new ApiClient(lab.getProfile(querier))
-                    .get("verify?role=observer&path=" + stranger + "," + target, JsonNode.class);
+                    .get("verify?role=observer&path=" + nonMember + "," + target, JsonNode.class);
             if (result.path("reason").asText().equals("budget_exceeded")) {
                 return;
             }

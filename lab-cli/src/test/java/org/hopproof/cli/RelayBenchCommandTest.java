@@ -12,7 +12,7 @@ class RelayBenchCommandTest {
     /** More than the probes that a host keeps in flight. */
     private static final int HOST_COUNT = 300;
 
-    /** Two event loops with two relays each, the log and the listeners, with room for the benchmark's own clients. */
+    /** Two event loops with two relays each, the log and the listeners, with a margin for the benchmark's own clients. */
     private static final int MAX_SOCKET_COUNT = 16;
 
     @Test

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import org.hopproof.gateway.http.ApiClient;
 
-/** Tells the operator that an acknowledged change has not reached every host of the network. */
+/** Warns the operator that an acknowledged change has not reached every host of the network. */
 final class ReplicationWarning {
     static final String TEXT =
             "warning: the change is in effect but not replicated; another host of the network gets it once it is reachable";

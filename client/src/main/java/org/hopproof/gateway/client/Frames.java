@@ -72,7 +72,7 @@ public final class Frames {
     /** Returns the version in the body of a HELLO or a WELCOME frame, which starts at {@code index}. */
     public static int readGreeting(ByteBuf input, int index, int bodyLength) {
         if (bodyLength < 6 || input.getInt(index) != MAGIC) {
-            throw new CorruptedFrameException("the greeting does not start with HPRS and a version");
+            throw new CorruptedFrameException("the HELLO frame does not start with HPRS and a version");
         }
         int version = input.getUnsignedShort(index + 4);
         if (version == 0) {

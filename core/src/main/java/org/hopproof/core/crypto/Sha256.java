@@ -36,7 +36,7 @@ public final class Sha256 {
         try {
             digest.digest(output, outputOffset, LENGTH);
         } catch (DigestException e) {
-            throw new IllegalArgumentException("no room for a hash at outputOffset " + outputOffset, e);
+            throw new IllegalArgumentException("the output is too short for a hash at outputOffset " + outputOffset, e);
         }
     }
 }

@@ -2,7 +2,7 @@ package org.hopproof.core.path;
 
 /**
  * The encoding of a link token in a large community: {@code network:(marker << 24 | token >>> 32):(low 32 bits)}.
- * The token has 56 bits, and 0 means none. The marker tells which neighbor on the path the token is about.
+ * The token has 56 bits, and 0 means none. The marker indicates which neighbor on the path the token is about.
  */
 public final class LinkTokens {
     /** Attached on import: the subject is the neighbor towards the origin. */

@@ -76,10 +76,10 @@ class StreamServerTest {
     @ParameterizedTest
     @CsvSource({"01000006 48505253 0000, version 0", "03000006 48505253 0001, HPRS", "47455420 2f204854, exceeds 131072"
     })
-    void closesAConnectionWithABadGreeting(String greeting, String expectedText) throws Exception {
+    void closesAConnectionWithAMalformedHello(String hello, String expectedText) throws Exception {
         try (var fixture = new StreamFixture(StreamLimits.DEFAULT);
                 var client = fixture.new RawClient()) {
-            client.sendHex(greeting);
+            client.sendHex(hello);
             assertThat(readText(client, 0x88)).contains(expectedText);
             assertClosed(client);
         }

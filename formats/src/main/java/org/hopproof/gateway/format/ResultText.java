@@ -15,7 +15,7 @@ import org.hopproof.core.verdict.VerdictRules;
 
 /**
  * Results for people: a summary, and the path hop by hop with each leak marked. {@code statedRole} is always the role
- * of the update, which tells whether the last hop ends at the verifier.
+ * of the update, which determines whether the last hop ends at the verifier.
  */
 public final class ResultText {
     private ResultText() {}

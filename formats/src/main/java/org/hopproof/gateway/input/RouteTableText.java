@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of a router's table, such as {@code *> 192.0.2.0/24  198.51.100.1   0   0 64502 64500 i}. The metric, the
- * preference and the weight look like ASNs and may be blank, so the spacing and the header tell where the path starts.
+ * preference and the weight look like ASNs and may be blank, so the spacing and the header determine where the path starts.
  * A row in which they do not is refused. Not thread-safe.
  */
 final class RouteTableText {

@@ -111,7 +111,7 @@ final class TextSource implements UpdateReader.Source {
         return json.chars().map(code -> code == '{' ? 1 : code == '}' ? -1 : 0).sum() > 0;
     }
 
-    /** Tells an indented object from a truncated line of JSON Lines, which must not cost the following lines. */
+    /** Distinguishes an indented object from a truncated line of JSON Lines, which must not cost the following lines. */
     private boolean isContinued() throws IOException {
         reader.mark(1);
         int next = reader.read();

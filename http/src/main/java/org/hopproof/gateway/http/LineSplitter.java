@@ -62,8 +62,8 @@ final class LineSplitter {
     private void copyLine() {
         int lineFeedOffset = block.bytesBefore((byte) '\n');
         int length = lineFeedOffset < 0 ? block.readableBytes() : lineFeedOffset + 1;
-        int room = MAX_LINE_LENGTH + 1 - (pending.writerIndex() - getGroupLength());
-        pending.writeBytes(block, block.readerIndex(), Math.min(length, room));
+        int remainingLength = MAX_LINE_LENGTH + 1 - (pending.writerIndex() - getGroupLength());
+        pending.writeBytes(block, block.readerIndex(), Math.min(length, remainingLength));
         block.skipBytes(length);
         if (lineFeedOffset >= 0) {
             ends[lineCount++] = pending.writerIndex();

@@ -16,7 +16,7 @@ import org.hopproof.node.verifier.VerifierStatistics;
 
 /**
  * A {@link HostStatus} in the Prometheus text format. The spent budget is not exported: a counter that moves only for
- * a guess would tell a customer from any other network.
+ * a guess would distinguish a customer from any other network.
  */
 final class Metrics {
     private final MetricSet series = new MetricSet();

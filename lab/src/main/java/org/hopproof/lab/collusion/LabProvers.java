@@ -24,7 +24,7 @@ import org.hopproof.node.transport.Question;
 
 /**
  * The lab's real provers. Which questions were charged is read from each operator's budget report, so the coalition
- * knows at least as much as refusals, latency or the log could tell it about charges. Not thread-safe.
+ * knows at least as much as refusals, latency or the log could reveal about charges. Not thread-safe.
  */
 final class LabProvers implements Provers {
     private final Testbed testbed;

@@ -13,7 +13,7 @@ import org.hopproof.node.budget.BudgetSettings;
 import org.hopproof.node.transport.Question;
 
 /**
- * Tests whether latency tells the hub's neighbors from free non-neighbors. Free questions are unlimited, so each sample
+ * Tests whether latency distinguishes the hub's neighbors from free non-neighbors. Free questions are unlimited, so each sample
  * is a burst of one question, which adds up any difference in the prover's work.
  */
 final class TimingExperiment {

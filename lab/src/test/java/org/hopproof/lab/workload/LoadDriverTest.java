@@ -156,7 +156,7 @@ class LoadDriverTest {
         StreamServer.Authenticator authenticator = new StreamServer.Authenticator() {
             @Override
             public Verifier findVerifier(int asn, String credential) {
-                // The primary answers as AS3, which tells its results apart.
+                // The primary answers as AS3, which distinguishes its results.
                 return host.findNode(3).getVerifier();
             }
 

@@ -303,7 +303,7 @@ final class Consensus implements Transport, AutoCloseable {
                 .handle((ordered, failure) -> ordered)
                 .thenCompose(ordered -> ordered == null
                         ? CompletableFuture.failedFuture(
-                                RpcException.createUnavailable("no leader has a majority with room for the request"))
+                                RpcException.createUnavailable("no leader has both a majority and queue capacity for the request"))
                         : CompletableFuture.completedFuture(ordered.getResult()));
     }
 

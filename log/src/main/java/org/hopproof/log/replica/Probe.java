@@ -7,7 +7,7 @@ import org.hopproof.log.directory.Binary;
 import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.storage.RaftImage;
 
-/** What a replica tells a recovering one about its Raft state. */
+/** What a replica reports to a recovering one about its Raft state. */
 record Probe(Condition condition, int term, int lastLogTerm, long lastLogIndex, List<HostRecord> voters) {
     static final Comparator<Probe> LOG_ORDER =
             Comparator.comparingInt(Probe::lastLogTerm).thenComparingLong(Probe::lastLogIndex);

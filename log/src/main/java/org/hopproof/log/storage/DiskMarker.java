@@ -19,7 +19,7 @@ import org.hopproof.net.Fingerprint;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells a current {@code raft.wal} from an old copy. It is a file in memory-backed storage, outside the data directory,
+ * Distinguishes a current {@code raft.wal} from an old copy. It is a file in memory-backed storage, outside the data directory,
  * with the boot id and a digest of what the replica last wrote. A digest, unlike a count of writes, also differs between
  * two copies that have diverged.
  *

@@ -56,7 +56,7 @@ public final class RpcClient implements AutoCloseable {
     private boolean isCheckScheduled;
     private boolean isClosed;
 
-    /** {@code grants} supplies the greeting of each connection; a replica, which is known by its key, passes null. */
+    /** {@code grants} supplies the HELLO payload of each connection; a replica, which is known by its key, passes null. */
     public RpcClient(
             Transport transport, Identity identity, HostRecord replica, @Nullable Supplier<SessionGrant> grants) {
         this.transport = transport;

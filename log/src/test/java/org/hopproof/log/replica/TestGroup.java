@@ -262,7 +262,7 @@ final class TestGroup implements AutoCloseable {
                 () -> running.values().stream().allMatch(LogReplica::isReady));
     }
 
-    /** Checks that the replica's recovery rule tells it to wait, with {@code cause}, and that it keeps waiting. */
+    /** Checks that the replica's recovery rule makes it wait, with {@code cause}, and that it keeps waiting. */
     void assertKeepsRecovering(int index, String cause) throws InterruptedException {
         waitUntil(
                 "replica " + index + " waits with '" + cause + "'",

@@ -4,7 +4,7 @@ import java.util.List;
 import org.hopproof.core.Labels;
 
 /**
- * A budget's state, for its operator only: the counts tell customers from other networks. ASNs are unsigned.
+ * A budget's state, for its operator only: the counts distinguish customers from other networks. ASNs are unsigned.
  *
  * @param spentGuessCount this host's charges that are not yet refilled, times the guesses that a charge stands for
  * @param effectiveGuessLimit this host's share of {@code guess_limit}, rounded to whole charges

@@ -131,7 +131,7 @@ final class Limiter {
 
     /**
      * Applies the {@code disclosure_limit} to an admitted question. At the limit, only disclosures that were made before
-     * are answered, so that a question without a link token cannot tell a disclosed peer from any other network.
+     * are answered, so that a question without a link token cannot distinguish a disclosed peer from any other network.
      */
     synchronized void countDisclosure(int subject, boolean isDisclosure, int disclosureLimit, Admission admission) {
         boolean isRepeated = isDisclosure && account.disclosedSubjects.contains(subject);

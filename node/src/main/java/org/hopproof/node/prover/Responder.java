@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The answer path, which runs on all event loops at once. A question with a link token, or about a provider, is answered
  * from a stored entry with no lock. Every other entry is recomputed in the {@link OpeningQueue}, also
- * if it is stored, so that the reply's latency does not tell a neighbor from any other network.
+ * if it is stored, so that the reply's latency does not distinguish a neighbor from any other network.
  */
 final class Responder {
     private static final int CACHE_LINE_LENGTH = 64;

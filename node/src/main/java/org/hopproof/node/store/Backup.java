@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A node's networks, with its host key and its other files. The file is a magic number, the format version, the SHA-256
  * of the rest, and the rest. In version 2 that is a salt, a nonce, and gzipped JSON under AES-256-GCM with a key from
- * PBKDF2-HMAC-SHA256. In version 1 it is plain JSON. The checksum tells a damaged file from a wrong passphrase.
+ * PBKDF2-HMAC-SHA256. In version 1 it is plain JSON. The checksum distinguishes a damaged file from a wrong passphrase.
  *
  * @param hostKey the host's PEM file; absent from the backup of one network, since it speaks for the others too
  * @param files the configuration and the profiles, by the name of their role

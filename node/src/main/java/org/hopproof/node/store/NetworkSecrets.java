@@ -14,7 +14,7 @@ import org.hopproof.node.budget.BudgetState;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The state of a network that grants access. The log records each change of it, so that a host can tell an outdated
+ * The state of a network that grants access. The log records each change of it, so that a host can distinguish an outdated
  * copy from the current one. The exception is a reset of the budget: a copy that lacks one grants less. Immutable.
  *
  * @param nextKeys the keys of a rotation that is not finished

@@ -5,7 +5,7 @@ import org.hopproof.core.commitment.OpeningVerifier;
 /**
  * The plaintext of messages, all big-endian. A question message is a list of ids, each with its {@link Question}; an
  * empty one is a probe. A reply message is a header and a list of replies. All replies are padded to the length of an
- * answer for the whole directory, so a length tells a relay only their number.
+ * answer for the whole directory, so a length shows a relay only their number.
  */
 final class Messages {
     static final int QUESTION_LENGTH = Integer.BYTES + Question.LENGTH;

@@ -151,7 +151,7 @@ class LedgerTest extends BudgetTestBase {
         fixture.start(BudgetSettings.DEFAULT);
         Path snapshot = fixture.directory.resolve(LedgerFiles.SNAPSHOT_NAME);
         Files.delete(snapshot);
-        Path obstacle = Files.createDirectories(snapshot.resolve("obstacle"));
+        Path blockingDirectory = Files.createDirectories(snapshot.resolve("blocking"));
         // More entries than the journal holds force a snapshot, which cannot replace a directory.
         for (int index = 0; index < 100_000_000 && fixture.group.getLedger().isWritable(); index++) {
             fixture.budget.getLimiter().recordEntry(EntryType.UNBLOCK, 0, 7, 0);
@@ -169,7 +169,7 @@ class LedgerTest extends BudgetTestBase {
         assertThatThrownBy(() -> fixture.budget.reset().join()).hasCauseInstanceOf(IOException.class);
         assertThat(fixture.budget.createReport().parseStatus()).isEqualTo(Status.LEDGER_FAILED);
 
-        Files.delete(obstacle);
+        Files.delete(blockingDirectory);
         Files.delete(snapshot);
         fixture.advanceTime(Duration.ZERO);
         int limit = fixture.spendBudget();

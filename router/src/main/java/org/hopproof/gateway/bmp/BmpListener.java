@@ -12,7 +12,7 @@ import org.hopproof.gateway.router.RouterListener;
 public final class BmpListener {
     private BmpListener() {}
 
-    /** @param isListed tells on any thread whether the network's policy names an ASN */
+    /** @param isListed returns on any thread whether the network's policy names an ASN */
     public static RouterListener start(BmpSettings settings, IntPredicate isListed, RouterContext context)
             throws IOException {
         return RouterListener.start(

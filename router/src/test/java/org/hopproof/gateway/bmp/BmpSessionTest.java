@@ -187,7 +187,7 @@ class BmpSessionTest {
                 .toString());
     }
 
-    /** The identifier is also a well-formed prefix, so only the capability tells the two readings apart. */
+    /** The identifier is also a well-formed prefix, so only the capability distinguishes the two readings. */
     @Test
     void keepsTheLocRibPathIdentifiersOfOneFamilyAfterThePeerUpOfAnother() {
         for (Family family : Family.values()) {

@@ -1,7 +1,7 @@
 package org.hopproof.gateway.bgp.message;
 
 /**
- * Tells whether the prefix lists of one recorded session carry path identifiers (RFC 7911). Routers write them into MRT
+ * Detects whether the prefix lists of one recorded session carry path identifiers (RFC 7911). Routers write them into MRT
  * and BMP where none is declared, and omit declared ones, and the wrong reading often yields well-formed prefixes such
  * as 0.0.0.0/0. So each list is read both ways, and a list that only one reading fits decides later ambiguous ones.
  *

@@ -48,7 +48,7 @@ public final class UpdateWriter {
         }
     }
 
-    /** Returns whether a message has room for a prefix beside attributes of {@code attributeLength} bytes. */
+    /** Returns whether a prefix fits in a message beside attributes of {@code attributeLength} bytes. */
     public boolean hasRoomFor(int attributeLength) {
         return MAX_OVERHEAD + attributeLength + MAX_PREFIX_LENGTH <= maxMessageLength;
     }

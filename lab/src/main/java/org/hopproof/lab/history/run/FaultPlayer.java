@@ -241,7 +241,7 @@ final class FaultPlayer {
         restartProcesses(killed.subList(0, minorityCount));
     }
 
-    /** Deletes what a stopped replica keeps for one boot, so that it cannot tell whether its disk is current. */
+    /** Deletes what a stopped replica keeps for one boot, so that it cannot determine whether its disk is current. */
     private void simulateReboot(String replica) throws IOException {
         FileTrees.delete(lab.getDataDirectory(replica).resolveSibling("run"));
     }

@@ -17,7 +17,7 @@ import org.hopproof.node.verifier.evaluation.RequestScheduler;
 import org.hopproof.node.verifier.fetch.LogReader;
 
 /**
- * Keeps the route tables of one event loop current: tells them what has changed, and runs their scans in slices.
+ * Keeps the route tables of one event loop current: notifies them of changes, and runs their scans in slices.
  * Without a table it schedules no task. Confined to that event loop.
  */
 public final class WatchScheduler {
