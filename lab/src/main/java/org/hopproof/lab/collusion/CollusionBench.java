@@ -84,7 +84,8 @@ public final class CollusionBench {
         checkControl(control);
         timings.stream()
                 .filter(timing -> !timing.isControl() && timing.zScore() > MAX_TIMING_Z_SCORE)
-                .forEach(timing -> violations.add("G2: latency distinguishes a " + timing.name() + " from a non-neighbor"));
+                .forEach(timing ->
+                        violations.add("G2: latency distinguishes a " + timing.name() + " from a non-neighbor"));
         checkService(strippedLeaks, lockOut);
         return new CollusionReport(
                 CollusionReport.FORMAT_VERSION,

@@ -302,8 +302,8 @@ final class Consensus implements Transport, AutoCloseable {
         return call.apply(active)
                 .handle((ordered, failure) -> ordered)
                 .thenCompose(ordered -> ordered == null
-                        ? CompletableFuture.failedFuture(
-                                RpcException.createUnavailable("no leader has both a majority and queue capacity for the request"))
+                        ? CompletableFuture.failedFuture(RpcException.createUnavailable(
+                                "no leader has both a majority and queue capacity for the request"))
                         : CompletableFuture.completedFuture(ordered.getResult()));
     }
 
