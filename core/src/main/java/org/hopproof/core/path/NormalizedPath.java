@@ -13,19 +13,30 @@ public final class NormalizedPath {
 
     /** More than a BGP message of 4,096 bytes holds. Further communities are ignored. */
     public static final int MAX_TOKEN_COUNT = 512;
+    private static final Role[] ROLES = Role.values();
 
     private static final int TOKEN_END_SHIFT = 56;
     private static final int MAX_TOKEN_END = 255;
     private static final int INITIAL_CAPACITY = 8;
     private static final int INITIAL_TOKEN_CAPACITY = 12;
 
-    public Role role = Role.UNSPECIFIED;
     public int length;
     public int[] asns = new int[INITIAL_CAPACITY];
     public int tokenCount;
 
     /** The candidates for the link tokens, each with the index of its end in the upper 8 bits. */
     public long[] tokens = new long[INITIAL_TOKEN_CAPACITY];
+
+    /** Not a reference, since each pooled path that stores one must be scanned by the next garbage collection. */
+    private int roleOrdinal = Role.UNSPECIFIED.ordinal();
+
+    public Role getRole() {
+        return ROLES[roleOrdinal];
+    }
+
+    public void setRole(Role role) {
+        roleOrdinal = role.ordinal();
+    }
 
     /** Sets the length and the token count, and grows the arrays. Their contents are then undefined. */
     public void resize(int newLength, int newTokenCount) {
@@ -96,17 +107,14 @@ public final class NormalizedPath {
             }
         }
         length = count;
-        if (role != update.role) {
-            // A store of a reference costs a barrier of the garbage collector.
-            role = update.role;
-        }
+        setRole(update.role);
         return null;
     }
 
     /** Like {@link #loadUpdate(Update)}, for a route that {@code verifierAsn} has received. */
     public @Nullable String loadUpdate(Update update, int verifierAsn) {
         String error = loadUpdate(update);
-        if (error == null && getNeighbor() == verifierAsn && role != Role.OBSERVER) {
+        if (error == null && getNeighbor() == verifierAsn && getRole() != Role.OBSERVER) {
             return "as_path starts with " + Asn.format(verifierAsn)
                     + ", the verifier's own ASN; start it with the neighbor, or state the role observer";
         }
@@ -126,7 +134,7 @@ public final class NormalizedPath {
 
     /** Writes the role and the path, neighbor first, to {@code update}. Tokens are left out. */
     public void storeUpdate(Update update) {
-        update.role = role;
+        update.role = getRole();
         update.pathLength = 0;
         for (int i = length - 1; i >= 0; i--) {
             update.addAsn(asns[i]);

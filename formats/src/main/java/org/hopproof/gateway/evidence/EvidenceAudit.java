@@ -136,12 +136,12 @@ public final class EvidenceAudit {
                 "the hops are not those of as_path");
         if (hasOwnHop) {
             require(
-                    path.role != Role.OBSERVER && result.asns[path.length] == route.verifier,
+                    path.getRole() != Role.OBSERVER && result.asns[path.length] == route.verifier,
                     "the last hop does not cite the verifier's commitment");
         } else {
             require(
-                    path.role == Role.OBSERVER
-                            || (path.role == Role.UNSPECIFIED && lineVersion == FIRST_FORMAT_VERSION),
+                    path.getRole() == Role.OBSERVER
+                            || (path.getRole() == Role.UNSPECIFIED && lineVersion == FIRST_FORMAT_VERSION),
                     "the hop to the verifier is missing");
         }
         Int2IntMap epochs = new Int2IntOpenHashMap();
@@ -157,7 +157,7 @@ public final class EvidenceAudit {
         }
         Result recomputed = result.copy();
         Relation relation = hasOwnHop ? VerdictRules.getNeighborRelation(result) : Relation.PROVIDER;
-        VerdictRules.decidePath(recomputed, hopCount, relation, path.role, result.reason);
+        VerdictRules.decidePath(recomputed, hopCount, relation, path.getRole(), result.reason);
         require(
                 describeVerdict(recomputed).equals(describeVerdict(result)),
                 "it states " + describeVerdict(result) + ", but its citations give " + describeVerdict(recomputed));

@@ -58,7 +58,7 @@ final class PathEvaluator {
     boolean readPath(PathRequest request) {
         NormalizedPath path = request.path;
         int hopCount = path.getHopCount();
-        AnswerCache cache = request.querier.cache();
+        AnswerCache cache = request.getQuerier().cache();
         prefetchSink = cache.prefetchLinks(path.asns, hopCount);
         request.isRetryable = false;
         request.lacksLinkToken = false;
@@ -67,10 +67,10 @@ final class PathEvaluator {
         }
         Directory directory = log.getDirectory();
         Relation relation = Relation.NONE;
-        if (path.role == Role.OBSERVER) {
+        if (path.getRole() == Role.OBSERVER) {
             result.reset(hopCount);
         } else {
-            OwnPolicy.Snapshot own = request.source.ownPolicy.findSnapshot(directory);
+            OwnPolicy.Snapshot own = request.getSource().ownPolicy.findSnapshot(directory);
             if (own == null) {
                 return setUnproven(request, Reason.NO_COMMITMENT);
             }
@@ -78,7 +78,7 @@ final class PathEvaluator {
             relation = readOwnHop(request, own, directory);
         }
         relationOrdinal = relation.ordinal();
-        isDownstream = !VerdictRules.selectsUpstream(path.role, relation);
+        isDownstream = !VerdictRules.selectsUpstream(path.getRole(), relation);
         cache.loadWords(path.asns, hopCount, words);
         readHops(path.asns, hopCount, directory);
         boolean isFinal = gapStart == gapEnd
@@ -95,7 +95,7 @@ final class PathEvaluator {
         if (missingCause != Reason.NONE) {
             citeAspaRecords(path);
         }
-        VerdictRules.decidePath(result, path.getHopCount(), RELATIONS[relationOrdinal], path.role, missingCause);
+        VerdictRules.decidePath(result, path.getHopCount(), RELATIONS[relationOrdinal], path.getRole(), missingCause);
         if (result.verdict.isDecided()) {
             request.isRetryable = false;
         } else if (result.reason == Reason.PEERING_UNCONFIRMED && missingCause != Reason.NONE) {
@@ -104,7 +104,7 @@ final class PathEvaluator {
         }
         result.lacksLinkToken = request.lacksLinkToken
                 && (result.reason == Reason.PEERING_UNCONFIRMED || result.reason == Reason.BUDGET_EXCEEDED);
-        EvidenceCollector evidence = request.querier.evidence();
+        EvidenceCollector evidence = request.getQuerier().evidence();
         if (evidence != null) {
             result.evidence = evidence.getProofs(result);
         }
@@ -112,7 +112,7 @@ final class PathEvaluator {
 
     /** Returns whether a leak must also be proven under the downstream procedure. */
     boolean mayBeDownstream(NormalizedPath path) {
-        return VerdictRules.selectsDownstream(path.role, RELATIONS[relationOrdinal]);
+        return VerdictRules.selectsDownstream(path.getRole(), RELATIONS[relationOrdinal]);
     }
 
     /** Returns whether the end at {@code endIndex} says, or may yet say, that the other end is not its provider. */
@@ -176,7 +176,7 @@ final class PathEvaluator {
                 ? request.proposedPolicy.getRelation(neighbor)
                 : OwnPolicy.Snapshot.getRelation(code);
         int hop = result.hopCount - 1;
-        result.asns[hop + 1] = request.querier.asn();
+        result.asns[hop + 1] = request.getQuerier().asn();
         if (!OwnPolicy.Snapshot.hasLeaf(code)) {
             result.setHop(hop, HopType.UNPROVEN, Answer.NONE, 0, Answer.NONE, 0);
             return relation;
@@ -186,11 +186,11 @@ final class PathEvaluator {
         } else if (relation == Relation.PEER) {
             result.setHop(hop, HopType.PEER, Answer.NONE, 0, Answer.PEER, own.getEpoch());
         } else {
-            boolean isCustomer = relation == Relation.CUSTOMER || request.path.role == Role.CUSTOMER;
+            boolean isCustomer = relation == Relation.CUSTOMER || request.path.getRole() == Role.CUSTOMER;
             HopType type = isCustomer ? HopType.UP : HopType.UNLISTED;
             result.setHop(hop, type, Answer.NONE, 0, Answer.NOT_PROVIDER, own.getEpoch());
         }
-        EvidenceCollector evidence = request.querier.evidence();
+        EvidenceCollector evidence = request.getQuerier().evidence();
         if (evidence != null) {
             evidence.addProof(own.createProof(neighbor, directory));
         }

@@ -1,5 +1,6 @@
 package org.hopproof.node.verifier.evaluation;
 
+import org.hopproof.node.verifier.fetch.ReferenceTable;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -73,6 +74,7 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
     private final PathEvaluator evaluator;
     private final QuestionPlanner planner;
     private final Result result;
+    private final ReferenceTable<RequestSource> sources = new ReferenceTable<>();
     private final Pool<PathRequest> requests;
     private final AdmissionController admission = new AdmissionController();
     private final TimerWheel timers = new TimerWheel();
@@ -91,7 +93,7 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
         log = dependencies.log();
         otherLoops = dependencies.otherLoops();
         maxWaitingBytes = Math.min(MAX_WAITING_BYTES, dependencies.maxWaitingBytes());
-        requests = new Pool<>(id -> new PathRequest(id, dependencies.loopIndex()));
+        requests = new Pool<>(id -> new PathRequest(id, dependencies.loopIndex(), sources));
         evaluator = new PathEvaluator(log, dependencies.aspaSupplier());
         result = evaluator.result;
         fetcher = new AnswerFetcher(loopIndex, log, dependencies.senderFactory(), this);
@@ -114,20 +116,16 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
     }
 
     /** Returns a request that the caller fills and passes to {@link #submitRequest} or {@link #releaseRequest}. */
-    @SuppressWarnings("ReferenceEquality")
     public PathRequest createRequest(RequestSource source) {
         PathRequest request = requests.acquire();
-        // A store of a reference costs a barrier of the garbage collector, and the last request is usually reused.
-        if (request.source != source || request.querier != source.querier) {
-            request.source = source;
-            request.querier = source.querier;
-        }
+        sources.set(request.id, source);
         request.isBackground = false;
         return request;
     }
 
     public void releaseRequest(PathRequest request) {
         request.proposedPolicy = null;
+        request.privateQuerier = null;
         request.path.trimArrays();
         requests.release(request.id);
     }
@@ -188,8 +186,8 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
         for (int index = 0; index < count; index++) {
             PathRequest request = requests.get(PathRequest.getId(handles[index]));
             if (request.handle == handles[index]) {
-                sum += request.querier.cache().prefetchLinks(request.path.asns, request.path.getHopCount());
-                sum += request.source.prefetchCompletion(request);
+                sum += request.getQuerier().cache().prefetchLinks(request.path.asns, request.path.getHopCount());
+                sum += request.getSource().prefetchCompletion(request);
             }
         }
         return sum;
@@ -221,7 +219,7 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
         long nowMillis = log.getNowMillis();
         recordProgress(nowMillis);
         request.maySend =
-                request.isAdmitted || request.source.waitingCount < GUARANTEED_REQUEST_COUNT || !isWindowFull();
+                request.isAdmitted || request.getSource().waitingCount < GUARANTEED_REQUEST_COUNT || !isWindowFull();
         if (!request.isAdmitted && refuseRequest(request, nowMillis)) {
             decideWithoutQuestions(request, wasRead);
             return true;
@@ -277,7 +275,7 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
         if (request.chargedBytes == 0) {
             request.chargedBytes = REQUEST_BYTES
                     + Long.BYTES * (request.path.length + request.path.tokenCount)
-                    + (request.querier.evidence() == null ? 0 : EVIDENCE_BYTES_PER_HOP * request.path.length);
+                    + (request.getQuerier().evidence() == null ? 0 : EVIDENCE_BYTES_PER_HOP * request.path.length);
             chargeRequest(request, 1);
         }
         long deadlineMillis = getDeadlineMillis(request);
@@ -301,13 +299,13 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
 
     private void chargeRequest(PathRequest request, int sign) {
         waitingBytes += (long) sign * request.chargedBytes;
-        request.source.waitingCount += sign;
+        request.getSource().waitingCount += sign;
         backgroundCount += request.isBackground ? sign : 0;
     }
 
     private void completeRequest(PathRequest request) {
         try {
-            request.source.completeRequest(request, result);
+            request.getSource().completeRequest(request, result);
         } catch (RuntimeException | OutOfMemoryError e) {
             LOG.error("the delivery of a result failed", e);
         } finally {

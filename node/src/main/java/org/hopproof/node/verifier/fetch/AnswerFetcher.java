@@ -54,7 +54,8 @@ public final class AnswerFetcher implements AnswerListener {
     private final TokenSearcher searcher;
     private final Waiters waiters;
     private final FetchCounters counters = new FetchCounters();
-    private final Pool<LinkQuery> queries = new Pool<>(LinkQuery::new);
+    private final ReferenceTable<Querier> queriers = new ReferenceTable<>();
+    private final Pool<LinkQuery> queries = new Pool<>(id -> new LinkQuery(id, queriers));
     private final AnswerChecker checker = new AnswerChecker();
     private final Question question = new Question();
     private final LinkState loadedLink = new LinkState();
@@ -102,7 +103,7 @@ public final class AnswerFetcher implements AnswerListener {
         int subject = request.path.asns[((endIndex ^ 1) + 1) >> 1];
         int end = LinkState.getEnd(prover, subject);
         LinkState link = loadedLink;
-        if (!request.querier.cache().loadLink(LinkState.getKey(prover, subject), link)) {
+        if (!request.getQuerier().cache().loadLink(LinkState.getKey(prover, subject), link)) {
             int proverIndex = directory.findIndex(prover);
             int subjectIndex = directory.findIndex(subject);
             if (proverIndex < 0 || subjectIndex < 0) {
@@ -160,7 +161,7 @@ public final class AnswerFetcher implements AnswerListener {
             return reportFailure(request, Reason.TIMEOUT);
         }
         if (query == null && link.owner != LinkState.NO_OWNER) {
-            if (request.querier.cache().addWaiter(link, request.handle)) {
+            if (request.getQuerier().cache().addWaiter(link, request.handle)) {
                 request.awaitedAnswerCount++;
             } else {
                 request.isOutdated = true;
@@ -173,9 +174,9 @@ public final class AnswerFetcher implements AnswerListener {
         }
         if (query == null) {
             query = queries.acquire();
-            query.reset(request.querier, link);
+            query.reset(request.getQuerier(), link);
             query.link.owner = loopIndex << QUERY_BITS | query.id + 1;
-            if (!request.querier.cache().claimLink(query.link)) {
+            if (!request.getQuerier().cache().claimLink(query.link)) {
                 queries.release(query.id);
                 request.isOutdated = true;
                 return Reason.NONE;
@@ -192,7 +193,7 @@ public final class AnswerFetcher implements AnswerListener {
         int sender = request.path.asns[hop];
         int receiver = request.path.asns[hop + 1];
         if (request.path.tokenCount == 0
-                || !request.querier.cache().loadLink(LinkState.getKey(sender, receiver), loadedLink)) {
+                || !request.getQuerier().cache().loadLink(LinkState.getKey(sender, receiver), loadedLink)) {
             return false;
         }
         for (int side = 0; side < 2; side++) {
@@ -223,9 +224,9 @@ public final class AnswerFetcher implements AnswerListener {
             }
             LinkQuery query = queries.get(tags[index] >> 1);
             LinkQuery.End asked = query.getEnd(tags[index] & 1);
-            sum += query.link.key + asked.linkTokens.elements()[0] + query.getEnd(~tags[index] & 1).epoch;
-            handles[handleCount] = asked.waiters.elements()[0];
-            handleCount += Math.min(1, asked.waiters.size());
+            sum += query.link.key + query.getEnd(~tags[index] & 1).epoch;
+            handles[handleCount] = asked.getWaiter(0);
+            handleCount += Math.min(1, asked.waiterCount);
         }
         for (int index = 0; index < count; index++) {
             if (TokenSearcher.isSearchTag(tags[index])) {
@@ -360,7 +361,7 @@ public final class AnswerFetcher implements AnswerListener {
     }
 
     private static Reason awaitAnswer(AnswerRequest request, LinkQuery query, int end) {
-        query.getEnd(end).waiters.add(request.handle);
+        query.getEnd(end).addWaiter(request.handle);
         query.getEnd(end).isLeakWitness |= request.isLeakWitness;
         request.awaitedAnswerCount++;
         return Reason.NONE;
@@ -405,30 +406,29 @@ public final class AnswerFetcher implements AnswerListener {
     /** Lets the query ask {@code end} by itself, with the tokens of the first request that has usable ones. */
     private void offerEnd(LinkQuery query, int end, AnswerRequest request, int endIndex) {
         LinkQuery.End offered = query.getEnd(end);
-        LongArrayList candidates = offered.linkTokens;
-        if (offered.isInFlight || !candidates.isEmpty() || !isSubjectAllowed(request.path, endIndex)) {
+        if (offered.isInFlight || offered.linkTokenCount > 0 || !isSubjectAllowed(request.path, endIndex)) {
             return;
         }
         loadLinkTokens(request.path, endIndex, query.link, end, linkTokens);
         if (needsSearch(query.link, end, linkTokens)) {
-            TokenSearcher.Search search = searcher.findSearch(query.querier, query.link, end, linkTokens);
+            TokenSearcher.Search search = searcher.findSearch(query.getQuerier(), query.link, end, linkTokens);
             if (search == null || !search.isFinished() || search.failure != Reason.NONE) {
                 return;
             }
-            candidates.addElements(0, search.acceptedTokens);
+            offered.setLinkTokens(search.acceptedTokens, search.acceptedTokens.length);
         } else {
-            candidates.addElements(0, linkTokens.elements(), 0, linkTokens.size());
+            offered.setLinkTokens(linkTokens.elements(), linkTokens.size());
         }
         offered.isAllowed = true;
         offered.tokenHash = hashTokens(linkTokens);
-        if (!candidates.isEmpty()) {
-            query.link.offerLinkToken(end, candidates.getLong(0));
+        if (offered.linkTokenCount > 0) {
+            query.link.offerLinkToken(end, offered.getLinkToken(0));
         }
     }
 
     private Reason startQuestion(AnswerRequest request, int endIndex, LinkQuery query, int end) {
         LinkQuery.End asked = query.getEnd(end);
-        asked.linkTokens.clear();
+        asked.linkTokenCount = 0;
         asked.tokenHash = 0;
         asked.wereTokensRefused = false;
         offerEnd(query, end, request, endIndex);
@@ -468,26 +468,26 @@ public final class AnswerFetcher implements AnswerListener {
         Directory directory = log.getDirectory();
         LinkState link = query.link;
         LinkQuery.End asked = query.getEnd(end);
-        int tokenCount = asked.wereTokensRefused ? 0 : asked.linkTokens.size();
-        LinkQuery.describeQuestion(question, query.querier, link, end, directory);
+        int tokenCount = asked.wereTokensRefused ? 0 : asked.linkTokenCount;
+        LinkQuery.describeQuestion(question, query.getQuerier(), link, end, directory);
         question.answerToken = link.getAnswerToken(end);
         question.requiresToken = tokenCount > 0;
         for (int index = 0; index < Question.LINK_TOKEN_COUNT; index++) {
-            question.linkTokens[index] = index < tokenCount ? asked.linkTokens.getLong(index) : 0;
+            question.linkTokens[index] = index < tokenCount ? asked.getLinkToken(index) : 0;
         }
         // A subject that the prover has answered before is free.
         if (tokenCount == 0
                 && question.answerToken == 0
                 && !asked.isLeakWitness
-                && asked.reservation == null
+                && !asked.hasReservation
                 && !isCorroborated(query)) {
-            SubjectLimit limit = query.querier.subjectLimit();
+            SubjectLimit limit = query.getQuerier().subjectLimit();
             limitDecision = limit.reserveSubject(
-                    query.querier.clientKey(), question.prover, question.subject, log.getNowMillis());
+                    query.getQuerier().clientKey(), question.prover, question.subject, log.getNowMillis());
             if (limitDecision != SubjectLimit.Decision.GRANTED) {
                 return Reason.BUDGET_EXCEEDED;
             }
-            asked.reservation = limit;
+            asked.hasReservation = true;
         }
         asked.epoch = question.proverEpoch;
         Reason failure = sender.sendQuestion(directory, link.getIndex(end), question, query.id << 1 | end);
@@ -547,7 +547,7 @@ public final class AnswerFetcher implements AnswerListener {
         counters.failedQuestionCounts[reason.ordinal()]++;
         LinkQuery.End asked = query.getEnd(end);
         long word = LinkEnd.addFailure(query.link.getWord(end), asked.epoch, reason);
-        word |= asked.linkTokens.isEmpty() || asked.wereTokensRefused ? LinkEnd.FAILED_WITHOUT_TOKEN : 0;
+        word |= asked.linkTokenCount == 0 || asked.wereTokensRefused ? LinkEnd.FAILED_WITHOUT_TOKEN : 0;
         query.link.setWord(end, word);
         if (hasFailedForLackOfToken(word)) {
             query.link.setTokenHash(end, asked.tokenHash);
@@ -560,8 +560,10 @@ public final class AnswerFetcher implements AnswerListener {
         // A resumed request may reuse this query, so the waiters are moved out first.
         readyWaiters.clear();
         if (!asked.isInFlight) {
-            readyWaiters.addElements(0, asked.waiters.elements(), 0, asked.waiters.size());
-            asked.waiters.clear();
+            for (int index = 0; index < asked.waiterCount; index++) {
+                readyWaiters.add(asked.getWaiter(index));
+            }
+            asked.waiterCount = 0;
         }
         storeLink(query);
         for (int index = 0; index < readyWaiters.size(); index++) {
@@ -577,7 +579,7 @@ public final class AnswerFetcher implements AnswerListener {
             query.link.owner = LinkState.NO_OWNER;
             queries.release(query.id);
         }
-        LongArrayList otherLoopsWaiters = query.querier.cache().storeLink(query.link);
+        LongArrayList otherLoopsWaiters = query.getQuerier().cache().storeLink(query.link);
         for (int index = 0; otherLoopsWaiters != null && index < otherLoopsWaiters.size(); index++) {
             waiters.resumeRequest(otherLoopsWaiters.getLong(index));
         }
@@ -585,9 +587,9 @@ public final class AnswerFetcher implements AnswerListener {
 
     private void settleReservation(LinkQuery query, int end) {
         LinkQuery.End asked = query.getEnd(end);
-        SubjectLimit limit = asked.reservation;
-        if (limit != null) {
-            asked.reservation = null;
+        if (asked.hasReservation) {
+            asked.hasReservation = false;
+            SubjectLimit limit = query.getQuerier().subjectLimit();
             limit.settleSubject(
                     query.link.getAsn(end),
                     query.link.getAsn(1 - end),

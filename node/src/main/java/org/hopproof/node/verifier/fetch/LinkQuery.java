@@ -1,5 +1,6 @@
 package org.hopproof.node.verifier.fetch;
 
+import java.util.Arrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.hopproof.core.commitment.PeerClaimOpener;
 import org.hopproof.log.directory.Directory;
@@ -11,22 +12,28 @@ import org.jspecify.annotations.Nullable;
  * The questions in flight to the two ends of one link, for one network. It owns the link's cache entry and works on a
  * copy of it. Pooled, and confined to one event loop.
  */
-@SuppressWarnings("NullAway.Init")
 final class LinkQuery {
-    /** The state of the question to one end. */
+    /** The state of the question to one end. The usual single waiter and token are fields, which saves cache misses. */
     static final class End {
-        /** The peer claim of a not_provider answer, kept until the other end has answered. */
-        final byte[] claim = new byte[PeerClaimOpener.CLAIM_LENGTH];
+        private static final byte[] NO_CLAIM = {};
+        private static final long[] NO_VALUES = {};
 
-        /** Handles of this event loop's requests that wait for this end. */
-        final LongArrayList waiters = new LongArrayList(2);
+        /** The peer claim of a not_provider answer, kept until the other end has answered. */
+        byte[] claim = NO_CLAIM;
+
+        /** The requests of this event loop that wait for this end. */
+        int waiterCount;
 
         /** The candidates for the link token; they fit in one question. */
-        final LongArrayList linkTokens = new LongArrayList(1);
+        int linkTokenCount;
 
-        /** The limit that counts the subject, after a question without a token. */
-        @Nullable
-        SubjectLimit reservation;
+        private long firstWaiter;
+        private long firstLinkToken;
+        private long[] furtherWaiters = NO_VALUES;
+        private long[] furtherLinkTokens = NO_VALUES;
+
+        /** Whether the {@link SubjectLimit} counts the subject, after a question without a token. */
+        boolean hasReservation;
 
         /** The hash of all the route's candidates, including those that a search has excluded. */
         int tokenHash;
@@ -47,13 +54,49 @@ final class LinkQuery {
         int subjectEpoch;
 
         void reset() {
-            linkTokens.clear();
+            linkTokenCount = 0;
             tokenHash = 0;
             wereTokensRefused = false;
             isAllowed = false;
             isLeakWitness = false;
             wasSentWithoutToken = false;
             hasClaim = false;
+        }
+
+        void addWaiter(long handle) {
+            if (waiterCount == 0) {
+                firstWaiter = handle;
+            } else {
+                if (waiterCount > furtherWaiters.length) {
+                    furtherWaiters = Arrays.copyOf(furtherWaiters, 2 * waiterCount + 2);
+                }
+                furtherWaiters[waiterCount - 1] = handle;
+            }
+            waiterCount++;
+        }
+
+        long getWaiter(int index) {
+            return index == 0 ? firstWaiter : furtherWaiters[index - 1];
+        }
+
+        void setLinkTokens(long[] tokens, int count) {
+            linkTokenCount = count;
+            firstLinkToken = count == 0 ? 0 : tokens[0];
+            if (count > 1) {
+                furtherLinkTokens = Arrays.copyOfRange(tokens, 1, count);
+            }
+        }
+
+        long getLinkToken(int index) {
+            return index == 0 ? firstLinkToken : furtherLinkTokens[index - 1];
+        }
+
+        void storeClaim(byte[] answer, int offset) {
+            if (claim.length == 0) {
+                claim = new byte[PeerClaimOpener.CLAIM_LENGTH];
+            }
+            PeerClaimOpener.copyClaim(answer, offset, claim);
+            hasClaim = true;
         }
 
         boolean isReleased() {
@@ -63,11 +106,12 @@ final class LinkQuery {
 
     final int id;
     final LinkState link = new LinkState();
-    Querier querier;
+    private final ReferenceTable<Querier> queriers;
     private final End end0 = new End();
     private final End end1 = new End();
 
-    LinkQuery(int id) {
+    LinkQuery(int id, ReferenceTable<Querier> queriers) {
+        this.queriers = queriers;
         this.id = id;
     }
 
@@ -80,6 +124,10 @@ final class LinkQuery {
         question.subjectEpoch = directory.getEpoch(link.getIndex(1 - end));
     }
 
+    Querier getQuerier() {
+        return queriers.get(id);
+    }
+
     End getEnd(int end) {
         return end == 0 ? end0 : end1;
     }
@@ -88,8 +136,8 @@ final class LinkQuery {
         return !end0.isInFlight && !end1.isInFlight;
     }
 
-    void reset(Querier newQuerier, LinkState source) {
-        querier = newQuerier;
+    void reset(Querier querier, LinkState source) {
+        queriers.set(id, querier);
         link.copyFrom(source);
         end0.reset();
         end1.reset();

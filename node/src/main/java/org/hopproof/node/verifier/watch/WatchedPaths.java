@@ -135,7 +135,7 @@ final class WatchedPaths {
 
     void loadPath(int id, NormalizedPath path) {
         path.resize(getLength(id), records[id + SHAPE] >> 16);
-        path.role = getRole(id);
+        path.setRole(getRole(id));
         System.arraycopy(records, id + ASNS, path.asns, 0, path.length);
         for (int i = 0, offset = id + ASNS + path.length; i < path.tokenCount; i++, offset += 2) {
             path.tokens[i] = (long) records[offset] << 32 | Integer.toUnsignedLong(records[offset + 1]);
@@ -234,7 +234,7 @@ final class WatchedPaths {
         records[id + FIRST_ROUTE] = NO_ROUTE;
         records[id + STATE] = 0;
         records[id + ROUTE_COUNT] = 0;
-        records[id + SHAPE] = path.tokenCount << 16 | path.role.ordinal() << 8 | path.length;
+        records[id + SHAPE] = path.tokenCount << 16 | path.getRole().ordinal() << 8 | path.length;
         System.arraycopy(path.asns, 0, records, id + ASNS, path.length);
         for (int i = 0, offset = id + ASNS + path.length; offset < id + size; i++, offset += 2) {
             records[offset] = (int) (path.tokens[i] >> 32);
