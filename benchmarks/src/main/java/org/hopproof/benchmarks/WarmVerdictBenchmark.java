@@ -1,5 +1,6 @@
 package org.hopproof.benchmarks;
 
+import java.util.stream.Stream;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
@@ -51,7 +52,7 @@ public class WarmVerdictBenchmark extends Microbenchmark implements VerdictListe
     @Param("40000")
     public int networkCount;
 
-    private final Update update = new Update();
+    private final Update[] updates = Stream.generate(Update::new).limit(VerifierSession.PREFETCH_COUNT).toArray(Update[]::new);
     private final Semaphore loadedResults = new Semaphore(0);
     private PrivateFederation federation;
     private Verifier verifier;
@@ -98,22 +99,36 @@ public class WarmVerdictBenchmark extends Microbenchmark implements VerdictListe
     }
 
     /** Returns the number of correct verdicts that were given during the calls. */
-    @SuppressWarnings("ReferenceEquality")
     private long verifyPaths(VerifierSession target, int count, LinkTokenSource tokens) {
         long initialCount = correctCount;
         for (int start = 0; start < count; start += READ_BATCH_SIZE) {
             target.beginBatch(System.nanoTime());
-            for (int step = start; step < Math.min(count, start + READ_BATCH_SIZE); step++) {
-                table.readUpdate(nextIndex, update);
-                if (tokens != LinkTokenSource.NONE) {
-                    tokens.attachTokens(table.getVerifier(nextIndex), update);
-                }
-                target.verify(nextIndex, update, false);
-                nextIndex = nextIndex + 1 == table.getSize() ? 0 : nextIndex + 1;
+            int end = Math.min(count, start + READ_BATCH_SIZE);
+            for (int step = start; step < end; step += updates.length) {
+                verifyGroup(target, Math.min(updates.length, end - step), tokens);
             }
             target.endBatch();
         }
         return correctCount - initialCount;
+    }
+
+    /** Prefetches and then verifies {@code count} paths, as the stream server does. */
+    @SuppressWarnings("ReferenceEquality")
+    private void verifyGroup(VerifierSession target, int count, LinkTokenSource tokens) {
+        for (int offset = 0, index = nextIndex; offset < count; offset++, index = getNextIndex(index)) {
+            table.readUpdate(index, updates[offset]);
+            if (tokens != LinkTokenSource.NONE) {
+                tokens.attachTokens(table.getVerifier(index), updates[offset]);
+            }
+            target.prefetchUpdate(updates[offset]);
+        }
+        for (int offset = 0; offset < count; offset++, nextIndex = getNextIndex(nextIndex)) {
+            target.verify(nextIndex, updates[offset], false);
+        }
+    }
+
+    private int getNextIndex(int index) {
+        return index + 1 == table.getSize() ? 0 : index + 1;
     }
 
     @Override

@@ -1,5 +1,8 @@
 package org.hopproof.gateway.stream;
 
+import org.hopproof.node.verifier.VerifierSession;
+import io.netty.util.concurrent.FastThreadLocal;
+import java.util.stream.Stream;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.EventLoop;
@@ -21,13 +24,20 @@ import org.jspecify.annotations.Nullable;
  * Runs on that event loop, except where a method says otherwise.
  */
 final class SessionGroup {
+    /** One set for each event loop, so that its memory does not grow with the connections. */
+    private static final FastThreadLocal<Update[]> UPDATES = new FastThreadLocal<>() {
+        @Override
+        protected Update[] initialValue() {
+            return Stream.generate(Update::new).limit(VerifierSession.PREFETCH_COUNT).toArray(Update[]::new);
+        }
+    };
+
     final EventLoop eventLoop;
     private final FlowControl flow;
     private final int version;
     private final Queue<ServerSession> openingSessions = new ConcurrentLinkedQueue<>();
     private final Int2ObjectOpenHashMap<ServerSession> sessions = new Int2ObjectOpenHashMap<>();
     private final List<ServerSession.Binding> batchBindings = new ArrayList<>();
-    private final Update update = new Update();
     private final FrameBuffer output;
     private final Runnable flushTask = this::flushOutput;
     private boolean isFlushScheduled;
@@ -62,12 +72,37 @@ final class SessionGroup {
     }
 
     private void handleFrames(ByteBuf frames) {
+        Update[] updates = UPDATES.get();
         for (int start = 0, limit = frames.writerIndex(); start < limit && !flow.isClosed(); ) {
+            int decodedCount = decodeUpdates(frames, start, updates);
+            for (int index = 0; index < Math.max(1, decodedCount); index++) {
+                int header = frames.getInt(start);
+                int body = start + Frames.HEADER_LENGTH;
+                start = body + Frames.getBodyLength(header);
+                if (decodedCount > 0) {
+                    submitUpdate(Frames.getType(header), frames, body, updates[index]);
+                } else {
+                    handleFrame(Frames.getType(header), frames, body, start, updates[0]);
+                }
+            }
+        }
+    }
+
+    /** Decodes and prefetches the frames from {@code firstStart} on that hold well-formed updates; returns how many. */
+    private int decodeUpdates(ByteBuf frames, int firstStart, Update[] updates) {
+        int count = 0;
+        for (int start = firstStart, limit = frames.writerIndex(); start < limit && count < updates.length; count++) {
             int header = frames.getInt(start);
+            int type = Frames.getType(header);
             int body = start + Frames.HEADER_LENGTH;
             start = body + Frames.getBodyLength(header);
-            handleFrame(Frames.getType(header), frames, body, start);
+            if ((type != Frames.VERIFY && type != Frames.ANNOUNCE)
+                    || readUpdate(type, frames, body, start, updates[count]) != null) {
+                break;
+            }
+            sessions.get(frames.getInt(body)).prefetchUpdate(updates[count]);
         }
+        return count;
     }
 
     /** Begins the current batch on a verifier session that has not been used in it yet. */
@@ -82,27 +117,27 @@ final class SessionGroup {
         }
     }
 
-    private void handleFrame(int type, ByteBuf frames, int body, int end) {
+    private void submitUpdate(int type, ByteBuf frames, int body, Update update) {
+        ServerSession session = sessions.get(frames.getInt(body));
+        int requestId = frames.getInt(body + 4);
+        if (type == Frames.VERIFY) {
+            session.verify(requestId, update, UpdateCodec.isEvidenceRequested(frames, body + 8));
+        } else {
+            session.announce(requestId, frames.getLong(body + 8), update);
+        }
+    }
+
+    /** Handles a frame that holds no update, or a malformed one. */
+    private void handleFrame(int type, ByteBuf frames, int body, int end, Update scratch) {
         int sessionId = frames.getInt(body);
         switch (type) {
-            case Frames.VERIFY -> {
-                int requestId = frames.getInt(body + 4);
-                Result refusal = readUpdate(frames, body + 8, end);
-                if (refusal == null) {
-                    sessions.get(sessionId)
-                            .verify(requestId, update, UpdateCodec.isEvidenceRequested(frames, body + 8));
+            case Frames.VERIFY, Frames.ANNOUNCE -> {
+                Result refusal = Result.refuse(Reason.MALFORMED_PATH, readUpdate(type, frames, body, end, scratch));
+                if (type == Frames.VERIFY) {
+                    writeResult(sessionId, frames.getInt(body + 4), refusal);
                 } else {
-                    writeResult(sessionId, requestId, refusal);
-                }
-            }
-            case Frames.ANNOUNCE -> {
-                ServerSession session = sessions.get(sessionId);
-                long routeId = frames.getLong(body + 8);
-                Result refusal = readUpdate(frames, body + 16, end);
-                if (refusal == null) {
-                    session.announce(frames.getInt(body + 4), routeId, update);
-                } else {
-                    session.withdraw(routeId);
+                    long routeId = frames.getLong(body + 8);
+                    sessions.get(sessionId).withdraw(routeId);
                     writeRouteResult(sessionId, frames.getInt(body + 4), routeId, refusal);
                 }
             }
@@ -121,10 +156,9 @@ final class SessionGroup {
         output.flush();
     }
 
-    /** Decodes into {@link #update}, or returns the refusal of a malformed one. */
-    private @Nullable Result readUpdate(ByteBuf frames, int index, int end) {
-        String problem = UpdateCodec.readUpdate(frames, index, end, update);
-        return problem == null ? null : Result.refuse(Reason.MALFORMED_PATH, problem);
+    /** Decodes the update of a VERIFY or ANNOUNCE frame. Returns why it is malformed, or null. */
+    private static @Nullable String readUpdate(int type, ByteBuf frames, int body, int end, Update update) {
+        return UpdateCodec.readUpdate(frames, body + (type == Frames.VERIFY ? 8 : 16), end, update);
     }
 
     void writeResult(int sessionId, int requestId, Result result) {

@@ -46,9 +46,6 @@ final class PathEvaluator {
     private final Supplier<AspaRecords> aspaSupplier;
     private int relationOrdinal;
 
-    @SuppressWarnings("unused") // Written so that the compiler keeps the loads.
-    private long prefetchSink;
-
     PathEvaluator(LogReader log, Supplier<AspaRecords> aspaSupplier) {
         this.log = log;
         this.aspaSupplier = aspaSupplier;
@@ -59,7 +56,6 @@ final class PathEvaluator {
         NormalizedPath path = request.path;
         int hopCount = path.getHopCount();
         AnswerCache cache = request.getQuerier().cache();
-        prefetchSink = cache.prefetchLinks(path.asns, hopCount);
         request.isRetryable = false;
         request.lacksLinkToken = false;
         if (!log.isUsable()) {

@@ -1,5 +1,6 @@
 package org.hopproof.node.verifier.evaluation;
 
+import org.hopproof.node.verifier.cache.LinkPrefetcher;
 import org.hopproof.node.verifier.fetch.ReferenceTable;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.concurrent.ScheduledExecutorService;
@@ -77,6 +78,7 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
     private final ReferenceTable<RequestSource> sources = new ReferenceTable<>();
     private final Pool<PathRequest> requests;
     private final AdmissionController admission = new AdmissionController();
+    private final LinkPrefetcher prefetcher = new LinkPrefetcher();
     private final TimerWheel timers = new TimerWheel();
 
     /** Handles in order of arrival. */
@@ -115,8 +117,16 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
         releaseHeldRequests();
     }
 
+    /** Notes an update of {@code source} that will be submitted soon, so that the cache misses of several overlap. */
+    public void prefetchUpdate(RequestSource source, Update update) {
+        prefetcher.addPath(source.querier.cache(), update.path, update.pathLength);
+    }
+
     /** Returns a request that the caller fills and passes to {@link #submitRequest} or {@link #releaseRequest}. */
     public PathRequest createRequest(RequestSource source) {
+        if (!prefetcher.isEmpty()) {
+            prefetcher.loadEntriesAndEnds(log.getDirectory());
+        }
         PathRequest request = requests.acquire();
         sources.set(request.id, source);
         request.isBackground = false;
@@ -181,12 +191,18 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
         long sum = 0;
         for (int index = 0; index < count; index++) {
             PathRequest request = requests.get(PathRequest.getId(handles[index]));
-            sum += request.path.asns[0] + request.path.tokens.length + request.round;
+            sum += request.path.asns[0] + request.round;
         }
         for (int index = 0; index < count; index++) {
             PathRequest request = requests.get(PathRequest.getId(handles[index]));
             if (request.handle == handles[index]) {
-                sum += request.getQuerier().cache().prefetchLinks(request.path.asns, request.path.getHopCount());
+                prefetcher.addPath(request.getQuerier().cache(), request.path.asns, request.path.length);
+            }
+        }
+        prefetcher.loadEntries();
+        for (int index = 0; index < count; index++) {
+            PathRequest request = requests.get(PathRequest.getId(handles[index]));
+            if (request.handle == handles[index]) {
                 sum += request.getSource().prefetchCompletion(request);
             }
         }

@@ -238,7 +238,14 @@ public final class AnswerFetcher implements AnswerListener {
             sum += directory.getEpoch(proverIndex) + directory.getLeafCount(proverIndex);
             sum += root.length == 0 ? 0 : root[root.length - 1];
         }
-        prefetchSink = sum + waiters.prefetchRequests(handles, handleCount);
+        sum += waiters.prefetchRequests(handles, handleCount);
+        for (int index = 0; index < count; index++) {
+            if (!TokenSearcher.isSearchTag(tags[index])) {
+                LinkQuery query = queries.get(tags[index] >> 1);
+                sum += query.getQuerier().cache().prefetchDetails(query.link.key);
+            }
+        }
+        prefetchSink = sum;
     }
 
     @Override
