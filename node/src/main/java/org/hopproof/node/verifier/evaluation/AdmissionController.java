@@ -5,17 +5,24 @@ package org.hopproof.node.verifier.evaluation;
  * clock. Not thread-safe.
  *
  * <p>Work waits before it has cost a prover anything: the questions in flight are limited to what the provers have
- * lately answered in a round trip plus {@link #TARGET_DELAY_MILLIS}, and further requests are held. A burst may wait
- * for as long as its deadline allows. Once requests have kept reaching that limit for {@link #OVERLOAD_MILLIS}, it is
- * an overload, which lasts until nothing has been refused for as long. In an overload a request is refused after a
- * short wait, so that the admitted ones have time for two rounds, and none is held, so that none is evaluated twice.
+ * lately answered in a round trip plus a target delay, and further requests are held. A request waits once here, but
+ * once for each round at the provers, so a short delay leaves more of the deadline for a backlog. A burst may wait for
+ * as long as one round fits its deadline. Once requests have kept reaching that limit for {@link #OVERLOAD_MILLIS}, it
+ * is an overload, which lasts until nothing has been refused for as long. In an overload the admitted requests keep
+ * time for two rounds, and the excess is refused on arrival, so that it is not evaluated twice.
  */
 final class AdmissionController {
     /**
-     * The queueing that a question may meet: the most that leaves time for two rounds. A delay above it shrinks the
-     * window even if this loop does not cause it, so it must exceed the batching in the relays of a large federation.
+     * The queueing that a question may meet at a low rate: the most that leaves time for two rounds. A delay above the
+     * target shrinks the window even if this loop does not cause it, as with the batching in a large federation.
      */
-    private static final int TARGET_DELAY_MILLIS = 70;
+    private static final int MAX_TARGET_DELAY_MILLIS = 70;
+
+    /** The same at a high rate. It keeps the provers busy during a garbage collection of this host. */
+    private static final int MIN_TARGET_DELAY_MILLIS = 25;
+
+    /** Between those rates, the number of questions that may be queued. */
+    private static final int TARGET_QUEUE_SIZE = 2_500;
 
     /** The transport is slow from when its delay exceeds this, until it falls below {@link #FAST_DELAY_MILLIS}. */
     private static final int SLOW_DELAY_MILLIS = 85;
@@ -23,7 +30,9 @@ final class AdmissionController {
     private static final int FAST_DELAY_MILLIS = 60;
 
     private static final int OVERLOAD_MILLIS = 100;
-    private static final int OVERLOAD_WAIT_MILLIS = 30;
+
+    /** A request that has waited no longer is tried, so that wrong estimates cannot lock everything out. */
+    private static final int MIN_WAIT_MILLIS = 30;
 
     /** Enough for full batches. */
     private static final int MIN_WINDOW_SIZE = 256;
@@ -57,7 +66,7 @@ final class AdmissionController {
         queueDelayMillis = delayMillis;
         isTransportSlow = delayMillis >= (isTransportSlow ? FAST_DELAY_MILLIS : SLOW_DELAY_MILLIS);
         long elapsedMillis = nowMillis - progressMillis;
-        double spanMillis = roundTripMillis + TARGET_DELAY_MILLIS;
+        double spanMillis = roundTripMillis + MAX_TARGET_DELAY_MILLIS;
         if (elapsedMillis > spanMillis || recentAnswerCount == 0) {
             // The time before the first answer of a burst says nothing about its rate.
             recentAnswerCount = endedQuestionCount == progressCount ? 0 : 1;
@@ -69,15 +78,17 @@ final class AdmissionController {
         }
         progressMillis = nowMillis;
         progressCount = endedQuestionCount;
-        double rate = Math.max(recentAnswerCount / recentMillis, isTransportSlow() ? 0 : INITIAL_QUESTIONS_PER_MILLI);
+        double rate = Math.max(recentAnswerCount / recentMillis, isTransportSlow ? 0 : INITIAL_QUESTIONS_PER_MILLI);
+        double queueSize =
+                Math.min(rate * MAX_TARGET_DELAY_MILLIS, Math.max(rate * MIN_TARGET_DELAY_MILLIS, TARGET_QUEUE_SIZE));
         windowSize = delayMillis < MIN_CONGESTED_DELAY_MILLIS
                 ? Long.MAX_VALUE
-                : Math.max(MIN_WINDOW_SIZE, (long) (rate * spanMillis));
+                : Math.max(MIN_WINDOW_SIZE, (long) (rate * roundTripMillis + queueSize));
     }
 
-    /** Returns whether replies are slow in general, and not only from one prover. */
-    boolean isTransportSlow() {
-        return isTransportSlow;
+    /** Returns the time after which a question with {@code millis} of round trip is late compared with the others. */
+    int getOverdueMillis(int millis) {
+        return millis + 3 * queueDelayMillis / 2;
     }
 
     boolean isWindowFull(long inFlightCount) {
@@ -87,15 +98,16 @@ final class AdmissionController {
     /**
      * Returns whether a request that has sent no question is refused, and counts it if so.
      *
-     * @param mustWait whether it would be held
+     * @param expectedWaitMillis for a request that would be held now, how long the oldest held one has waited; else 0
      */
-    boolean refuseRequest(long arrivalMillis, long deadlineMillis, boolean mustWait, long nowMillis) {
+    boolean refuseRequest(long arrivalMillis, long deadlineMillis, long expectedWaitMillis, long nowMillis) {
         boolean isRecent = nowMillis - lastRefusalMillis < OVERLOAD_MILLIS;
         boolean isOverloaded = isRecent && lastRefusalMillis - firstRefusalMillis >= OVERLOAD_MILLIS;
-        // One that has hardly waited is tried, so that wrong estimates cannot lock everything out.
-        boolean isRefused = nowMillis - arrivalMillis > OVERLOAD_WAIT_MILLIS
-                ? isOverloaded || nowMillis + (long) roundTripMillis + queueDelayMillis >= deadlineMillis
-                : isOverloaded && mustWait;
+        long roundMillis = (long) roundTripMillis + queueDelayMillis;
+        long maxWaitMillis =
+                Math.max(MIN_WAIT_MILLIS, deadlineMillis - arrivalMillis - (isOverloaded ? 5 * roundMillis / 2 : roundMillis));
+        boolean isRefused =
+                nowMillis - arrivalMillis > maxWaitMillis || (isOverloaded && 2 * expectedWaitMillis > maxWaitMillis);
         if (isRefused) {
             firstRefusalMillis = isRecent ? firstRefusalMillis : nowMillis;
             lastRefusalMillis = nowMillis;

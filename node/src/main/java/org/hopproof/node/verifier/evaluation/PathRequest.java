@@ -24,6 +24,9 @@ public final class PathRequest extends AnswerRequest {
     private final ReferenceTable<RequestSource> sources;
     long arrivalMillis;
 
+    /** When the request began to wait for its first round. */
+    long sentMillis;
+
     /** When the request stops trusting its first guesses and asks for every missing answer. */
     long hedgeMillis;
 

@@ -86,6 +86,7 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
 
     private long wakeUpMillis = NEVER;
     private long progressMillis = Long.MIN_VALUE;
+    private long oldestHeldMillis;
     private long waitingBytes;
     private int backgroundCount;
 
@@ -273,7 +274,7 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
         boolean isNew = request.chargedBytes == 0;
         return (isNew && waitingBytes >= maxWaitingBytes)
                 || admission.refuseRequest(
-                        request.arrivalMillis, getDeadlineMillis(request), isNew && !request.maySend, nowMillis);
+                        request.arrivalMillis, getDeadlineMillis(request), isNew && !request.maySend && !heldRequests.isEmpty() ? nowMillis - oldestHeldMillis : 0, nowMillis);
     }
 
     /** A refusal must cost far less than a verdict, so it does not find out why each answer is missing. */
@@ -297,6 +298,7 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
         long deadlineMillis = getDeadlineMillis(request);
         long dueMillis = deadlineMillis;
         if (request.isBlocked && !request.maySend) {
+            oldestHeldMillis = heldRequests.isEmpty() ? request.arrivalMillis : oldestHeldMillis;
             heldRequests.enqueue(request.handle);
             scheduleWakeUp(nowMillis + 1);
         } else if (request.isBlocked || request.awaitedAnswerCount == 0) {
@@ -304,6 +306,7 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
             dueMillis = nowMillis + 2 + (nowMillis - request.arrivalMillis) / 4;
         } else if (request.round == 0) {
             if (request.hedgeMillis == NEVER) {
+                request.sentMillis = nowMillis;
                 request.hedgeMillis = Math.max(
                         (nowMillis + request.roundTripMillis + deadlineMillis) / 2,
                         deadlineMillis - request.roundTripMillis - HEDGE_MARGIN_MILLIS);
@@ -352,6 +355,7 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
             long handle = heldRequests.firstLong();
             PathRequest request = requests.get(PathRequest.getId(handle));
             if (request.handle == handle && isWindowFull() && !refuseRequest(request, nowMillis)) {
+                oldestHeldMillis = request.arrivalMillis;
                 break;
             }
             heldRequests.dequeueLong();
@@ -381,8 +385,13 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
             long nowMillis = log.getNowMillis();
             for (int id = timers.pollExpired(nowMillis); id != TimerWheel.NONE; id = timers.pollExpired(nowMillis)) {
                 PathRequest request = requests.get(id);
-                // More questions would not help when every reply is slow.
-                if (request.round == 0 && nowMillis >= request.hedgeMillis && !admission.isTransportSlow()) {
+                if (request.round == 0 && nowMillis >= request.hedgeMillis && nowMillis < getDeadlineMillis(request)) {
+                    // More questions would not help a request whose replies are only as slow as all others.
+                    long overdueMillis = request.sentMillis + admission.getOverdueMillis(request.roundTripMillis);
+                    if (nowMillis < overdueMillis && request.awaitedAnswerCount > 0 && !request.isBlocked) {
+                        timers.setTimer(id, Math.min(overdueMillis, getDeadlineMillis(request)), nowMillis);
+                        continue;
+                    }
                     request.round = 1;
                 }
                 runStep(request, false);
