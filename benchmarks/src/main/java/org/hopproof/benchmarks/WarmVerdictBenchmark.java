@@ -47,6 +47,7 @@ public class WarmVerdictBenchmark extends Microbenchmark implements VerdictListe
     /** The updates of one read from a socket. */
     private static final int READ_BATCH_SIZE = 256;
 
+    private static final int VERIFIER_INDEX = 0;
     private static final int MAX_LOADING_PASSES = 5;
 
     @Param("40000")
@@ -67,16 +68,19 @@ public class WarmVerdictBenchmark extends Microbenchmark implements VerdictListe
     @Setup
     public void setUp() throws IOException {
         Topology topology = TopologyGenerator.generate(networkCount, 1);
-        int verifierIndex = 0;
-        table = new TrafficPatterns(new RoutePlanner(topology, 1, RoutePlanner.DEFAULT_LEAK_SHARE))
-                .planFullTable(verifierIndex, true);
+        table = planTable(topology);
         expectedVerdicts = table.computeVerdicts(new Oracle(topology));
         federation = new PrivateFederation(topology.getMemberPolicies(), 0, Environment.SYSTEM);
         federation.getDaemon().whenReady().join();
-        verifier = Objects.requireNonNull(federation.getDaemon().getHost().findNode(topology.getAsn(verifierIndex)))
+        verifier = Objects.requireNonNull(federation.getDaemon().getHost().findNode(topology.getAsn(VERIFIER_INDEX)))
                 .getVerifier();
         loadAnswers();
         session = verifier.openSession(this);
+    }
+
+    static UpdatePlan planTable(Topology topology) {
+        return new TrafficPatterns(new RoutePlanner(topology, 1, RoutePlanner.DEFAULT_LEAK_SHARE))
+                .planFullTable(VERIFIER_INDEX, true);
     }
 
     /** Verifies the table in small batches, and again if a pause made a question time out. */
