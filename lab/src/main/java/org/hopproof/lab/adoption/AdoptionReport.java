@@ -18,10 +18,11 @@ public record AdoptionReport(
     /**
      * The same model beside a lab of real processes.
      *
+     * @param provenWithoutTokensCount the leaks that are proven when no route has a link token
      * @param mismatches the leaks whose verdict or {@code leak_proven} in the lab differs from the model's
      */
     public record LabCheck(
-            String order, double members, int networkCount, int leakCount, int provenCount, List<String> mismatches) {}
+            String order, double members, int networkCount, int leakCount, int provenCount, int provenWithoutTokensCount, List<String> mismatches) {}
 
     public boolean hasMismatch() {
         return labChecks.stream().anyMatch(check -> !check.mismatches.isEmpty());
@@ -46,13 +47,13 @@ public record AdoptionReport(
         lines.add("");
         labChecks.forEach(check -> lines.add(String.format(
                 Locale.ROOT,
-                "Lab of %,d networks, %.0f%% members, %s: %,d of %,d leaks proven, %d differ from the model",
+                "Lab of %,d networks, %.0f%% members, %s: %,d of %,d leaks proven, %d differ from the model; %,d proven without link tokens",
                 check.networkCount,
                 100 * check.members,
                 check.order.replace('_', ' '),
                 check.provenCount,
                 check.leakCount,
-                check.mismatches.size())));
+                check.mismatches.size(), check.provenWithoutTokensCount)));
         labChecks.forEach(check -> check.mismatches.stream().limit(5).forEach(text -> lines.add("MISMATCH: " + text)));
         return lines;
     }

@@ -1,5 +1,6 @@
 package org.hopproof.node.verifier;
 
+import static org.hopproof.node.verifier.fetch.SubjectLimit.MAX_ORDINARY_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.node.verifier.SimulatedFederation.createTaggedPath;
 import static org.hopproof.node.verifier.fetch.SubjectLimit.MAX_SUBJECT_COUNT;
@@ -157,7 +158,7 @@ class LinkTokenTest extends SimulationTestBase {
         }
         federation.advanceTime(10_000);
 
-        assertThat(countSubjectsWithoutToken(WEST)).isBetween(1L, (long) MAX_SUBJECT_COUNT);
+        assertThat(countSubjectsWithoutToken(WEST)).isBetween(1L, (long) MAX_ORDINARY_COUNT);
         assertThat(partitions[0].verifyUpdate(createTaggedPath(PEERING_PATH)).verdict)
                 .isEqualTo(Verdict.VALID);
         // The provider answers of LEAKER corroborate the questions that prove its leak.
@@ -173,7 +174,7 @@ class LinkTokenTest extends SimulationTestBase {
             connection.announceRoute(1, createPath(WEST, FIRST_STRANGER + i));
             connection.session.close();
         }
-        assertThat(countSubjectsWithoutToken(WEST)).isEqualTo(MAX_SUBJECT_COUNT);
+        assertThat(countSubjectsWithoutToken(WEST)).isEqualTo(MAX_ORDINARY_COUNT);
 
         assertThat(router.verifyUpdate(createPath(WEST, FIRST_STRANGER + STRANGER_COUNT - 1)).reason)
                 .isEqualTo(Reason.PEERING_UNCONFIRMED);
@@ -181,14 +182,14 @@ class LinkTokenTest extends SimulationTestBase {
 
     @ParameterizedTest
     @CsvSource({"ANSWERS, 0", "ANSWERS, 1", "STALLS, 0", "STALLS, 1", "STALLS, 9", "DOWN, 0", "DOWN, 1", "BLOCKS, 0"})
-    void everyLeakWithoutTokensIsProvenWhileTheBudgetIsOpen(Behavior leakerBehavior, int forgedTokenCount) {
-        for (int i = 0; i < MAX_SUBJECT_COUNT; i++) {
+    void unconfirmedPeeringsLeaveAReserveForLeaksWithoutTokens(Behavior leakerBehavior, int forgedTokenCount) {
+        for (int i = 0; i < MAX_ORDINARY_COUNT; i++) {
             router.verifyUpdate(createPath(WEST, FIRST_STRANGER + i));
             router.verifyUpdate(createPath(EAST, FIRST_STRANGER + i));
         }
         assertThat(router.verifyUpdate(createPath(WEST, STUB)).reason).isEqualTo(Reason.BUDGET_EXCEEDED);
 
-        for (int leaker = FIRST_STRANGER + MAX_SUBJECT_COUNT; leaker < FIRST_STRANGER + STRANGER_COUNT; leaker++) {
+        for (int leaker = FIRST_STRANGER + MAX_ORDINARY_COUNT; leaker < FIRST_STRANGER + MAX_SUBJECT_COUNT; leaker++) {
             federation.provers.get(leaker).behavior = leakerBehavior;
             Update leak = createPath(STUB, EAST, leaker, WEST, ORIGIN);
             attachForgedTokens(leak, forgedTokenCount);
@@ -197,6 +198,33 @@ class LinkTokenTest extends SimulationTestBase {
 
             assertThat(router.results.get((long) leaker).leakProven).isTrue();
         }
+    }
+
+    @Test
+    void forgedLeaksStopAtTheLimitAndAnotherClientStillProvesItsLeak() {
+        Router forger = new Router(verifier.createClient("forger"), 1);
+        for (int i = 0; i < STRANGER_COUNT; i++) {
+            forger.session.announce(i, createPath(EAST, FIRST_STRANGER + i, WEST));
+        }
+        federation.advanceTime(10_000);
+
+        assertThat(countSubjectsWithoutToken(WEST)).isEqualTo(MAX_SUBJECT_COUNT);
+        assertThat(countSubjectsWithoutToken(EAST)).isEqualTo(MAX_SUBJECT_COUNT);
+        assertThat(forger.verifyUpdate(createPath(LEAKED_PATH)).verdict).isEqualTo(Verdict.INVALID);
+        assertThat(router.verifyUpdate(createPath(EAST, NON_MEMBER, WEST)).leakProven)
+                .isTrue();
+    }
+
+    @Test
+    void pathsThroughNonMembersThatCannotBeProvenLeaksLeaveTheReserve() {
+        for (int i = 0; i < STRANGER_COUNT; i++) {
+            federation.revokeMember(FIRST_STRANGER + i);
+            router.announceRoute(2L * i, createPath(WEST, FIRST_STRANGER + i, NON_MEMBER));
+            router.announceRoute(2L * i + 1, createPath(NON_MEMBER, FIRST_STRANGER + i, WEST));
+        }
+
+        assertThat(router.verifyUpdate(createPath(EAST, NON_MEMBER, WEST)).leakProven)
+                .isTrue();
     }
 
     @Test

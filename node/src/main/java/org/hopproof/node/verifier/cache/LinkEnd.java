@@ -19,7 +19,7 @@ public final class LinkEnd {
     /** The last failure was that of a question without link tokens, so it says nothing about one with them. */
     public static final int FAILED_WITHOUT_TOKEN = 1 << 8;
 
-    /** The last failure was this node's own limit on subjects, so it says nothing about a question that is exempt. */
+    /** The last failure was this node's own limit on subjects, so it says nothing about the witness of a leak. */
     public static final int FAILED_AT_SUBJECT_LIMIT = 1 << 9;
 
     private static final int ANSWER_MASK = 3;

@@ -117,7 +117,7 @@ final class QuestionPlanner {
     }
 
     /**
-     * Asks, outside the subject limit, the ends that could prove a leak together: a sender that ends the
+     * Asks, with the reserve of the subject limit, the ends that could prove a leak together: a sender that ends the
      * up-ramp and, in the downstream procedure, a later receiver that ends the down-ramp.
      */
     private void fetchLeakWitnesses(PathRequest request) {

@@ -301,17 +301,18 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
             oldestHeldMillis = heldRequests.isEmpty() ? request.arrivalMillis : oldestHeldMillis;
             heldRequests.enqueue(request.handle);
             scheduleWakeUp(nowMillis + 1);
-        } else if (request.isBlocked || request.awaitedAnswerCount == 0) {
+        } else if (request.isBlocked || request.isThrottled) {
             // Only one prover is congested, so the request must not delay the held ones.
             dueMillis = nowMillis + 2 + (nowMillis - request.arrivalMillis) / 4;
-        } else if (request.round == 0) {
+        }
+        if (request.round == 0 && !request.isBlocked && request.awaitedAnswerCount > 0) {
             if (request.hedgeMillis == NEVER) {
                 request.sentMillis = nowMillis;
                 request.hedgeMillis = Math.max(
                         (nowMillis + request.roundTripMillis + deadlineMillis) / 2,
                         deadlineMillis - request.roundTripMillis - HEDGE_MARGIN_MILLIS);
             }
-            dueMillis = request.hedgeMillis > nowMillis ? request.hedgeMillis : deadlineMillis;
+            dueMillis = request.hedgeMillis > nowMillis ? Math.min(dueMillis, request.hedgeMillis) : dueMillis;
         }
         scheduleWakeUp(timers.setTimer(request.id, Math.min(dueMillis, deadlineMillis), nowMillis));
     }

@@ -20,8 +20,8 @@ import org.hopproof.node.verifier.cache.LinkState;
  * that query. A not_provider answer leaves its hop unproven, so the query asks the other end at once.
  *
  * <p>A question with link tokens tells the prover to refuse unless one is valid, so a forged token spends no budget.
- * The query then sends a question without a token, which the {@link SubjectLimit} must grant unless it could prove a
- * leak. Candidates that could occupy the link for longer pass a {@link TokenSearcher} first.
+ * The query then sends a question without a token, which the {@link SubjectLimit} must grant.
+ * Candidates that could occupy the link for longer pass a {@link TokenSearcher} first.
  */
 public final class AnswerFetcher implements AnswerListener {
     /** The requests that wait for answers, on any event loop. */
@@ -140,8 +140,8 @@ public final class AnswerFetcher implements AnswerListener {
             request.isOutdated = true;
             return Reason.NONE;
         }
-        boolean isExempt = request.isLeakWitness && (link.getWord(end) & LinkEnd.FAILED_AT_SUBJECT_LIMIT) != 0;
-        Reason failure = isExempt ? Reason.NONE : getRecentFailure(link, end);
+        boolean mayUseReserve = request.isLeakWitness && (link.getWord(end) & LinkEnd.FAILED_AT_SUBJECT_LIMIT) != 0;
+        Reason failure = mayUseReserve ? Reason.NONE : getRecentFailure(link, end);
         boolean mayTokensPass = hasNewTokens && hasFailedForLackOfToken(link.getWord(end));
         if (request.mayWait && (failure == Reason.NONE || mayTokensPass) && needsSearch(link, end, linkTokens)) {
             TokenSearcher.Search search = searcher.awaitSearch(request, link, end, linkTokens);
@@ -485,12 +485,11 @@ public final class AnswerFetcher implements AnswerListener {
         // A subject that the prover has answered before is free.
         if (tokenCount == 0
                 && question.answerToken == 0
-                && !asked.isLeakWitness
                 && !asked.hasReservation
                 && !isCorroborated(query)) {
             SubjectLimit limit = query.getQuerier().subjectLimit();
             limitDecision = limit.reserveSubject(
-                    query.getQuerier().clientKey(), question.prover, question.subject, log.getNowMillis());
+                    query.getQuerier().clientKey(), question.prover, question.subject, asked.isLeakWitness, log.getNowMillis());
             if (limitDecision != SubjectLimit.Decision.GRANTED) {
                 return Reason.BUDGET_EXCEEDED;
             }

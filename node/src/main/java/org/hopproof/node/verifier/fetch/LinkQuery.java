@@ -43,7 +43,7 @@ final class LinkQuery {
         /** Whether a route allows this question; see {@link AnswerFetcher#isSubjectAllowed}. */
         boolean isAllowed;
 
-        /** Whether the answer could prove a leak, which exempts the question from the {@link SubjectLimit}. */
+        /** Whether the answer could prove a leak, which gives the question the reserve of the {@link SubjectLimit}. */
         boolean isLeakWitness;
 
         boolean isInFlight;

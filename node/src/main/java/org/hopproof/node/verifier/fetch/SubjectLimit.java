@@ -7,13 +7,16 @@ import org.hopproof.node.verifier.cache.MemoryLimit;
 
 /**
  * Limits the subjects that each client makes one network ask each prover about with neither a token nor a provider
- * answer to show that the link exists. That keeps part of the network's share of a prover's budget for the questions
- * that prove a leak, which are not limited here. A subject counts once, however often and by whichever client it is
+ * answer to show that the link exists. Forged routes from one router thus rarely spend this network's whole share
+ * of a prover's budget. A subject counts once, however often and by whichever client it is
  * asked again. The counts belong to the network, so they outlast a client's connection. Thread-safe.
  */
 public final class SubjectLimit {
-    /** Half of the guesses that a prover allows a querier by default. */
-    public static final int MAX_SUBJECT_COUNT = 8;
+    /** A prover allows a querier 16 guesses by default. */
+    public static final int MAX_SUBJECT_COUNT = 10;
+
+    /** Peerings on routes without tokens are never corroborated, so only the witnesses of leaks may go past this. */
+    public static final int MAX_ORDINARY_COUNT = 4;
 
     enum Decision {
         GRANTED,
@@ -53,7 +56,7 @@ public final class SubjectLimit {
     }
 
     /** Counts {@code subject}, unless that exceeds the limit. {@link #settleSubject} must follow a grant. */
-    synchronized Decision reserveSubject(int clientKey, int prover, int subject, long nowMillis) {
+    synchronized Decision reserveSubject(int clientKey, int prover, int subject, boolean isLeakWitness, long nowMillis) {
         if (nowMillis >= periodEndMillis) {
             subjects.clear();
             subjects.trim();
@@ -65,13 +68,14 @@ public final class SubjectLimit {
         if (subjects.containsKey(joinKeys(prover, subject))) {
             return Decision.GRANTED;
         }
+        int limit = isLeakWitness ? MAX_SUBJECT_COUNT : MAX_ORDINARY_COUNT;
         int count = counts.get(joinKeys(clientKey, prover));
-        if (count >>> SETTLED_SHIFT >= MAX_SUBJECT_COUNT
+        if (count >>> SETTLED_SHIFT >= limit
                 || subjects.size() >= MAX_TOTAL_COUNT
                 || (chargedBlockCount > 0 && memoryLimit.isExhausted())) {
             return Decision.EXHAUSTED;
         }
-        if ((count & (1 << SETTLED_SHIFT) - 1) >= MAX_SUBJECT_COUNT) {
+        if ((count & (1 << SETTLED_SHIFT) - 1) >= limit) {
             return Decision.BUSY;
         }
         subjects.put(joinKeys(prover, subject), joinKeys(clientKey, 0));

@@ -27,7 +27,7 @@ class SubjectLimitTest {
         limit.settleSubject(0, SUBJECT, true, true);
         assertThat(memory.isExhausted()).isFalse();
 
-        assertThat(limit.reserveSubject(0, 0, SUBJECT, SubjectLimit.PERIOD_MILLIS))
+        assertThat(limit.reserveSubject(0, 0, SUBJECT, false, SubjectLimit.PERIOD_MILLIS))
                 .isEqualTo(Decision.GRANTED);
         assertThat(memory.getUsedBytes()).isZero();
     }
@@ -35,7 +35,7 @@ class SubjectLimitTest {
     /** Returns the number of granted subjects, each of another client and prover. */
     private static int fillLimit(SubjectLimit target) {
         int count = 0;
-        for (; target.reserveSubject(count, count, SUBJECT, 0) == Decision.GRANTED; count++) {
+        for (; target.reserveSubject(count, count, SUBJECT, false, 0) == Decision.GRANTED; count++) {
             target.settleSubject(count, SUBJECT, false, true);
         }
         return count;
