@@ -25,7 +25,9 @@ public final class TableExport {
                 .sorted(Comparator.comparingLong(policy -> -Integer.toUnsignedLong(policy.asn())))
                 .toList();
         output.println(policies.size());
-        output.println(policies.stream().mapToInt(policy -> getProviders(policy).length).sum());
+        output.println(policies.stream()
+                .mapToInt(policy -> getProviders(policy).length)
+                .sum());
         for (Policy policy : policies) {
             output.println(Integer.toUnsignedString(policy.asn()));
             printAsns(output, getProviders(policy));

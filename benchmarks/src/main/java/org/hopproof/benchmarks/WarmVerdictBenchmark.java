@@ -1,10 +1,10 @@
 package org.hopproof.benchmarks;
 
-import java.util.stream.Stream;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.gateway.daemon.PrivateFederation;
@@ -53,7 +53,8 @@ public class WarmVerdictBenchmark extends Microbenchmark implements VerdictListe
     @Param("40000")
     public int networkCount;
 
-    private final Update[] updates = Stream.generate(Update::new).limit(VerifierSession.PREFETCH_COUNT).toArray(Update[]::new);
+    private final Update[] updates =
+            Stream.generate(Update::new).limit(VerifierSession.PREFETCH_COUNT).toArray(Update[]::new);
     private final Semaphore loadedResults = new Semaphore(0);
     private PrivateFederation federation;
     private Verifier verifier;

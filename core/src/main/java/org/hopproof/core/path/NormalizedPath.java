@@ -13,6 +13,7 @@ public final class NormalizedPath {
 
     /** More than a BGP message of 4,096 bytes holds. Further communities are ignored. */
     public static final int MAX_TOKEN_COUNT = 512;
+
     private static final Role[] ROLES = Role.values();
 
     private static final int TOKEN_END_SHIFT = 56;

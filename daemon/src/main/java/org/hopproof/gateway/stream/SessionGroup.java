@@ -1,22 +1,22 @@
 package org.hopproof.gateway.stream;
 
-import org.hopproof.node.verifier.VerifierSession;
-import io.netty.util.concurrent.FastThreadLocal;
-import java.util.stream.Stream;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.FastThreadLocal;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Stream;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.gateway.client.Frames;
 import org.hopproof.gateway.client.ResultCodec;
 import org.hopproof.gateway.client.UpdateCodec;
+import org.hopproof.node.verifier.VerifierSession;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +28,9 @@ final class SessionGroup {
     private static final FastThreadLocal<Update[]> UPDATES = new FastThreadLocal<>() {
         @Override
         protected Update[] initialValue() {
-            return Stream.generate(Update::new).limit(VerifierSession.PREFETCH_COUNT).toArray(Update[]::new);
+            return Stream.generate(Update::new)
+                    .limit(VerifierSession.PREFETCH_COUNT)
+                    .toArray(Update[]::new);
         }
     };
 

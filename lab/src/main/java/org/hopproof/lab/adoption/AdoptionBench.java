@@ -122,7 +122,14 @@ public final class AdoptionBench {
                 }
             }
         }
-        return new LabCheck(Labels.format(order), share, topology.getSize(), leaks.size(), provenCount, provenWithoutTokensCount, mismatches);
+        return new LabCheck(
+                Labels.format(order),
+                share,
+                topology.getSize(),
+                leaks.size(),
+                provenCount,
+                provenWithoutTokensCount,
+                mismatches);
     }
 
     /** Repeats a request that missed its deadline, since the lab's hosts skip their warm-up. */

@@ -22,7 +22,13 @@ public record AdoptionReport(
      * @param mismatches the leaks whose verdict or {@code leak_proven} in the lab differs from the model's
      */
     public record LabCheck(
-            String order, double members, int networkCount, int leakCount, int provenCount, int provenWithoutTokensCount, List<String> mismatches) {}
+            String order,
+            double members,
+            int networkCount,
+            int leakCount,
+            int provenCount,
+            int provenWithoutTokensCount,
+            List<String> mismatches) {}
 
     public boolean hasMismatch() {
         return labChecks.stream().anyMatch(check -> !check.mismatches.isEmpty());
@@ -53,7 +59,8 @@ public record AdoptionReport(
                 check.order.replace('_', ' '),
                 check.provenCount,
                 check.leakCount,
-                check.mismatches.size(), check.provenWithoutTokensCount)));
+                check.mismatches.size(),
+                check.provenWithoutTokensCount)));
         labChecks.forEach(check -> check.mismatches.stream().limit(5).forEach(text -> lines.add("MISMATCH: " + text)));
         return lines;
     }

@@ -1,8 +1,8 @@
 package org.hopproof.node.verifier;
 
-import static org.hopproof.node.verifier.fetch.SubjectLimit.MAX_ORDINARY_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.node.verifier.SimulatedFederation.createTaggedPath;
+import static org.hopproof.node.verifier.fetch.SubjectLimit.MAX_ORDINARY_COUNT;
 import static org.hopproof.node.verifier.fetch.SubjectLimit.MAX_SUBJECT_COUNT;
 
 import java.util.stream.IntStream;

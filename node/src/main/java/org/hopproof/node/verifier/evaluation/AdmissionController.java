@@ -104,8 +104,8 @@ final class AdmissionController {
         boolean isRecent = nowMillis - lastRefusalMillis < OVERLOAD_MILLIS;
         boolean isOverloaded = isRecent && lastRefusalMillis - firstRefusalMillis >= OVERLOAD_MILLIS;
         long roundMillis = (long) roundTripMillis + queueDelayMillis;
-        long maxWaitMillis =
-                Math.max(MIN_WAIT_MILLIS, deadlineMillis - arrivalMillis - (isOverloaded ? 5 * roundMillis / 2 : roundMillis));
+        long maxWaitMillis = Math.max(
+                MIN_WAIT_MILLIS, deadlineMillis - arrivalMillis - (isOverloaded ? 5 * roundMillis / 2 : roundMillis));
         boolean isRefused =
                 nowMillis - arrivalMillis > maxWaitMillis || (isOverloaded && 2 * expectedWaitMillis > maxWaitMillis);
         if (isRefused) {

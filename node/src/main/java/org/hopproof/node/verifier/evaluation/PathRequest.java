@@ -1,9 +1,9 @@
 package org.hopproof.node.verifier.evaluation;
 
-import org.hopproof.node.verifier.fetch.Querier;
-import org.hopproof.node.verifier.fetch.ReferenceTable;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.node.verifier.fetch.AnswerRequest;
+import org.hopproof.node.verifier.fetch.Querier;
+import org.hopproof.node.verifier.fetch.ReferenceTable;
 import org.jspecify.annotations.Nullable;
 
 /** One path on its way to a verdict. Pooled, and confined to one event loop. */

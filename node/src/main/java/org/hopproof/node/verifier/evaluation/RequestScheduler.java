@@ -1,7 +1,5 @@
 package org.hopproof.node.verifier.evaluation;
 
-import org.hopproof.node.verifier.cache.LinkPrefetcher;
-import org.hopproof.node.verifier.fetch.ReferenceTable;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -14,11 +12,13 @@ import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.node.transport.AnswerListener;
 import org.hopproof.node.transport.QuestionSender;
+import org.hopproof.node.verifier.cache.LinkPrefetcher;
 import org.hopproof.node.verifier.fetch.AnswerFetcher;
 import org.hopproof.node.verifier.fetch.AnswerRequest;
 import org.hopproof.node.verifier.fetch.FetchCounters;
 import org.hopproof.node.verifier.fetch.LogReader;
 import org.hopproof.node.verifier.fetch.Pool;
+import org.hopproof.node.verifier.fetch.ReferenceTable;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -274,7 +274,10 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
         boolean isNew = request.chargedBytes == 0;
         return (isNew && waitingBytes >= maxWaitingBytes)
                 || admission.refuseRequest(
-                        request.arrivalMillis, getDeadlineMillis(request), isNew && !request.maySend && !heldRequests.isEmpty() ? nowMillis - oldestHeldMillis : 0, nowMillis);
+                        request.arrivalMillis,
+                        getDeadlineMillis(request),
+                        isNew && !request.maySend && !heldRequests.isEmpty() ? nowMillis - oldestHeldMillis : 0,
+                        nowMillis);
     }
 
     /** A refusal must cost far less than a verdict, so it does not find out why each answer is missing. */

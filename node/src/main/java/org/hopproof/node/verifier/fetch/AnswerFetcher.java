@@ -483,13 +483,14 @@ public final class AnswerFetcher implements AnswerListener {
             question.linkTokens[index] = index < tokenCount ? asked.getLinkToken(index) : 0;
         }
         // A subject that the prover has answered before is free.
-        if (tokenCount == 0
-                && question.answerToken == 0
-                && !asked.hasReservation
-                && !isCorroborated(query)) {
+        if (tokenCount == 0 && question.answerToken == 0 && !asked.hasReservation && !isCorroborated(query)) {
             SubjectLimit limit = query.getQuerier().subjectLimit();
             limitDecision = limit.reserveSubject(
-                    query.getQuerier().clientKey(), question.prover, question.subject, asked.isLeakWitness, log.getNowMillis());
+                    query.getQuerier().clientKey(),
+                    question.prover,
+                    question.subject,
+                    asked.isLeakWitness,
+                    log.getNowMillis());
             if (limitDecision != SubjectLimit.Decision.GRANTED) {
                 return Reason.BUDGET_EXCEEDED;
             }

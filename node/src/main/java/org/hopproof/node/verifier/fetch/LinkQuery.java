@@ -1,12 +1,10 @@
 package org.hopproof.node.verifier.fetch;
 
 import java.util.Arrays;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.hopproof.core.commitment.PeerClaimOpener;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.node.transport.Question;
 import org.hopproof.node.verifier.cache.LinkState;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The questions in flight to the two ends of one link, for one network. It owns the link's cache entry and works on a

@@ -56,7 +56,8 @@ public final class SubjectLimit {
     }
 
     /** Counts {@code subject}, unless that exceeds the limit. {@link #settleSubject} must follow a grant. */
-    synchronized Decision reserveSubject(int clientKey, int prover, int subject, boolean isLeakWitness, long nowMillis) {
+    synchronized Decision reserveSubject(
+            int clientKey, int prover, int subject, boolean isLeakWitness, long nowMillis) {
         if (nowMillis >= periodEndMillis) {
             subjects.clear();
             subjects.trim();
