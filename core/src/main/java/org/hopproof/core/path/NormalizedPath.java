@@ -149,14 +149,21 @@ public final class NormalizedPath {
         }
         long token = LinkTokens.getToken(localData1, localData2);
         int endCount = Math.min(2 * getHopCount(), MAX_TOKEN_END + 1);
-        for (int i = 0; i < length; i++) {
-            // Network i is the sender of hop i and the receiver of hop i - 1.
-            int index = marker == LinkTokens.EXPORT_MARKER ? 2 * i : 2 * i - 1;
-            if (asns[i] == network && index >= 0 && index < endCount && token != 0 && tokenCount < MAX_TOKEN_COUNT) {
+        // The matches are collected as bits, since a branch on each ASN would be mispredicted for every community.
+        for (int start = 0; start < length && token != 0; start += Long.SIZE) {
+            long matches = 0;
+            for (int i = Math.min(length, start + Long.SIZE) - 1; i >= start; i--) {
+                matches = matches << 1 | (Integer.toUnsignedLong(asns[i] ^ network) - 1) >>> 63;
+            }
+            for (; matches != 0; matches &= matches - 1) {
+                // Network i is the sender of hop i and the receiver of hop i - 1.
+                int index = 2 * (start + Long.numberOfTrailingZeros(matches)) - (LinkTokens.EXPORT_MARKER - marker);
+            if (index >= 0 && index < endCount && tokenCount < MAX_TOKEN_COUNT) {
                 if (tokenCount == tokens.length) {
                     tokens = Arrays.copyOf(tokens, 2 * tokenCount);
                 }
                 tokens[tokenCount++] = (long) index << TOKEN_END_SHIFT | token;
+}
             }
         }
     }

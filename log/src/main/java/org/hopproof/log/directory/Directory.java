@@ -32,7 +32,7 @@ public final class Directory {
     final int replicaRevision;
     final ChainHead head;
     final NetworkRecord[] networks;
-    final Int2IntOpenHashMap indexByAsn;
+    final AsnIndex indexByAsn;
     final HostTable hosts;
     final RelayTable relays;
     // Compared by identity; see sharesHosts.
@@ -40,6 +40,7 @@ public final class Directory {
     // Columns of networks, so that the verifier's lookups touch one cache line each.
     final int[] asns;
     final int[] epochs;
+    final byte[][] roots;
 
     /** For each network, the host of each slot and then the leaf count. A question needs both, and both change rarely. */
     final int[] proverRows;
@@ -58,6 +59,7 @@ public final class Directory {
         networks = editor.buildNetworks();
         asns = editor.buildColumn(base -> base.asns, NetworkRecord::asn);
         epochs = editor.buildColumn(base -> base.epochs, NetworkRecord::getEpoch);
+        roots = editor.buildRoots();
         proverRows = editor.buildColumn(
                 base -> base.proverRows,
                 ROW_WIDTH,
@@ -69,13 +71,13 @@ public final class Directory {
         replicaRevision = 0;
         head = ChainHead.createGenesis(federation.publicKey());
         networks = new NetworkRecord[0];
-        indexByAsn = new Int2IntOpenHashMap(16, 0.5f);
-        indexByAsn.defaultReturnValue(-1);
+        indexByAsn = new AsnIndex();
         hosts = new HostTable();
         relays = new RelayTable();
         hostsVersion = new Object();
         asns = new int[0];
         epochs = asns;
+        roots = new byte[0][];
         proverRows = asns;
         memberCount = 0;
     }
@@ -147,7 +149,7 @@ public final class Directory {
 
     /** Returns the index of {@code asn}, or -1 if it is not listed. */
     public int findIndex(int asn) {
-        return indexByAsn.get(asn);
+        return indexByAsn.findIndex(asn);
     }
 
     public int getAsn(int index) {
@@ -174,7 +176,7 @@ public final class Directory {
 
     /** Returns the current root, which is empty when {@link #getEpoch} is 0. */
     public byte[] getRoot(int index) {
-        return networks[index].root();
+        return roots[index];
     }
 
     /** Returns the public Ed25519 key, which is empty for a non-member. */

@@ -29,7 +29,7 @@ public final class DirectoryEditor {
 
     Federation federation;
     int replicaRevision;
-    Int2IntOpenHashMap indexByAsn;
+    AsnIndex indexByAsn;
     HostTable hosts;
     RelayTable relays;
     Object hostsVersion;
@@ -116,7 +116,7 @@ public final class DirectoryEditor {
 
     /** Returns the index of {@code asn}, or -1 if it is not listed. */
     public int findIndex(int asn) {
-        return indexByAsn.get(asn);
+        return indexByAsn.findIndex(asn);
     }
 
     public Directory build() {
@@ -129,7 +129,7 @@ public final class DirectoryEditor {
     }
 
     int getSize() {
-        return indexByAsn.size();
+        return indexByAsn.getSize();
     }
 
     /** Returns the row of {@code asn}; an unlisted ASN reads as a listed non-member. */
@@ -147,9 +147,9 @@ public final class DirectoryEditor {
         NetworkRecord previous = getNetwork(network.asn());
         if (findIndex(network.asn()) < 0) {
             if (getSize() == base.getSize()) {
-                indexByAsn = indexByAsn.clone();
+                indexByAsn = indexByAsn.copy();
             }
-            indexByAsn.put(network.asn(), indexByAsn.size());
+            indexByAsn.addAsn(network.asn());
         }
         changes.put(findIndex(network.asn()), network);
         memberCount += (network.isMember() ? 1 : 0) - (previous.isMember() ? 1 : 0);
@@ -212,6 +212,15 @@ public final class DirectoryEditor {
         NetworkRecord[] networks = Arrays.copyOf(base.networks, getSize());
         changes.int2ObjectEntrySet().forEach(change -> networks[change.getIntKey()] = change.getValue());
         return networks;
+    }
+
+    byte[][] buildRoots() {
+        if (changes.isEmpty()) {
+            return base.roots;
+        }
+        byte[][] roots = Arrays.copyOf(base.roots, getSize());
+        changes.int2ObjectEntrySet().forEach(change -> roots[change.getIntKey()] = change.getValue().root());
+        return roots;
     }
 
     int[] buildColumn(Function<Directory, int[]> getColumn, ToIntFunction<NetworkRecord> getValue) {

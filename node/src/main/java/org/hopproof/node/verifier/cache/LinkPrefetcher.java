@@ -70,7 +70,7 @@ public final class LinkPrefetcher {
         for (int end = 0; end < count; end++) {
             int index = networks[end];
             if (index >= 0) {
-                sum += directory.getEpoch(index) + directory.getLeafCount(index) + directory.getHostIndex(index, 0);
+                sum += directory.getEpoch(index) + directory.getLeafCount(index);
             }
         }
         sink += sum;

@@ -26,7 +26,7 @@ final class AnswerChecker {
                 asked.epoch,
                 link.getAsn(1 - end),
                 link.getIndex(1 - end),
-                directory.getLeafCount(index),
+                asked.leafCount,
                 directory.getRoot(index),
                 bytes,
                 openingOffset,

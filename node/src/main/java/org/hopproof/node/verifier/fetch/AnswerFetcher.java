@@ -235,7 +235,7 @@ public final class AnswerFetcher implements AnswerListener {
             LinkQuery query = queries.get(tags[index] >> 1);
             int proverIndex = query.link.getIndex(tags[index] & 1);
             byte[] root = directory.getRoot(proverIndex);
-            sum += directory.getEpoch(proverIndex) + directory.getLeafCount(proverIndex);
+            sum += directory.getEpoch(proverIndex);
             sum += root.length == 0 ? 0 : root[root.length - 1];
         }
         sum += waiters.prefetchRequests(handles, handleCount);
@@ -499,6 +499,7 @@ public final class AnswerFetcher implements AnswerListener {
         asked.epoch = question.proverEpoch;
         Reason failure = sender.sendQuestion(directory, link.getIndex(end), question, query.id << 1 | end);
         if (failure == Reason.NONE) {
+            asked.leafCount = directory.getLeafCount(link.getIndex(end));
             asked.subjectEpoch = question.subjectEpoch;
             asked.requiresToken = tokenCount > 0;
             asked.wasSentWithoutToken |= tokenCount == 0;

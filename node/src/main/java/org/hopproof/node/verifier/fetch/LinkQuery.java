@@ -51,6 +51,9 @@ final class LinkQuery {
         int epoch;
         int subjectEpoch;
 
+        /** Of the commitment of {@link #epoch}. Reading it again for the answer would be a cache miss. */
+        int leafCount;
+
         void reset() {
             linkTokenCount = 0;
             tokenHash = 0;
