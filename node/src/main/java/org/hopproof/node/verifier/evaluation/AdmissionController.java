@@ -8,7 +8,7 @@ package org.hopproof.node.verifier.evaluation;
  * lately answered in a round trip plus a target delay, and further requests are held. A request waits once here, but
  * once for each round at the provers, so a short delay leaves more of the deadline for a backlog. A burst may wait for
  * as long as one round fits its deadline. Once requests have kept reaching that limit for {@link #OVERLOAD_MILLIS}, it
- * is an overload, which lasts until nothing has been refused for as long. In an overload the admitted requests keep
+ * is an overload, which lasts until nothing has been refused for {@link #RECOVERY_MILLIS}. In an overload the admitted requests keep
  * time for two rounds, and the excess is refused on arrival, so that it is not evaluated twice.
  */
 final class AdmissionController {
@@ -29,7 +29,10 @@ final class AdmissionController {
 
     private static final int FAST_DELAY_MILLIS = 60;
 
-    private static final int OVERLOAD_MILLIS = 100;
+    /** Longer than the peak of a reset, because the start of an overload drops most of the backlog. */
+    private static final int OVERLOAD_MILLIS = 300;
+
+    private static final int RECOVERY_MILLIS = 100;
 
     /** A request that has waited no longer is tried, so that wrong estimates cannot lock everything out. */
     private static final int MIN_WAIT_MILLIS = 30;
@@ -101,7 +104,7 @@ final class AdmissionController {
      * @param expectedWaitMillis for a request that would be held now, how long the oldest held one has waited; else 0
      */
     boolean refuseRequest(long arrivalMillis, long deadlineMillis, long expectedWaitMillis, long nowMillis) {
-        boolean isRecent = nowMillis - lastRefusalMillis < OVERLOAD_MILLIS;
+        boolean isRecent = nowMillis - lastRefusalMillis < RECOVERY_MILLIS;
         boolean isOverloaded = isRecent && lastRefusalMillis - firstRefusalMillis >= OVERLOAD_MILLIS;
         long roundMillis = (long) roundTripMillis + queueDelayMillis;
         long maxWaitMillis = Math.max(
