@@ -158,12 +158,12 @@ public final class NormalizedPath {
             for (; matches != 0; matches &= matches - 1) {
                 // Network i is the sender of hop i and the receiver of hop i - 1.
                 int index = 2 * (start + Long.numberOfTrailingZeros(matches)) - (LinkTokens.EXPORT_MARKER - marker);
-            if (index >= 0 && index < endCount && tokenCount < MAX_TOKEN_COUNT) {
-                if (tokenCount == tokens.length) {
-                    tokens = Arrays.copyOf(tokens, 2 * tokenCount);
+                if (index >= 0 && index < endCount && tokenCount < MAX_TOKEN_COUNT) {
+                    if (tokenCount == tokens.length) {
+                        tokens = Arrays.copyOf(tokens, 2 * tokenCount);
+                    }
+                    tokens[tokenCount++] = (long) index << TOKEN_END_SHIFT | token;
                 }
-                tokens[tokenCount++] = (long) index << TOKEN_END_SHIFT | token;
-}
             }
         }
     }

@@ -1,6 +1,5 @@
 package org.hopproof.log.directory;
 
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -219,7 +218,8 @@ public final class DirectoryEditor {
             return base.roots;
         }
         byte[][] roots = Arrays.copyOf(base.roots, getSize());
-        changes.int2ObjectEntrySet().forEach(change -> roots[change.getIntKey()] = change.getValue().root());
+        changes.int2ObjectEntrySet()
+                .forEach(change -> roots[change.getIntKey()] = change.getValue().root());
         return roots;
     }
 

@@ -82,8 +82,12 @@ final class WatchedPaths {
                 return key == otherKey;
             }
             boolean isEqual = Arrays.equals(
-                    getPage(id), getOffset(id) + SHAPE, getEndOffset(id),
-                    getPage(otherId), getOffset(otherId) + SHAPE, getEndOffset(otherId));
+                    getPage(id),
+                    getOffset(id) + SHAPE,
+                    getEndOffset(id),
+                    getPage(otherId),
+                    getOffset(otherId) + SHAPE,
+                    getEndOffset(otherId));
             if (isEqual) {
                 matchedId = Math.min(id, otherId);
             }
@@ -124,7 +128,8 @@ final class WatchedPaths {
 
     /** Returns whether {@link #internPath} would not grow the records. */
     boolean hasCapacity(NormalizedPath path) {
-        return endId >> PAGE_SHIFT < pages.length && getOffset(endId) + getSize(path.length, path.tokenCount) <= getPage(endId).length;
+        return endId >> PAGE_SHIFT < pages.length
+                && getOffset(endId) + getSize(path.length, path.tokenCount) <= getPage(endId).length;
     }
 
     /** Frees the path if it has no route and no open request. */
@@ -139,7 +144,13 @@ final class WatchedPaths {
     /** Returns whether {@code id} is still the record of the ASNs of {@code path}. */
     boolean holdsPath(int id, NormalizedPath path) {
         return !hasFlag(id, FREE)
-                && Arrays.equals(getPage(id), getOffset(id) + ASNS, getOffset(id) + ASNS + getLength(id), path.asns, 0, path.length);
+                && Arrays.equals(
+                        getPage(id),
+                        getOffset(id) + ASNS,
+                        getOffset(id) + ASNS + getLength(id),
+                        path.asns,
+                        0,
+                        path.length);
     }
 
     void loadPath(int id, NormalizedPath path) {
@@ -198,7 +209,8 @@ final class WatchedPaths {
     }
 
     void setFlags(int id, int flags, boolean isSet) {
-        getPage(id)[getOffset(id) + STATE] = isSet ? getPage(id)[getOffset(id) + STATE] | flags : getPage(id)[getOffset(id) + STATE] & ~flags;
+        getPage(id)[getOffset(id) + STATE] =
+                isSet ? getPage(id)[getOffset(id) + STATE] | flags : getPage(id)[getOffset(id) + STATE] & ~flags;
     }
 
     int getResultCode(int id) {

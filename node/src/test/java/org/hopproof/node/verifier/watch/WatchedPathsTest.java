@@ -25,7 +25,8 @@ class WatchedPathsTest {
             assertThat(ids.get(seed)).isEqualTo(id);
             assertThat(paths.internPath(expected)).isEqualTo(id);
             paths.loadPath(id, loaded);
-            assertThat(Arrays.copyOf(loaded.asns, loaded.length)).isEqualTo(Arrays.copyOf(expected.asns, expected.length));
+            assertThat(Arrays.copyOf(loaded.asns, loaded.length))
+                    .isEqualTo(Arrays.copyOf(expected.asns, expected.length));
             assertThat(Arrays.copyOf(loaded.tokens, loaded.tokenCount))
                     .isEqualTo(Arrays.copyOf(expected.tokens, expected.tokenCount));
         }
