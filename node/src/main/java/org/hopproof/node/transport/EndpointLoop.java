@@ -209,6 +209,9 @@ final class EndpointLoop {
             links.suspectRemote(remoteRelay, nowMillis);
         }
         RoundTripEstimator roundTrip = peers.relayRoundTrips.get(remoteRelay);
+        if (!isHostAbsent && roundTrip != null) {
+            roundTrip.markUnreachable();
+        }
         if (source != Frames.NO_HOST) {
             sender.receiveBounce(source, frame.getInt(Frames.TARGET_RELAY), remoteRelay, isHostAbsent, nowMillis);
         } else if (isHostAbsent && roundTrip != null) {

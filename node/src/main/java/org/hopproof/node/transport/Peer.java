@@ -33,8 +33,8 @@ final class Peer {
 
     volatile HostRoute route;
 
-    /** From this host to the peer's first relay. */
-    volatile RoundTripEstimator relayRoundTrip;
+    /** From this host to the peer's relays, in the order of its route. */
+    volatile RoundTripEstimator[] relayRoundTrips;
 
     /** Whether a {@link HostProber} has this peer in its queue. */
     final AtomicBoolean isProbed = new AtomicBoolean();
@@ -52,13 +52,13 @@ final class Peer {
     Peer(
             int hostIndex,
             HostRoute route,
-            RoundTripEstimator relayRoundTrip,
+            RoundTripEstimator[] relayRoundTrips,
             int ownIndex,
             MessageKeys ownKeys,
             Queue<Peer> probeRequests) {
         this.hostIndex = hostIndex;
         this.route = route;
-        this.relayRoundTrip = relayRoundTrip;
+        this.relayRoundTrips = relayRoundTrips;
         this.ownIndex = ownIndex;
         this.ownKeys = ownKeys;
         this.probeRequests = probeRequests;
@@ -124,8 +124,19 @@ final class Peer {
         return isWarmingUp;
     }
 
+    /** Returns that of the first relay that can be reached, because messages take that one. */
+    RoundTripEstimator getRelayRoundTrip() {
+        RoundTripEstimator[] roundTrips = relayRoundTrips;
+        for (RoundTripEstimator roundTrip : roundTrips) {
+            if (roundTrip.isCurrent()) {
+                return roundTrip;
+            }
+        }
+        return roundTrips[0];
+    }
+
     int getRoundTripMillis() {
-        return relayRoundTrip.getMillis() + accessMillis;
+        return getRelayRoundTrip().getMillis() + accessMillis;
     }
 
     /** Writes nothing in the usual case, since every event loop calls it for every message. */

@@ -17,7 +17,7 @@ final class PeerTable {
     /** The peers whose reply is missing, for the {@link HostProber}. */
     final Queue<Peer> probeRequests = new ConcurrentLinkedQueue<>();
 
-    /** By relay index, the round trip to each relay that is some peer's first. */
+    /** By relay index, the round trip to each relay of a peer. */
     final Map<Integer, RoundTripEstimator> relayRoundTrips = new ConcurrentHashMap<>();
 
     private final Map<Integer, Peer> peers = new ConcurrentHashMap<>();
@@ -62,14 +62,15 @@ final class PeerTable {
         if (route == null || ownIndex < 0) {
             return null;
         }
-        RoundTripEstimator roundTrip =
-                relayRoundTrips.computeIfAbsent(route.relayIndexes()[0], unused -> new RoundTripEstimator());
+        RoundTripEstimator[] roundTrips = Arrays.stream(route.relayIndexes())
+                .mapToObj(index -> relayRoundTrips.computeIfAbsent(index, unused -> new RoundTripEstimator()))
+                .toArray(RoundTripEstimator[]::new);
         Peer peer = peers.get(hostIndex);
         if (peer != null && Arrays.equals(peer.route.messageKey(), route.messageKey())) {
-            peer.relayRoundTrip = roundTrip;
+            peer.relayRoundTrips = roundTrips;
             peer.route = route;
         } else {
-            peer = new Peer(hostIndex, route, roundTrip, ownIndex, ownKeys, probeRequests);
+            peer = new Peer(hostIndex, route, roundTrips, ownIndex, ownKeys, probeRequests);
             peers.put(hostIndex, peer);
         }
         return peer;

@@ -281,6 +281,23 @@ class EndpointTest {
         assertThat(roundTrip.isSampleDue()).isTrue();
     }
 
+    @Test
+    void roundTripToAHostIsThatOfItsSecondRelayWhileTheFirstIsUnreachable() {
+        querier.warmUp(PROVER);
+        Peer peer = querier.endpoint.peers.findPeer(prover.getHostIndex());
+        RoundTripEstimator first = querier.endpoint.peers.relayRoundTrips.get(2);
+        RoundTripEstimator second = querier.endpoint.peers.relayRoundTrips.get(3);
+        first.addSample(1);
+        second.addSample(80);
+        assertThat(peer.getRelayRoundTrip()).isSameAs(first);
+
+        fixture.network.relays.get(2).close();
+        Polling.waitUntil(() -> {
+            querier.endpoint.executeOnFirstLoop(loop -> loop.links.probeRelay(2, loop.readMillis()));
+            return second.equals(peer.getRelayRoundTrip());
+        });
+    }
+
     private static List<Object> listLinks(TestHost host) {
         CompletableFuture<List<Object>> links = new CompletableFuture<>();
         host.endpoint.executeOnFirstLoop(

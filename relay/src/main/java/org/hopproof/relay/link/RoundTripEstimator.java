@@ -13,6 +13,7 @@ public final class RoundTripEstimator {
     private int sampleCount;
     private volatile int minimumMillis;
     private volatile boolean isSampleRequested;
+    private volatile boolean isCurrent;
 
     /** Returns 0 before the first sample. */
     public int getMillis() {
@@ -22,6 +23,15 @@ public final class RoundTripEstimator {
     /** Returns whether the window is not yet full, or {@link #requestSample} was called since the last sample. */
     public synchronized boolean isSampleDue() {
         return sampleCount < WINDOW_SIZE || isSampleRequested;
+    }
+
+    /** Returns whether there is a sample, and {@link #markUnreachable} was not called since the last. */
+    public boolean isCurrent() {
+        return isCurrent;
+    }
+
+    public void markUnreachable() {
+        isCurrent = false;
     }
 
     public void requestSample() {
@@ -34,5 +44,6 @@ public final class RoundTripEstimator {
         isSampleRequested = false;
         sampleCount = Math.min(sampleCount + 1, WINDOW_SIZE);
         minimumMillis = Arrays.stream(samples, 0, sampleCount).min().orElseThrow();
+        isCurrent = true;
     }
 }
