@@ -328,7 +328,8 @@ final class RelayedSender implements QuestionSender {
         int delayMillis = elapsedMillis - peer.getRoundTripMillis();
         // A host can reply ahead of the question, and the relay's other hosts share the estimate, so only a probe sets
         // it.
-        if (elapsedMillis + ROUND_TRIP_TOLERANCE_MILLIS < peer.getRelayRoundTrip().getMillis()) {
+        if (elapsedMillis + ROUND_TRIP_TOLERANCE_MILLIS
+                < peer.getRelayRoundTrip().getMillis()) {
             peer.getRelayRoundTrip().requestSample();
         }
         float step = 0.25f + queueDelayMillis / 32;
