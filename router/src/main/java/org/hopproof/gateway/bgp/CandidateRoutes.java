@@ -1,5 +1,6 @@
 package org.hopproof.gateway.bgp;
 
+import org.hopproof.gateway.router.PagedArray;
 import java.util.Arrays;
 import org.hopproof.core.path.Update;
 import org.hopproof.gateway.bgp.message.ByteReader;
@@ -36,7 +37,7 @@ final class CandidateRoutes {
     private final byte[][] lastNextHops = {{}, {}};
 
     /** Null for a withdrawn route, which keeps its index until the router has been told. */
-    private @Nullable ReceivedAttributes[] attributes = {};
+    private final PagedArray<ReceivedAttributes> attributes = new PagedArray<>();
 
     private byte[] verdictCodes = {};
 
@@ -51,12 +52,12 @@ final class CandidateRoutes {
     }
 
     int getCapacity() {
-        return attributes.length;
+        return verdictCodes.length;
     }
 
     @Nullable
     ReceivedAttributes getAttributes(int index) {
-        return attributes[index];
+        return attributes.get(index);
     }
 
     byte getVerdictCode(int index) {
@@ -106,10 +107,9 @@ final class CandidateRoutes {
 
     private void announceRoute(Update route, int pathId, ReceivedAttributes received) {
         int index = store.addRoute(route, pathId);
-        if (index == attributes.length) {
+        if (index == verdictCodes.length) {
             int capacity = prefixes.getCapacity();
             connection.addMemoryUsage((long) (capacity - index) * BYTES_PER_ROUTE);
-            attributes = Arrays.copyOf(attributes, capacity);
             verdictCodes = Arrays.copyOf(verdictCodes, capacity);
             returnedRoutes.setCapacity(capacity);
         }
@@ -126,7 +126,7 @@ final class CandidateRoutes {
 
     private void withdrawRoute(Update route, int pathId) {
         int index = prefixes.findRoute(route, pathId);
-        if (index != PrefixIndex.ABSENT && attributes[index] != null) {
+        if (index != PrefixIndex.ABSENT && attributes.get(index) != null) {
             setAttributes(index, null);
             verdictCodes[index] = NO_VERDICT;
             store.unwatchRoute(index);
@@ -140,11 +140,11 @@ final class CandidateRoutes {
         if (received != null && received.routeCount++ == 0) {
             connection.addMemoryUsage(received.getByteCount());
         }
-        ReceivedAttributes replaced = attributes[index];
+        ReceivedAttributes replaced = attributes.get(index);
         if (replaced != null && --replaced.routeCount == 0) {
             connection.addMemoryUsage(-replaced.getByteCount());
         }
-        attributes[index] = received;
+        attributes.set(index, received);
     }
 
     private void handleVerdict(int index, byte code) {

@@ -25,17 +25,17 @@ final class PartitionSession {
     private static final int BYTES_PER_ID = 16;
 
     /** A larger batch is not kept for reuse, so that an idle connection holds little. */
-    private static final int MAX_REUSED_BYTES = 1 << 16;
+    private static final int MAX_REUSED_BYTES = 1 << 17;
 
     private final RouterConnection connection;
     private final EventLoop eventLoop;
     private final Worker worker;
     private final IntArrayList freeIds = new IntArrayList();
-    private RouteBatch batch = new RouteBatch();
+    private RouteBatch batch = new RouteBatch(0);
     private @Nullable RouteBatch spareBatch;
 
     /** The worker reads an id's entries in these two. They change only while the id is free. */
-    private volatile @Nullable RouteStore[] storesById = {};
+    private final PagedArray<RouteStore> storesById = new PagedArray<>();
 
     private volatile int[] indicesById = {};
     private boolean[] isWatchedById = {};
@@ -126,14 +126,13 @@ final class PartitionSession {
     /** Returns the id under which the route at {@code index} of {@code store} is watched. */
     int announceRoute(RouteStore store, int index, Update route, long contentHash) {
         int routeId = freeIds.isEmpty() ? idLimit++ : freeIds.popInt();
-        if (routeId == storesById.length) {
+        if (routeId == indicesById.length) {
             int capacity = Math.max(16, 2 * routeId);
             connection.addMemoryUsage((long) (capacity - routeId) * BYTES_PER_ID);
-            storesById = Arrays.copyOf(storesById, capacity);
             indicesById = Arrays.copyOf(indicesById, capacity);
             isWatchedById = Arrays.copyOf(isWatchedById, capacity);
         }
-        storesById[routeId] = store;
+        storesById.set(routeId, store);
         indicesById[routeId] = index;
         isWatchedById[routeId] = true;
         batch.addAnnouncement(routeId, route, contentHash);
@@ -146,12 +145,12 @@ final class PartitionSession {
     }
 
     private RouteStore getStore(int routeId) {
-        return Objects.requireNonNull(storesById[routeId]);
+        return Objects.requireNonNull(storesById.get(routeId));
     }
 
     private void freeId(int routeId) {
         getStore(routeId).releaseReference(indicesById[routeId]);
-        storesById[routeId] = null;
+        storesById.set(routeId, null);
         freeIds.add(routeId);
     }
 
@@ -159,7 +158,7 @@ final class PartitionSession {
     void sendBatch() {
         RouteBatch routes = batch;
         if (routes.getByteCount() > 0) {
-            batch = spareBatch == null ? new RouteBatch() : spareBatch;
+            batch = spareBatch == null ? new RouteBatch(Math.min(routes.getByteCount(), MAX_REUSED_BYTES)) : spareBatch;
             spareBatch = null;
             connection.queuedBytes += routes.getByteCount();
             long arrivalNanos = System.nanoTime();

@@ -14,11 +14,15 @@ final class RouteBatch {
 
     private static final Role[] ROLES = Role.values();
 
-    private int[] words = new int[256];
+    private int[] words;
     private int length;
 
     private boolean hasWithdrawal;
     private long lastContentHash;
+
+    RouteBatch(int expectedByteCount) {
+        words = new int[256 + expectedByteCount / 3];
+    }
 
     int getByteCount() {
         return length * Integer.BYTES;
