@@ -41,6 +41,10 @@ final class CandidateRoutes {
 
     private byte[] verdictCodes = {};
 
+    /** Keeps the compiler from dropping the loads. */
+    @SuppressWarnings("UnusedVariable")
+    private int prefetchedSum;
+
     /** {@code awaitedFamilies} is the set of families for which the router will send End-of-RIB. */
     CandidateRoutes(int asn, int routerId, int awaitedFamilies, RouterConnection connection) {
         this.asn = asn;
@@ -145,6 +149,17 @@ final class CandidateRoutes {
             connection.addMemoryUsage(-replaced.getByteCount());
         }
         attributes.set(index, received);
+    }
+
+    /** Brings a route into the CPU cache. Called for a burst of verdicts before any is sent, so that the misses overlap. */
+    void prefetchRoute(int index) {
+        ReceivedAttributes received = attributes.get(index);
+        int sum = prefixes.getPathId(index);
+        if (received != null) {
+            int last = received.encoded.length - 1;
+            sum += received.encoded[last / 3] + received.encoded[2 * last / 3] + received.encoded[last];
+        }
+        prefetchedSum = sum;
     }
 
     private void handleVerdict(int index, byte code) {

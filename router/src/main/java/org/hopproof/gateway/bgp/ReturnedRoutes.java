@@ -78,6 +78,7 @@ final class ReturnedRoutes {
 
     void onVerdict(int index, boolean wasRejected) {
         if (sender != null && (sender.isStrict || wasRejected || routes.isRejected(index))) {
+            routes.prefetchRoute(index);
             enqueueRoute(index);
         }
     }
