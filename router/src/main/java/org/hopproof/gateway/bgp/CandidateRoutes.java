@@ -1,11 +1,11 @@
 package org.hopproof.gateway.bgp;
 
-import org.hopproof.gateway.router.PagedArray;
 import java.util.Arrays;
 import org.hopproof.core.path.Update;
 import org.hopproof.gateway.bgp.message.ByteReader;
 import org.hopproof.gateway.bgp.message.ByteWriter;
 import org.hopproof.gateway.bgp.message.UpdateParser;
+import org.hopproof.gateway.router.PagedArray;
 import org.hopproof.gateway.router.PrefixIndex;
 import org.hopproof.gateway.router.RouteStore;
 import org.hopproof.gateway.router.RouteVerdict;
