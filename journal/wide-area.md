@@ -13,7 +13,7 @@ just what such a link needs in a round trip, so every burst and every halving co
 
 | Option | Misses from loss alone, computed | Verdict |
 |---|---|---|
-| TCP, as it was | About 3% | Measured below |
+| TCP, as in commit `a04d8c6` | About 3% | Measured below |
 | Each message on two TCP links | About 0.03% | Not built: twice the bytes, and both windows are still small |
 | QUIC's datagrams | 0.2% | Not built: they repair nothing, and would still need the parity |
 | Datagrams | 0.2% | Measured below, by ignoring the parity |
@@ -47,7 +47,7 @@ Relays of 2 cores, 80 ms, one run each. The window started at 256 datagrams.
 With datagrams 68,000/s gave 99.77%, 99.92% and 99.94% under three batching settings, and 45,000/s gave 99.99%. In an earlier series at
 135,000/s the share rose from phase to phase whatever the setting (87% with the parity, then 91% without), so that series shows nothing about it.
 
-A busy link still sent up to 1% of its relay's messages to a cold TCP connection. A large flow was refused from half of the window on, and the window
+A busy link still sent up to 2% of its relay's messages to a cold TCP connection. A large flow was refused from half of the window on, and the window
 grew only when half full. It now starts at 512 and grows from a quarter on; afterwards a relay sent at most 52 messages of a phase that way.
 
 ### Batching
@@ -79,7 +79,7 @@ run each in the table's order, they gave 98.6%, 99.98% and 95.4%, with the misse
 | | 300,000/s | 87.2% |
 
 In every run under 99.9%, the two hosts with the most misses were those of one relay, the same within a set. Its VM had the most stolen CPU time of the 27: 40 s against a median
-of 7 s in the first set, and 102 s against 19 s in the second. In the first set the misses came in episodes of 1 to 2 s.
+of 7 s in the first set, and 102 s against 17 s in the second. In the first set the misses came in episodes of 1 to 2 s.
 
 The product does not avoid such a relay. It keeps forwarding, only some 100 ms late, and the retransmission timer expires at 178 ms, too late to help. Moving
 traffic away by each relay's recent delay was not built.
