@@ -142,23 +142,31 @@ final class PathEvaluator {
         int[] epochs = result.epochs;
         int[] resultAsns = result.asns;
         resultAsns[0] = asns[0];
+        // The ramps are found without a branch, since the position of a path's apex cannot be predicted.
+        int start = 0;
+        int end = 0;
+        int upRampBit = 1;
+        int mutualTransitBit = 0;
         for (int hop = 0; hop < hopCount; hop++) {
             long sender = words[2 * hop];
             long receiver = words[2 * hop + 1];
-            codes[hop] = HOP_CODES[
-                    LinkEnd.getCurrentAnswerCode(receiver, directory) << 2
-                            | LinkEnd.getCurrentAnswerCode(sender, directory)];
+            int senderAnswer = LinkEnd.getCurrentAnswerCode(sender, directory);
+            int receiverAnswer = LinkEnd.getCurrentAnswerCode(receiver, directory);
+            codes[hop] = HOP_CODES[receiverAnswer << 2 | senderAnswer];
             epochs[2 * hop] = LinkEnd.getEpoch(sender);
             epochs[2 * hop + 1] = LinkEnd.getEpoch(receiver);
             resultAsns[hop + 1] = asns[hop + 1];
+            int upBit = (1 << PROVIDER) >> senderAnswer & 1;
+            int downBit = (1 << PROVIDER) >> receiverAnswer & 1;
+            upRampBit &= upBit;
+            start += upRampBit;
+            end += (hop + 1 - end) & (downBit - 1);
+            mutualTransitBit |= upBit & downBit;
         }
-        int start = 0;
-        while (start < hopCount && (codes[start] & 3) == PROVIDER) {
-            start++;
-        }
-        int end = hopCount;
-        while (isDownstream && end > start && (codes[end - 1] >> 2 & 3) == PROVIDER) {
-            result.setHopType(--end, HopType.DOWN);
+        end = isDownstream ? Math.max(start, end) : hopCount;
+        // A mutual-transit hop reads as up, except on the down-ramp.
+        for (int hop = end; mutualTransitBit != 0 && hop < hopCount; hop++) {
+            result.setHopType(hop, HopType.DOWN);
         }
         gapStart = start;
         gapEnd = end;
