@@ -9,8 +9,8 @@ separate ASPA code only confirms it. What could differ is whether a real verifie
 
 I first sent the labs' leaks without link tokens, as if each leaker had stripped them. Once the verifier capped each session's
 questions without a token, 50 of 967 results differed, most of them by losing `leak_proven`: each session had sent about 33 different
-leaks. With the members' tokens none differs. A leaker can strip only the tokens before it, so the labs now attach all of them, and
-`bench collusion` covers stripped leaks.
+leaks. With the members' tokens none differs. The labs now send each leak both ways, and report the count without tokens
+beside the check of the model. [subject-limit.md](subject-limit.md) has those figures.
 
 A leak counts at its verifier whether or not that network is a member. Counting only members' leaks would change the set of leaks
 along the curve.

@@ -59,3 +59,25 @@ The target delay was first 35 ms. On 280 machines the relays' batching alone add
 while the hosts were 35% busy, and 64% of 1,000,000 updates/s were decided. The target is now 70 ms. The window assumes 100,000
 questions/s until the delay reaches 85 ms, and again once it is below 60. Lowering that assumption gradually from 60 to 80 ms made the
 window oscillate, and at least four overload cases failed. A constant delay above 85 ms would still be taken for congestion.
+
+# A shorter queue at the provers
+
+At 1,000,000 updates/s an event loop gets about 55 answers a millisecond, so the assumed 100 a millisecond for 70 ms let 127 ms of
+questions queue. An update with two rounds meets that queue twice, and a held update waits only once. Nearly all misses were refusals
+too: the start of an overload dropped everything that had waited 30 ms, and each later refusal on arrival prolonged the overload.
+
+| Change | Reason |
+|---|---|
+| The queue is 2,500 questions, but at least 25 ms and at most 70 ms of answers | A slow loop keeps the 70 ms that the batching of a large federation needs |
+| In an overload an update may wait until 2.5 rounds are left, and is refused on arrival only if the oldest has waited half of that | Only the excess is refused |
+| An overload starts after 300 ms of refusals, not 100 | The peak of a reset is that long. Not timed apart |
+| The second round starts early only for a question that is 1.5 times as late as the others | A held update reached that time just after sending, and doubled its questions at the peak |
+
+[verifier-memory.md](verifier-memory.md) has the figures. `AdmissionTest` now requires that 60,000 questions in 5 ms are all decided,
+with and without the transport's window of 8,192.
+
+**Many machines.** The first second has most misses there too. This was reasoned and not run. The window is not the cause: it starts above
+2,500 questions, and a host whose router sends 1,500 updates/s has about 300 in flight at a round trip of 50 ms. It shrinks only past 85 ms of
+delay. The choice of rounds may be: it uses the round trip without the relays' batching, so a peering takes two rounds of 50 ms, and most peerings are new in
+the first second. Counting the batching would ask both ends of every middle hop, which lost wherever CPU time was short
+([questioning.md](questioning.md)). It was left as it is. At 127 ms both ends are already asked at once.
