@@ -24,7 +24,8 @@ Cells give the leaks that were proven without any token, of those proven with to
 So the first promise holds up to 6 to 10 leakers next to one prover, for each client and 30 days. Ten strangers are 2.5 charges in
 expectation, and reach the querier's 4 in 22% of cases. Other questions now get 4 subjects, not 6.
 
-The counts are one table for each network, keyed by a hash of the client's identity, so a client holds no memory of its own.
+A lasting count for every client (by IP address, and one for all HTTP lookups) failed a test of the page: an operator who typed five
+paths over one network was refused for a month. Only BGP and BMP routers now keep their count. Other clients' memory is released with their last session.
 
 ## Found on the way
 

@@ -190,7 +190,7 @@ final class ServerConnection extends ByteToMessageDecoder {
                 .map(loop -> feedsByLoop.computeIfAbsent(loop, this::createFeed))
                 .toArray(PartitionFeed[]::new);
         Address address = Address.of((InetSocketAddress) channel.remoteAddress());
-        VerifierClient client = login.verifier.createClient("stream " + address, "stream " + address.host());
+        VerifierClient client = login.verifier.createClient("stream " + address);
         for (int partition = 0; partition < loops.size(); partition++) {
             PartitionFeed feed = login.feeds[partition];
             feed.openSession(new ServerSession(sessionId, feed.group, client, login.partitioner, partition));

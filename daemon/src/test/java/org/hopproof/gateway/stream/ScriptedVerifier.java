@@ -90,7 +90,7 @@ final class ScriptedVerifier implements Verifier {
     }
 
     @Override
-    public VerifierClient createClient(String name, String identity) {
+    public VerifierClient createClient(String name) {
         return (eventLoop, listener) -> {
             Session session = new Session(eventLoop, listener);
             sessions.add(session);

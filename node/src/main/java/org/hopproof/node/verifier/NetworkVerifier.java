@@ -34,7 +34,7 @@ public final class NetworkVerifier implements Verifier, WatchedTable {
     // Created at first use, because most networks of a lab never verify.
     private @Nullable List<EventLoop> eventLoops;
     private @Nullable AnswerCache cache;
-    private @Nullable SubjectLimit subjectLimit;
+    private @Nullable Map<String, SubjectLimit> routerLimits;
 
     NetworkVerifier(int asn, IntFunction<@Nullable CommittedPolicy> commitmentsByEpoch, VerifierGroup group) {
         this.asn = asn;
@@ -61,12 +61,27 @@ public final class NetworkVerifier implements Verifier, WatchedTable {
     }
 
     @Override
-    public synchronized VerifierClient createClient(String name, String identity) {
-        if (cache == null || subjectLimit == null) {
-            cache = new AnswerCache(group.answerMemory);
-            subjectLimit = new SubjectLimit(group.subjectMemory);
+    public VerifierClient createClient(String name) {
+        return createClient(name, new SubjectLimit(group.subjectMemory));
+    }
+
+    @Override
+    public synchronized VerifierClient createRouterClient(String name) {
+        if (routerLimits == null) {
+            routerLimits = new HashMap<>();
         }
-        Querier querier = new Querier(asn, cache, subjectLimit, identity.hashCode(), null);
+        return createClient(name, routerLimits.computeIfAbsent(name, unused -> {
+            SubjectLimit limit = new SubjectLimit(group.subjectMemory);
+            limit.addHolderCount(1);
+            return limit;
+        }));
+    }
+
+    private synchronized VerifierClient createClient(String name, SubjectLimit subjectLimit) {
+        if (cache == null) {
+            cache = new AnswerCache(group.answerMemory);
+        }
+        Querier querier = new Querier(asn, cache, subjectLimit, null);
         return (eventLoop, listener) -> new Session(this, querier, name, group.getLoop(eventLoop), listener);
     }
 

@@ -39,6 +39,7 @@ final class Session extends RequestSource implements VerifierSession, RouteTable
         this.clientName = clientName;
         this.loop = loop;
         this.listener = listener;
+        querier.subjectLimit().addHolderCount(1);
     }
 
     @Override
@@ -96,6 +97,7 @@ final class Session extends RequestSource implements VerifierSession, RouteTable
 
     @Override
     public void close() {
+        querier.subjectLimit().addHolderCount(isClosed ? 0 : -1);
         isClosed = true;
         if (table != null) {
             table.close();

@@ -31,17 +31,16 @@ public interface Verifier {
     /** Opens the only session of an unnamed client, on the home event loop. */
     VerifierSession openSession(VerdictListener listener);
 
-    /** Returns a client whose {@code name} is also its identity. */
-    default VerifierClient createClient(String name) {
-        return createClient(name, name);
+    /**
+     * Like {@link #createClient}, for a configured router. Its limit on questions without a token is kept under {@code
+     * name} for as long as the host runs, so a reconnect starts no new one.
+     */
+    default VerifierClient createRouterClient(String name) {
+        return createClient(name);
     }
 
-    /**
-     * Returns a source of routes that is reported as {@code name}. It holds no resources besides its sessions.
-     *
-     * @param identity the same after a reconnect; clients with one identity share one limit on questions without a token
-     */
-    default VerifierClient createClient(String name, String identity) {
+    /** Returns a source of routes that is reported as {@code name}. It holds no resources besides its sessions. */
+    default VerifierClient createClient(String name) {
         return (eventLoop, listener) -> openSession(listener);
     }
 

@@ -168,9 +168,9 @@ class LinkTokenTest extends SimulationTestBase {
     }
 
     @Test
-    void subjectLimitOutlastsAReconnect() {
+    void subjectLimitOfARouterOutlastsAReconnect() {
         for (int i = 0; i < STRANGER_COUNT; i++) {
-            Router connection = new Router(verifier.createClient("connection " + i, "address"), i % 2);
+            Router connection = new Router(verifier.createRouterClient("BGP session"), i % 2);
             connection.announceRoute(1, createPath(WEST, FIRST_STRANGER + i));
             connection.session.close();
         }

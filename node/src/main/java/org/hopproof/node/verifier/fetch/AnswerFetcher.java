@@ -486,7 +486,6 @@ public final class AnswerFetcher implements AnswerListener {
         if (tokenCount == 0 && question.answerToken == 0 && !asked.hasReservation && !isCorroborated(query)) {
             SubjectLimit limit = query.getQuerier().subjectLimit();
             limitDecision = limit.reserveSubject(
-                    query.getQuerier().clientKey(),
                     question.prover,
                     question.subject,
                     asked.isLeakWitness,

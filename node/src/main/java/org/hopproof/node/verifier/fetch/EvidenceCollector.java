@@ -34,7 +34,7 @@ public final class EvidenceCollector {
                 cache.claimLink(link);
             }
         }
-        return new Querier(source.asn(), cache, source.subjectLimit(), source.clientKey(), new EvidenceCollector());
+        return new Querier(source.asn(), cache, source.subjectLimit(), new EvidenceCollector());
     }
 
     /** Adds {@code proof}, unless one of the same epoch is present: that one may hold the peer key. */

@@ -1,15 +1,15 @@
 package org.hopproof.node.verifier.fetch;
 
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.concurrent.TimeUnit;
 import org.hopproof.node.verifier.cache.MemoryLimit;
 
 /**
- * Limits the subjects that each client makes one network ask each prover about with neither a token nor a provider
- * answer to show that the link exists. Forged routes from one router thus rarely spend this network's whole share
- * of a prover's budget. A subject counts once, however often and by whichever client it is
- * asked again. The counts belong to the network, so they outlast a client's connection. Thread-safe.
+ * Limits the subjects that one client makes the verifier ask each prover about with neither a token nor a provider
+ * answer to show that the link exists. Forged routes from one router thus rarely spend this network's whole share of a
+ * prover's budget. A subject counts once, however often it is asked again. Thread-safe.
  */
 public final class SubjectLimit {
     /** A prover allows a querier 16 guesses by default. */
@@ -25,29 +25,30 @@ public final class SubjectLimit {
         EXHAUSTED
     }
 
-    /** Memory is charged for each full block of subjects, so a network may hold one block whatever the others hold. */
-    static final int BLOCK_SIZE = 64;
+    /** Memory is charged for each full block of subjects, so a client may hold one block whatever the others hold. */
+    static final int BLOCK_SIZE = 16;
 
     /** A slot of each map, at their lowest load of 3/16. */
-    static final int BYTES_PER_SUBJECT = 150;
+    static final int BYTES_PER_SUBJECT = 112;
 
-    /** For all clients of one network. */
     private static final int MAX_TOTAL_COUNT = 1 << 17;
 
     /** The time in which a prover refills a querier's share. */
     static final long PERIOD_MILLIS = TimeUnit.DAYS.toMillis(30);
 
-    private static final long SETTLED = 1;
+    private static final int IN_FLIGHT = 0;
+    private static final int SETTLED = 1;
     private static final int SETTLED_SHIFT = 16;
 
     private final MemoryLimit memoryLimit;
 
-    /** By prover and subject, the key of the client that it counts for (upper half) and {@link #SETTLED}. */
-    private final Long2LongOpenHashMap subjects = new Long2LongOpenHashMap(0);
+    /** By prover and subject, whether the question has ended. */
+    private final Long2IntOpenHashMap subjects = new Long2IntOpenHashMap(0);
 
-    /** By client and prover, the subjects whose question has ended (upper half) and all subjects. */
-    private final Long2IntOpenHashMap counts = new Long2IntOpenHashMap(0);
+    /** By prover, the subjects whose question has ended (upper half) and all subjects. */
+    private final Int2IntOpenHashMap counts = new Int2IntOpenHashMap(0);
 
+    private int holderCount;
     private long periodEndMillis = Long.MIN_VALUE;
     private int chargedBlockCount;
 
@@ -55,9 +56,15 @@ public final class SubjectLimit {
         this.memoryLimit = memoryLimit;
     }
 
+    /** Counts the sessions and routers that keep this limit. Its memory is charged while there is one. */
+    public synchronized void addHolderCount(int difference) {
+        holderCount += difference;
+        chargeMemory();
+    }
+
     /** Counts {@code subject}, unless that exceeds the limit. {@link #settleSubject} must follow a grant. */
     synchronized Decision reserveSubject(
-            int clientKey, int prover, int subject, boolean isLeakWitness, long nowMillis) {
+            int prover, int subject, boolean isLeakWitness, long nowMillis) {
         if (nowMillis >= periodEndMillis) {
             subjects.clear();
             subjects.trim();
@@ -70,7 +77,7 @@ public final class SubjectLimit {
             return Decision.GRANTED;
         }
         int limit = isLeakWitness ? MAX_SUBJECT_COUNT : MAX_ORDINARY_COUNT;
-        int count = counts.get(joinKeys(clientKey, prover));
+        int count = counts.get(prover);
         if (count >>> SETTLED_SHIFT >= limit
                 || subjects.size() >= MAX_TOTAL_COUNT
                 || (chargedBlockCount > 0 && memoryLimit.isExhausted())) {
@@ -79,8 +86,8 @@ public final class SubjectLimit {
         if ((count & (1 << SETTLED_SHIFT) - 1) >= limit) {
             return Decision.BUSY;
         }
-        subjects.put(joinKeys(prover, subject), joinKeys(clientKey, 0));
-        counts.put(joinKeys(clientKey, prover), count + 1);
+        subjects.put(joinKeys(prover, subject), IN_FLIGHT);
+        counts.put(prover, count + 1);
         chargeMemory();
         return Decision.GRANTED;
     }
@@ -94,24 +101,22 @@ public final class SubjectLimit {
         if (!subjects.containsKey(key)) {
             return;
         }
-        long state = subjects.get(key);
-        long countKey = joinKeys((int) (state >> 32), prover);
-        boolean wasSettled = (state & SETTLED) != 0;
+        boolean wasSettled = subjects.get(key) == SETTLED;
         if (isCorroborated || !(wasSent || wasSettled)) {
             subjects.remove(key);
             int change = 1 + (wasSettled ? 1 << SETTLED_SHIFT : 0);
-            if (counts.addTo(countKey, -change) == change) {
-                counts.remove(countKey);
+            if (counts.addTo(prover, -change) == change) {
+                counts.remove(prover);
             }
             chargeMemory();
         } else if (!wasSettled) {
-            subjects.put(key, state | SETTLED);
-            counts.addTo(countKey, 1 << SETTLED_SHIFT);
+            subjects.put(key, SETTLED);
+            counts.addTo(prover, 1 << SETTLED_SHIFT);
         }
     }
 
     private void chargeMemory() {
-        int blockCount = subjects.size() / BLOCK_SIZE;
+        int blockCount = holderCount == 0 ? 0 : subjects.size() / BLOCK_SIZE;
         if (blockCount != chargedBlockCount) {
             memoryLimit.addUsage((long) (blockCount - chargedBlockCount) * BLOCK_SIZE * BYTES_PER_SUBJECT);
             chargedBlockCount = blockCount;

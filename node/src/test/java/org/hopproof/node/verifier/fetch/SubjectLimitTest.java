@@ -27,15 +27,25 @@ class SubjectLimitTest {
         limit.settleSubject(0, SUBJECT, true, true);
         assertThat(memory.isExhausted()).isFalse();
 
-        assertThat(limit.reserveSubject(0, 0, SUBJECT, false, SubjectLimit.PERIOD_MILLIS))
+        assertThat(limit.reserveSubject(0, SUBJECT, false, SubjectLimit.PERIOD_MILLIS))
                 .isEqualTo(Decision.GRANTED);
         assertThat(memory.getUsedBytes()).isZero();
     }
 
-    /** Returns the number of granted subjects, each of another client and prover. */
+    @Test
+    void memoryIsReleasedWithTheLastSessionAlsoIfAQuestionEndsLater() {
+        fillLimit(limit);
+        limit.addHolderCount(-1);
+        limit.settleSubject(0, SUBJECT, true, true);
+
+        assertThat(memory.getUsedBytes()).isZero();
+    }
+
+    /** Returns the number of granted subjects, each of another prover. */
     private static int fillLimit(SubjectLimit target) {
+        target.addHolderCount(1);
         int count = 0;
-        for (; target.reserveSubject(count, count, SUBJECT, false, 0) == Decision.GRANTED; count++) {
+        for (; target.reserveSubject(count, SUBJECT, false, 0) == Decision.GRANTED; count++) {
             target.settleSubject(count, SUBJECT, false, true);
         }
         return count;
