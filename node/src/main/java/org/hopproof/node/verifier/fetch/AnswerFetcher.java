@@ -485,11 +485,8 @@ public final class AnswerFetcher implements AnswerListener {
         // A subject that the prover has answered before is free.
         if (tokenCount == 0 && question.answerToken == 0 && !asked.hasReservation && !isCorroborated(query)) {
             SubjectLimit limit = query.getQuerier().subjectLimit();
-            limitDecision = limit.reserveSubject(
-                    question.prover,
-                    question.subject,
-                    asked.isLeakWitness,
-                    log.getNowMillis());
+            limitDecision =
+                    limit.reserveSubject(question.prover, question.subject, asked.isLeakWitness, log.getNowMillis());
             if (limitDecision != SubjectLimit.Decision.GRANTED) {
                 return Reason.BUDGET_EXCEEDED;
             }

@@ -2,7 +2,6 @@ package org.hopproof.node.verifier.fetch;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.concurrent.TimeUnit;
 import org.hopproof.node.verifier.cache.MemoryLimit;
 
@@ -63,8 +62,7 @@ public final class SubjectLimit {
     }
 
     /** Counts {@code subject}, unless that exceeds the limit. {@link #settleSubject} must follow a grant. */
-    synchronized Decision reserveSubject(
-            int prover, int subject, boolean isLeakWitness, long nowMillis) {
+    synchronized Decision reserveSubject(int prover, int subject, boolean isLeakWitness, long nowMillis) {
         if (nowMillis >= periodEndMillis) {
             subjects.clear();
             subjects.trim();
