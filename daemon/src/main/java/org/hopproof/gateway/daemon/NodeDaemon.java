@@ -49,6 +49,9 @@ public final class NodeDaemon implements Closeable {
     /** Splitting and encrypting costs a small part of verifying, so one stream loop serves several verifier loops. */
     private static final int VERIFIER_LOOPS_PER_STREAM_LOOP = 4;
 
+    /** A host of more networks needs its cores to build their trees, and warms up afterwards. */
+    private static final int MAX_EARLY_WARM_UP_NETWORK_COUNT = 16;
+
     /** In the order of closing. */
     private final Deque<AutoCloseable> resources;
 
@@ -76,6 +79,9 @@ public final class NodeDaemon implements Closeable {
         resources.push(warmUp);
         host = Host.start(settings, logClient, environment, warmUp::start);
         resources.push(host);
+        if (host.getNodes().size() <= MAX_EARLY_WARM_UP_NETWORK_COUNT) {
+            warmUp.start();
+        }
         host.getProvers()
                 .startReplication(new Replicator.Settings(
                         identity,

@@ -35,7 +35,11 @@ final class WarmUp implements AutoCloseable {
     private static final int NON_MEMBER_COUNT = 800;
     private static final int HTTP_UPDATE_COUNT = 200;
     private static final long ROUND_NANOS = TimeUnit.SECONDS.toNanos(1);
-    private static final long QUIET_COMPILATION_MILLIS = 200;
+
+    /** The compiler's time in a round below which it is quiet: a fifth of a core, or a fortieth of a larger machine. */
+    private static final long QUIET_COMPILATION_MILLIS =
+            Math.max(200, 25L * Runtime.getRuntime().availableProcessors());
+
     private static final long MIN_DECIDED_COUNT = 100_000;
 
     private static final int EVICTIONS_PER_ROUND = 4;
@@ -54,15 +58,17 @@ final class WarmUp implements AutoCloseable {
         this.environment = environment;
     }
 
-    /** Runs the warm-up on its own thread. The future never fails. */
+    /** Runs the warm-up on its own thread, unless it has been started. The future never fails. */
     synchronized CompletableFuture<Void> start() {
         if (timeLimit.isZero() || closed.getCount() == 0) {
             return CompletableFuture.completedFuture(null);
         }
-        isStarted = true;
-        Thread thread = new Thread(this::runLogged, "warm-up");
-        thread.setDaemon(true);
-        thread.start();
+        if (!isStarted) {
+            isStarted = true;
+            Thread thread = new Thread(this::runLogged, "warm-up");
+            thread.setDaemon(true);
+            thread.start();
+        }
         return finished;
     }
 
@@ -97,6 +103,7 @@ final class WarmUp implements AutoCloseable {
                     load.reconnect();
                     compilationMillis = readCompilationMillis() - previousMillis;
                     decidedCount = load.getDecidedCount();
+                    LOG.debug("round {}: {} verdicts so far, {} ms of compilation", round, decidedCount, compilationMillis);
                 } while (endNanos - System.nanoTime() > ROUND_NANOS / 2
                         && closed.getCount() > 0
                         && (compilationMillis > QUIET_COMPILATION_MILLIS || decidedCount < MIN_DECIDED_COUNT));
