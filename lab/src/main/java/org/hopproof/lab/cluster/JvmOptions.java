@@ -33,8 +33,9 @@ public final class JvmOptions {
     /** From this size on, a host or relay touches its whole heap at the start, so that a reset meets no page fault. */
     private static final int MIN_PRETOUCH_ASN_COUNT = 10_000;
 
-    /** As in the launcher script. */
+    // As in the launcher script.
     private static final int MIN_MULTICORE_COUNT = 4;
+    private static final int MAX_COMPILER_COUNT = 32;
 
     private JvmOptions() {}
 
@@ -58,6 +59,7 @@ public final class JvmOptions {
         }
         if (kind == ProcessKind.HOST && coreCount >= MIN_MULTICORE_COUNT) {
             command.addAll(readOptions("multicore.jvm.options"));
+            command.add("-XX:CICompilerCount=" + Math.min(coreCount, MAX_COMPILER_COUNT));
         }
         command.addAll(List.of(
                 "-Xmx" + heapBytes / MIB + "m",
