@@ -80,6 +80,7 @@ that host's key file. The host refused to start and named the file. Run 2 syncs 
   updates as `timeout`, and the relays' 9 of 122,400. The first restart's row includes 7 s in which hosts were still warming up after the total power loss.
 - A host that returns is asked questions before and during its warm-up, although its standby is warm. Run 1's timeouts after the old
   disk fall in that time, and its next host failed before the warm-up had ended. Preferring a warm host is the likely remedy.
+  [graceful-restart.md](graceful-restart.md) has the later fix of these two.
 - A host that runs many networks stays `serving` while a few of them are behind its partner, so their routers get `no_commitment` for the
   whole partition (68 and 95 updates). By the code, a host of one network stops serving; that was not run.
 - In run 1, a host that was cut off from both the log and its partner answered a blocked querier for 10.7 s after the block was
