@@ -17,7 +17,7 @@ The rooflines are estimates, for cores that have their caches to themselves.
 | Checking the proof | 7.0% | 1.6 | 0.7 | 21 SHA-256 blocks in one dependent chain. The compression is 4.4%, and `MessageDigest`'s buffering, padding and reset most of the rest |
 | Prover: budget, tokens, entry | 7.9% | 1.8 | 0.3 | 2 to 4 hashes, and about 20 dependent cache misses and 12 lines of the entry. A host of one network has few of the misses |
 | Choosing a host, and the table of attempts | 2.1% | 0.5 | 0.1 | One miss in the directory |
-| Encryption from host to host | 3.1% | 0.7 | 0.2 | 785 bytes twice at 10 GB/s; half of the time is Conscrypt's set-up for each message |
+| Encryption from host to host | 3.1% | 0.7 | 0.2 | 785 bytes twice at 10 GB/s; most of the time is Conscrypt's set-up for each message, and copies |
 | Hosts' TLS, framing and kernel | 10% | 2.3 | 0.5 | The same bytes twice through AES, and 7 copies to and from cold buffers |
 | Relays | 8.7% | 2.0 | 0.5 | The same |
 | Stream threads, load generator | 4.3%, 7.6% | | | |
@@ -49,8 +49,24 @@ One run each at 1,200,000/s, where the share in time shows the capacity. The two
 We kept the inlining limits, on 4 cores or more, and the promotion. The parallel collector stops for seconds in a full collection, and
 Netty's bounds checks guard the parsers.
 
-Our wrong guess was the collector. Each host paused for 30 ms in every 400, so that some host was paused 30% of the time, but neither a
-concurrent collector nor a young generation that outlasts the first second helped.
+Each host paused for 30 ms in every 400, so that some host was paused 30% of the time. We expected a concurrent collector to cure that,
+and were wrong: its barriers cost more than the pauses.
+
+A third series followed the changes below, again with one run each at 1,200,000/s. Its first two runs lost 16 CPU seconds to
+neighbors and the others 3 or less, so the rows compare only roughly. "Earlier" is the compilation of [jit-warm-up.md](jit-warm-up.md#the-start-of-one-node).
+
+| Options | In time | Misses in the first second |
+|---|---|---|
+| Unchanged (`737c274`) | 73.7% | 450,000 |
+| Earlier | 76.4% | 355,000 |
+| 4 threads for the collector | 87.4% | 323,000 |
+| Earlier, JDK 25 | 87.1% | 216,000 |
+| A young generation of at least 20% (580 MB) | 95.5% | 213,000 |
+| Earlier, JDK 25, ZGC | 71.1% | 303,000 |
+| Each host pinned to 8 cores | 92.1% | 263,000 |
+| Earlier, huge pages for `malloc` | 93.7% | 275,000 |
+
+We kept the young generation, and capped it at 640 MB to bound the pause in a large heap. A fixed `NewSize` would fill a small heap.
 
 ## Changes
 
