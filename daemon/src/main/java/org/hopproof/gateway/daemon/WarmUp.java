@@ -103,7 +103,11 @@ final class WarmUp implements AutoCloseable {
                     load.reconnect();
                     compilationMillis = readCompilationMillis() - previousMillis;
                     decidedCount = load.getDecidedCount();
-                    LOG.debug("round {}: {} verdicts so far, {} ms of compilation", round, decidedCount, compilationMillis);
+                    LOG.debug(
+                            "round {}: {} verdicts so far, {} ms of compilation",
+                            round,
+                            decidedCount,
+                            compilationMillis);
                 } while (endNanos - System.nanoTime() > ROUND_NANOS / 2
                         && closed.getCount() > 0
                         && (compilationMillis > QUIET_COMPILATION_MILLIS || decidedCount < MIN_DECIDED_COUNT));
