@@ -29,3 +29,16 @@ operator out.
   sent to check the replicas. The network's own state now comes first.
 - The event history first copied whole updates, whose length the leaking network chooses and whose communities hold link
   tokens. It now drops the communities, and the prepends.
+
+## A credential for Prometheus
+
+The scraper held the router credential, which also verifies paths, announces routes and lists leaks.
+
+| Option | Outcome |
+|---|---|
+| `/metrics` without a credential on loopback | Any local user or web page could read the leak and router counts |
+| A third stored credential | A new field in the store, the backup and the replication, and its own rotation |
+| A hash of the stored hash of the router credential | Chosen. No format changes, every standby accepts it, and rotating the router credential revokes it |
+
+It cannot be rotated alone. Whoever reads the data directory can derive it, but has the keys anyway. It has a quota of its own, so a
+scraper cannot use up the routers' requests.

@@ -39,3 +39,19 @@ tokens. Two hosts, JDK 17, on 32 cores shared with other builds (load average 51
 
 The first three runs each had 997,720 Valid and 2,000 Invalid results and no other; they were not compared with the
 oracle. The gains of the workers and of the pre-encoded field names were not measured separately.
+
+## Link tokens shrank the window
+
+With link tokens and relays the batch fell to about 200,000 routes/s. A group reserved output for one hop in every two bytes of
+input, so 63 KiB of lines filled it. Tokens make a line several times longer, so eight groups held little more than a thousand
+routes, and each group waited for its cold questions.
+
+| Change | Cause |
+|---|---|
+| The reservation shrinks to the real hop count once a group is parsed. The window is 1,024 lines for each event loop (4,096 to 8,192), groups take the loops in turn, and there are 8 workers | The window. It is half of a router session's, because a lookup that is refused as overloaded is not retried |
+| `ApiClient` uploads in chunks and reads 1 MiB ahead; the benchmark scans bytes and no longer decodes whole lines | With the first change alone the node waited for its client. TLS encrypted the whole request before the first result was read |
+| A community is parsed from Jackson's characters | Strings and `parseUnsignedInt` were a third of the workers' time |
+
+`./hopproof bench interfaces`, 32 cores, cold, link tokens, alternating: 236,000, 220,000 and 279,000 routes/s before (9bfe208), and 475,000,
+532,000 and 618,000 with all three. None was measured alone, and the second is a change of the client, so part of the gain is
+not the node's. The first second or so now goes to compiling Jackson, which the warm-up leaves out so that a node starts sooner.

@@ -64,3 +64,49 @@ The earlier figures above had no link tokens, which double a route's size, and n
   first 40,000 paths wait for answers. Not examined.
 
 A real BIRD passed on 72,000 routes/s, so neither is the limit for one router.
+
+## The router loop's own cost
+
+A profile (async-profiler, timer mode) showed the `router` thread saturated over both protocols, with the verifier's loops a
+quarter busy. Its shares over BGP in strict mode: returning routes 43%, of which parsing each route again 15% and flushes 12%;
+the first parse 12%; the prefix slot's cache miss 8%; Netty's frame slices and the copy out of them 9%; waking the partitions 4%.
+
+`./hopproof bench interfaces --interface bgp,bmp,http`, 32 cores, 40,000 networks, cold, link tokens, alternating, a new seed
+for each run. No verdict was wrong or missed.
+
+| Routes/s; p99.9 | Before (9bfe208) | With all changes below |
+|---|---|---|
+| BGP, strict mode | 332,000, 367,000, 455,000; 120, 118, 111 ms | 603,000, 596,000, 632,000; 79, 88, 93 ms |
+| BMP | 677,000, 777,000, 707,000; 111, 105, 101 ms | 858,000, 923,000, 1,026,000; 106, 100, 95 ms |
+
+**The goal of 1,000,000 is still missed over BGP, and in two runs of three over BMP.**
+
+VARIANTS
+
+The warm-up now also runs strict mode. That was not measured alone.
+
+What remains over BGP is flat, and much of it is first touches of memory: the stored attributes when they are written and again when
+they are returned, and the batches that another core has read. These options were estimated from the profile and not built:
+
+| Option | Estimate | Why not |
+|---|---|---|
+| Encode and write returned routes on another thread | 16 to 25% | It helps strict mode only, and the default mode returns almost nothing |
+| Intern equal attributes, and skip their parsing | Up to 40% on this table, whose routes share 40,000 paths | It adds three dependent misses for each UPDATE, and gains little where a router already groups its prefixes |
+| Attributes in an arena instead of two objects | 9% | An allocator with size classes, whose fragmentation outside networks control |
+
+Wrong guesses:
+
+- BMP was thought to be limited by the window of pending routes. Its thread was saturated too.
+- The C2 compiler runs during each table, so the router's code was suspected of missing the warm-up. The compilation log showed
+  only nine small methods of it in that time.
+- Mixing two ASNs into the content hash in one step would halve its chain, but lets a neighbor cancel one word's difference with the
+  next, whatever the seed. The hash instead has one chain for each field of the communities.
+
+## One store of prefixes
+
+The verifier kept its own copy of each prefix, to name it in a leak or a dry run. A BGP or BMP session now gives it a
+`PrefixSource` instead, and the batches carry no prefix. A stream client has no other store, so its prefixes stay in the verifier.
+
+The verifier reads that store from its own threads. This is safe because an index is reference-counted, and is not reused until each
+partition that watched the route has applied the withdrawal. The alternative, adding the prefix on the router's loop as verdicts come
+back, would put every leak and every dry run on the busiest thread.
