@@ -42,3 +42,20 @@ primitive arrays would avoid that, and was not built. The `leaks` requests have 
   would have renewed the cap with every group. A batch is now one client.
 - Merging a customer's records across address families and then dropping only the expired one would shorten its provider list, and
   reject good routes. The customer's whole attestation now expires with its first record.
+
+## No object for a route
+
+The stalls came with objects that outlive a collection: a lambda, a linked queue node and a copy of the path for each waiting leak, and
+a tree entry, a route, a key and a prefix for each indexed one. The linked queue was probably the worst, since one thread of the
+collector must trace it. The parts were not measured apart.
+
+| Part | Now |
+|---|---|
+| Queue | Encoded changes in chunks of 64 KiB. A verifier's thread takes a lock to append, which the first design avoided |
+| Routes, and the ring of events | Pages of primitive words (`RouteRecords`) |
+| Order within an incident | Sorted blocks of indices, each with the first 31 bits of its key (`SortedRoutes`) |
+| A distinct path | Two objects, in the stream protocol's encoding of its result |
+| The verifier's hash set of leaking ids, which it rehashed on its loop | A count. Closing a session is one change, which the tracker applies in slices |
+
+`policy suggest` walked every route in one task. Each path now counts its routes, and the walk takes 4,096 paths a task. Counts for
+each neighbor, kept at every announcement, would have added a lookup to the hot path of a mass reset.

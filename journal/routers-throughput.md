@@ -81,8 +81,6 @@ for each run. No verdict was wrong or missed.
 
 **The goal of 1,000,000 is still missed over BGP, and in two runs of three over BMP.**
 
-VARIANTS
-
 The warm-up now also runs strict mode. That was not measured alone.
 
 What remains over BGP is flat, and much of it is first touches of memory: the stored attributes when they are written and again when
