@@ -31,15 +31,16 @@ class WatchedTableTest extends SimulationTestBase {
             @Override
             public void onSessionEnd(long sessionId) {}
         });
-        VerifierSession session = verifier.createClient("store").openSession(verifier.getEventLoop(), new VerdictListener() {
-            @Override
-            public void onVerdict(long requestId, Result result) {}
+        VerifierSession session = verifier.createClient("store")
+                .openSession(verifier.getEventLoop(), new VerdictListener() {
+                    @Override
+                    public void onVerdict(long requestId, Result result) {}
 
-            @Override
-            public PrefixSource getPrefixSource() {
-                return (routeId, target) -> target.prefixLength = (int) routeId;
-            }
-        });
+                    @Override
+                    public PrefixSource getPrefixSource() {
+                        return (routeId, target) -> target.prefixLength = (int) routeId;
+                    }
+                });
         Update aggregate = createPath(PEERING_PATH);
         aggregate.hasAsSet = true;
 
