@@ -31,3 +31,26 @@ After these changes a host compiled about 50 more methods in the first 2 s of a 
 allocator's `allocate`. We switched to the pooled allocator; that was not measured alone.
 
 The price is the start: a daemon reports ready after up to 25 s of warm-up, although it answers from its first log sync.
+
+## The start of one node
+
+A node of one network took 10 s to report ready on 32 cores, against a goal of 5 s. `benchmarks/node-start` measures that. A log of each
+round showed 35 CPU seconds of compilation on 10 threads, and then seconds more for code that runs once in a pass of an event loop and
+reaches its threshold late.
+
+The trials are single runs beside other builds (load average about 16), with the JVM's own inlining limits, so only the rounds compare.
+
+| Options | Rounds until the compiler is quiet | Ready after |
+|---|---|---|
+| Warm-up begun with the host, and quiet at a fortieth of the machine | 8 | 13.4 s |
+| Also compile thresholds at a fifth | 5 | 9.8 s |
+| Also 30 compiler threads | 4 | 10.8 s |
+| Also a class data archive | 5 | 10.7 s |
+| Thresholds at a fifth, with the smaller inlining limits | 4 | 9.5 s |
+
+We kept the first three rows, the two options only on 4 cores or more. On the idle machine the node was then ready after 8.1, 8.3 and
+7.3 s, not in turns with the old version. About 2.4 s of that precede the warm-up.
+
+The class data archive was dropped. It must be written again for each jar and JDK, so the restart of an upgrade would have none. JDK 25's
+ahead-of-time cache has the same limit and was not tried. The larger inlining limits lengthen the start, and were kept for the
+capacity that they add ([host-cost.md](host-cost.md)).
