@@ -44,6 +44,8 @@ final class RelayLinks {
     /** A host and two relays in each direction wait up to 8 ms each. */
     private static final int BATCHING_MILLIS = 48;
 
+    final SlowRelays slowRelays = new SlowRelays();
+
     private final Context context;
     private final EventLoop eventLoop;
     private final int slot;
@@ -112,6 +114,11 @@ final class RelayLinks {
     boolean isDraining(int relayIndex) {
         RelayLink link = findLinkTo(relayIndex);
         return link != null && link.isPeerDraining();
+    }
+
+    /** Returns the index of this host's relay that {@link SlowRelays} avoids, or -1. */
+    int findSlowLocalRelay(int nowMillis) {
+        return slowRelays.findSlowest(relayIndexes, nowMillis);
     }
 
     boolean isRemoteSuspect(int relayIndex) {
@@ -268,7 +275,7 @@ final class RelayLinks {
             }
         }
 
-        /** Only the first event loop pings this often. It tells the routers when their host is cut off. */
+        /** Only the first event loop pings this often. It notifies the routers when their host is cut off. */
         private boolean checkResponsive() {
             silentTickCount = tickFrameCount == getReceivedFrameCount() ? silentTickCount + 1 : 0;
             tickFrameCount = getReceivedFrameCount();
