@@ -28,7 +28,7 @@ public final class NormalizedPath {
     /** The candidates for the link tokens, each with the index of its end in the upper 8 bits. */
     public long[] tokens = new long[INITIAL_TOKEN_CAPACITY];
 
-    /** Not a reference, since each pooled path that stores one must be scanned by the next garbage collection. */
+    /** Not a reference, whose store costs a barrier of the garbage collector. */
     private int roleOrdinal = Role.UNSPECIFIED.ordinal();
 
     public Role getRole() {

@@ -54,7 +54,7 @@ final class Session extends RequestSource implements VerifierSession, RouteTable
             return;
         }
         if (withEvidence) {
-            request.privateQuerier = EvidenceCollector.createQuerier(request.path, querier);
+            request.querier = EvidenceCollector.createQuerier(request.path, querier);
         }
         loop.scheduler.submitRequest(request, arrivalMillis, update);
     }

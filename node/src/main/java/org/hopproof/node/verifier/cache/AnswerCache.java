@@ -24,6 +24,21 @@ public final class AnswerCache {
         Arrays.setAll(segments, unused -> new CacheSegment(memoryLimit));
     }
 
+    /**
+     * Starts loading the entries of a path. With no branch on the data, the cache misses overlap. The caller must
+     * store the result somewhere, or the compiler drops the loads.
+     */
+    public long prefetchLinks(int[] asns, int hopCount) {
+        long sum = 0;
+        for (int hop = 0; hop < hopCount; hop++) {
+            int hash = hashKey(LinkState.getKey(asns[hop], asns[hop + 1]));
+            long[] entries = getSegment(hash).table;
+            int entry = CacheSegment.getHomeEntry(entries, hash);
+            sum += entries[entry] + entries[entry + CacheSegment.STRIDE - 1];
+        }
+        return sum;
+    }
+
     /** Loads what {@link #storeLink} will write, and returns a value that depends on it. */
     public long prefetchDetails(long key) {
         int hash = hashKey(key);

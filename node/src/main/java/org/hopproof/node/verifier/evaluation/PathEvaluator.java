@@ -55,7 +55,7 @@ final class PathEvaluator {
     boolean readPath(PathRequest request) {
         NormalizedPath path = request.path;
         int hopCount = path.getHopCount();
-        AnswerCache cache = request.getQuerier().cache();
+        AnswerCache cache = request.querier.cache();
         request.isRetryable = false;
         request.lacksLinkToken = false;
         if (!log.isUsable()) {
@@ -66,7 +66,7 @@ final class PathEvaluator {
         if (path.getRole() == Role.OBSERVER) {
             result.reset(hopCount);
         } else {
-            OwnPolicy.Snapshot own = request.getSource().ownPolicy.findSnapshot(directory);
+            OwnPolicy.Snapshot own = request.source.ownPolicy.findSnapshot(directory);
             if (own == null) {
                 return setUnproven(request, Reason.NO_COMMITMENT);
             }
@@ -100,7 +100,7 @@ final class PathEvaluator {
         }
         result.lacksLinkToken = request.lacksLinkToken
                 && (result.reason == Reason.PEERING_UNCONFIRMED || result.reason == Reason.BUDGET_EXCEEDED);
-        EvidenceCollector evidence = request.getQuerier().evidence();
+        EvidenceCollector evidence = request.querier.evidence();
         if (evidence != null) {
             result.evidence = evidence.getProofs(result);
         }
@@ -180,7 +180,7 @@ final class PathEvaluator {
                 ? request.proposedPolicy.getRelation(neighbor)
                 : OwnPolicy.Snapshot.getRelation(code);
         int hop = result.hopCount - 1;
-        result.asns[hop + 1] = request.getQuerier().asn();
+        result.asns[hop + 1] = request.querier.asn();
         if (!OwnPolicy.Snapshot.hasLeaf(code)) {
             result.setHop(hop, HopType.UNPROVEN, Answer.NONE, 0, Answer.NONE, 0);
             return relation;
@@ -194,7 +194,7 @@ final class PathEvaluator {
             HopType type = isCustomer ? HopType.UP : HopType.UNLISTED;
             result.setHop(hop, type, Answer.NONE, 0, Answer.NOT_PROVIDER, own.getEpoch());
         }
-        EvidenceCollector evidence = request.getQuerier().evidence();
+        EvidenceCollector evidence = request.querier.evidence();
         if (evidence != null) {
             evidence.addProof(own.createProof(neighbor, directory));
         }

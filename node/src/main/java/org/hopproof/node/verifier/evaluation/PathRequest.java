@@ -2,11 +2,10 @@ package org.hopproof.node.verifier.evaluation;
 
 import org.hopproof.core.policy.Policy;
 import org.hopproof.node.verifier.fetch.AnswerRequest;
-import org.hopproof.node.verifier.fetch.Querier;
-import org.hopproof.node.verifier.fetch.ReferenceTable;
 import org.jspecify.annotations.Nullable;
 
 /** One path on its way to a verdict. Pooled, and confined to one event loop. */
+@SuppressWarnings("NullAway.Init")
 public final class PathRequest extends AnswerRequest {
     /** Chosen by the source. */
     public long requestId;
@@ -17,11 +16,8 @@ public final class PathRequest extends AnswerRequest {
     /** Background work limits itself, so it is neither held nor refused. */
     public boolean isBackground;
 
-    /** Replaces the source's querier in a request for proofs. */
-    public @Nullable Querier privateQuerier;
-
     final int id;
-    private final ReferenceTable<RequestSource> sources;
+    RequestSource source;
     long arrivalMillis;
 
     /** When the request began to wait for its first round. */
@@ -42,23 +38,13 @@ public final class PathRequest extends AnswerRequest {
     /** Whether the admission controller has let the request send questions. */
     boolean isAdmitted;
 
-    PathRequest(int id, int loopIndex, ReferenceTable<RequestSource> sources) {
-        this.sources = sources;
+    PathRequest(int id, int loopIndex) {
         this.id = id;
         handle = (long) loopIndex << 24 | id;
     }
 
     static int getId(long handle) {
         return (int) handle & 0xFF_FFFF;
-    }
-
-    RequestSource getSource() {
-        return sources.get(id);
-    }
-
-    @Override
-    public Querier getQuerier() {
-        return privateQuerier != null ? privateQuerier : getSource().querier;
     }
 
     /** Changes the handle, so that the queries and queues that hold the old one no longer resume the request. */

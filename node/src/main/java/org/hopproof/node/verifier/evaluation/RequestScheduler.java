@@ -18,7 +18,6 @@ import org.hopproof.node.verifier.fetch.AnswerRequest;
 import org.hopproof.node.verifier.fetch.FetchCounters;
 import org.hopproof.node.verifier.fetch.LogReader;
 import org.hopproof.node.verifier.fetch.Pool;
-import org.hopproof.node.verifier.fetch.ReferenceTable;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -75,7 +74,6 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
     private final PathEvaluator evaluator;
     private final QuestionPlanner planner;
     private final Result result;
-    private final ReferenceTable<RequestSource> sources = new ReferenceTable<>();
     private final Pool<PathRequest> requests;
     private final AdmissionController admission = new AdmissionController();
     private final LinkPrefetcher prefetcher = new LinkPrefetcher();
@@ -90,13 +88,16 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
     private long waitingBytes;
     private int backgroundCount;
 
+    @SuppressWarnings("unused") // Written so that the compiler keeps the loads.
+    private long prefetchSink;
+
     public RequestScheduler(Dependencies dependencies) {
         loopIndex = dependencies.loopIndex();
         eventLoop = dependencies.eventLoop();
         log = dependencies.log();
         otherLoops = dependencies.otherLoops();
         maxWaitingBytes = Math.min(MAX_WAITING_BYTES, dependencies.maxWaitingBytes());
-        requests = new Pool<>(id -> new PathRequest(id, dependencies.loopIndex(), sources));
+        requests = new Pool<>(id -> new PathRequest(id, dependencies.loopIndex()));
         evaluator = new PathEvaluator(log, dependencies.aspaSupplier());
         result = evaluator.result;
         fetcher = new AnswerFetcher(loopIndex, log, dependencies.senderFactory(), this);
@@ -120,23 +121,30 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
 
     /** Notes an update of {@code source} that will be submitted soon, so that the cache misses of several overlap. */
     public void prefetchUpdate(RequestSource source, Update update) {
-        prefetcher.addPath(source.querier.cache(), update.path, update.pathLength);
+        // With no request waiting the paths are probably cached, and a second lookup costs more than it saves.
+        if (waitingBytes > 0) {
+            prefetcher.addPath(source.querier.cache(), update.path, update.pathLength);
+        }
     }
 
     /** Returns a request that the caller fills and passes to {@link #submitRequest} or {@link #releaseRequest}. */
+    @SuppressWarnings("ReferenceEquality")
     public PathRequest createRequest(RequestSource source) {
         if (!prefetcher.isEmpty()) {
             prefetcher.loadEntriesAndEnds(log.getDirectory());
         }
         PathRequest request = requests.acquire();
-        sources.set(request.id, source);
+        // A store of a reference costs a barrier of the garbage collector, and the last request is usually reused.
+        if (request.source != source || request.querier != source.querier) {
+            request.source = source;
+            request.querier = source.querier;
+        }
         request.isBackground = false;
         return request;
     }
 
     public void releaseRequest(PathRequest request) {
         request.proposedPolicy = null;
-        request.privateQuerier = null;
         request.path.trimArrays();
         requests.release(request.id);
     }
@@ -148,6 +156,7 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
      * @param tokenSource the update whose link tokens are loaded if they are needed; null if the path has them
      */
     public void submitRequest(PathRequest request, long arrivalMillis, @Nullable Update tokenSource) {
+        prefetchSink = request.querier.cache().prefetchLinks(request.path.asns, request.path.getHopCount());
         if (evaluator.readPath(request)) {
             completeRequest(request);
             return;
@@ -197,14 +206,14 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
         for (int index = 0; index < count; index++) {
             PathRequest request = requests.get(PathRequest.getId(handles[index]));
             if (request.handle == handles[index]) {
-                prefetcher.addPath(request.getQuerier().cache(), request.path.asns, request.path.length);
+                prefetcher.addPath(request.querier.cache(), request.path.asns, request.path.length);
             }
         }
         prefetcher.loadEntries();
         for (int index = 0; index < count; index++) {
             PathRequest request = requests.get(PathRequest.getId(handles[index]));
             if (request.handle == handles[index]) {
-                sum += request.getSource().prefetchCompletion(request);
+                sum += request.source.prefetchCompletion(request);
             }
         }
         return sum;
@@ -236,7 +245,7 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
         long nowMillis = log.getNowMillis();
         recordProgress(nowMillis);
         request.maySend =
-                request.isAdmitted || request.getSource().waitingCount < GUARANTEED_REQUEST_COUNT || !isWindowFull();
+                request.isAdmitted || request.source.waitingCount < GUARANTEED_REQUEST_COUNT || !isWindowFull();
         if (!request.isAdmitted && refuseRequest(request, nowMillis)) {
             decideWithoutQuestions(request, wasRead);
             return true;
@@ -295,7 +304,7 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
         if (request.chargedBytes == 0) {
             request.chargedBytes = REQUEST_BYTES
                     + Long.BYTES * (request.path.length + request.path.tokenCount)
-                    + (request.getQuerier().evidence() == null ? 0 : EVIDENCE_BYTES_PER_HOP * request.path.length);
+                    + (request.querier.evidence() == null ? 0 : EVIDENCE_BYTES_PER_HOP * request.path.length);
             chargeRequest(request, 1);
         }
         long deadlineMillis = getDeadlineMillis(request);
@@ -322,13 +331,13 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
 
     private void chargeRequest(PathRequest request, int sign) {
         waitingBytes += (long) sign * request.chargedBytes;
-        request.getSource().waitingCount += sign;
+        request.source.waitingCount += sign;
         backgroundCount += request.isBackground ? sign : 0;
     }
 
     private void completeRequest(PathRequest request) {
         try {
-            request.getSource().completeRequest(request, result);
+            request.source.completeRequest(request, result);
         } catch (RuntimeException | OutOfMemoryError e) {
             LOG.error("the delivery of a result failed", e);
         } finally {

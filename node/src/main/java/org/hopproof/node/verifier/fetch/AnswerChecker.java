@@ -33,7 +33,7 @@ final class AnswerChecker {
                 openingLength)) {
             return false;
         }
-        EvidenceCollector evidence = query.getQuerier().evidence();
+        EvidenceCollector evidence = query.querier.evidence();
         if (evidence != null) {
             byte[] opening = Arrays.copyOfRange(bytes, openingOffset, openingOffset + openingLength);
             evidence.addProof(new Evidence(link.getAsn(end), asked.epoch, link.getAsn(1 - end), opening, null));
@@ -55,7 +55,7 @@ final class AnswerChecker {
         int opened =
                 claimOpener.openClaims(link.getAsn(0), query.getEnd(0).claim, link.getAsn(1), query.getEnd(1).claim);
         int flags = LinkEnd.PAIRED | (opened == PeerClaimOpener.WITHHELD ? LinkEnd.WITHHELD : 0);
-        EvidenceCollector evidence = query.getQuerier().evidence();
+        EvidenceCollector evidence = query.querier.evidence();
         for (int end = 0; end < 2; end++) {
             long word = link.getWord(end) & ~LinkEnd.WITHHELD;
             if ((opened & PeerClaimOpener.FIRST_IS_PEER << end) != 0) {

@@ -54,8 +54,7 @@ public final class AnswerFetcher implements AnswerListener {
     private final TokenSearcher searcher;
     private final Waiters waiters;
     private final FetchCounters counters = new FetchCounters();
-    private final ReferenceTable<Querier> queriers = new ReferenceTable<>();
-    private final Pool<LinkQuery> queries = new Pool<>(id -> new LinkQuery(id, queriers));
+    private final Pool<LinkQuery> queries = new Pool<>(LinkQuery::new);
     private final AnswerChecker checker = new AnswerChecker();
     private final Question question = new Question();
     private final LinkState loadedLink = new LinkState();
@@ -103,7 +102,7 @@ public final class AnswerFetcher implements AnswerListener {
         int subject = request.path.asns[((endIndex ^ 1) + 1) >> 1];
         int end = LinkState.getEnd(prover, subject);
         LinkState link = loadedLink;
-        if (!request.getQuerier().cache().loadLink(LinkState.getKey(prover, subject), link)) {
+        if (!request.querier.cache().loadLink(LinkState.getKey(prover, subject), link)) {
             int proverIndex = directory.findIndex(prover);
             int subjectIndex = directory.findIndex(subject);
             if (proverIndex < 0 || subjectIndex < 0) {
@@ -161,7 +160,7 @@ public final class AnswerFetcher implements AnswerListener {
             return reportFailure(request, Reason.TIMEOUT);
         }
         if (query == null && link.owner != LinkState.NO_OWNER) {
-            if (request.getQuerier().cache().addWaiter(link, request.handle)) {
+            if (request.querier.cache().addWaiter(link, request.handle)) {
                 request.awaitedAnswerCount++;
             } else {
                 request.isOutdated = true;
@@ -174,9 +173,9 @@ public final class AnswerFetcher implements AnswerListener {
         }
         if (query == null) {
             query = queries.acquire();
-            query.reset(request.getQuerier(), link);
+            query.reset(request.querier, link);
             query.link.owner = loopIndex << QUERY_BITS | query.id + 1;
-            if (!request.getQuerier().cache().claimLink(query.link)) {
+            if (!request.querier.cache().claimLink(query.link)) {
                 queries.release(query.id);
                 request.isOutdated = true;
                 return Reason.NONE;
@@ -193,7 +192,7 @@ public final class AnswerFetcher implements AnswerListener {
         int sender = request.path.asns[hop];
         int receiver = request.path.asns[hop + 1];
         if (request.path.tokenCount == 0
-                || !request.getQuerier().cache().loadLink(LinkState.getKey(sender, receiver), loadedLink)) {
+                || !request.querier.cache().loadLink(LinkState.getKey(sender, receiver), loadedLink)) {
             return false;
         }
         for (int side = 0; side < 2; side++) {
@@ -242,7 +241,7 @@ public final class AnswerFetcher implements AnswerListener {
         for (int index = 0; index < count; index++) {
             if (!TokenSearcher.isSearchTag(tags[index])) {
                 LinkQuery query = queries.get(tags[index] >> 1);
-                sum += query.getQuerier().cache().prefetchDetails(query.link.key);
+                sum += query.querier.cache().prefetchDetails(query.link.key);
             }
         }
         prefetchSink = sum;
@@ -418,7 +417,7 @@ public final class AnswerFetcher implements AnswerListener {
         }
         loadLinkTokens(request.path, endIndex, query.link, end, linkTokens);
         if (needsSearch(query.link, end, linkTokens)) {
-            TokenSearcher.Search search = searcher.findSearch(query.getQuerier(), query.link, end, linkTokens);
+            TokenSearcher.Search search = searcher.findSearch(query.querier, query.link, end, linkTokens);
             if (search == null || !search.isFinished() || search.failure != Reason.NONE) {
                 return;
             }
@@ -476,7 +475,7 @@ public final class AnswerFetcher implements AnswerListener {
         LinkState link = query.link;
         LinkQuery.End asked = query.getEnd(end);
         int tokenCount = asked.wereTokensRefused ? 0 : asked.linkTokenCount;
-        LinkQuery.describeQuestion(question, query.getQuerier(), link, end, directory);
+        LinkQuery.describeQuestion(question, query.querier, link, end, directory);
         question.answerToken = link.getAnswerToken(end);
         question.requiresToken = tokenCount > 0;
         for (int index = 0; index < Question.LINK_TOKEN_COUNT; index++) {
@@ -484,7 +483,7 @@ public final class AnswerFetcher implements AnswerListener {
         }
         // A subject that the prover has answered before is free.
         if (tokenCount == 0 && question.answerToken == 0 && !asked.hasReservation && !isCorroborated(query)) {
-            SubjectLimit limit = query.getQuerier().subjectLimit();
+            SubjectLimit limit = query.querier.subjectLimit();
             limitDecision =
                     limit.reserveSubject(question.prover, question.subject, asked.isLeakWitness, log.getNowMillis());
             if (limitDecision != SubjectLimit.Decision.GRANTED) {
@@ -583,7 +582,7 @@ public final class AnswerFetcher implements AnswerListener {
             query.link.owner = LinkState.NO_OWNER;
             queries.release(query.id);
         }
-        LongArrayList otherLoopsWaiters = query.getQuerier().cache().storeLink(query.link);
+        LongArrayList otherLoopsWaiters = query.querier.cache().storeLink(query.link);
         for (int index = 0; otherLoopsWaiters != null && index < otherLoopsWaiters.size(); index++) {
             waiters.resumeRequest(otherLoopsWaiters.getLong(index));
         }
@@ -593,7 +592,7 @@ public final class AnswerFetcher implements AnswerListener {
         LinkQuery.End asked = query.getEnd(end);
         if (asked.hasReservation) {
             asked.hasReservation = false;
-            SubjectLimit limit = query.getQuerier().subjectLimit();
+            SubjectLimit limit = query.querier.subjectLimit();
             limit.settleSubject(
                     query.link.getAsn(end),
                     query.link.getAsn(1 - end),

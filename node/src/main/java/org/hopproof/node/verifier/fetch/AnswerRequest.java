@@ -6,8 +6,10 @@ import org.hopproof.core.path.NormalizedPath;
  * A path for which answers are fetched. An end of one of its hops has the index {@code 2 * hop} for the sender and
  * {@code 2 * hop + 1} for the receiver. Confined to one event loop.
  */
-public abstract class AnswerRequest {
+@SuppressWarnings("NullAway.Init")
+public class AnswerRequest {
     public final NormalizedPath path = new NormalizedPath();
+    public Querier querier;
 
     /** What {@link AnswerFetcher.Waiters} gets when an awaited question ends. Bits 24 to 31 are the loop's index. */
     public long handle;
@@ -41,8 +43,6 @@ public abstract class AnswerRequest {
 
     /** Whether an answer is missing that a valid link token would have got. */
     public boolean lacksLinkToken;
-
-    public abstract Querier getQuerier();
 
     public static int getLoopIndex(long handle) {
         return (int) handle >>> 24;

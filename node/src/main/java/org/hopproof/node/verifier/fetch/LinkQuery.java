@@ -10,6 +10,7 @@ import org.hopproof.node.verifier.cache.LinkState;
  * The questions in flight to the two ends of one link, for one network. It owns the link's cache entry and works on a
  * copy of it. Pooled, and confined to one event loop.
  */
+@SuppressWarnings("NullAway.Init")
 final class LinkQuery {
     /** The state of the question to one end. The usual single waiter and token are fields, which saves cache misses. */
     static final class End {
@@ -107,12 +108,11 @@ final class LinkQuery {
 
     final int id;
     final LinkState link = new LinkState();
-    private final ReferenceTable<Querier> queriers;
+    Querier querier;
     private final End end0 = new End();
     private final End end1 = new End();
 
-    LinkQuery(int id, ReferenceTable<Querier> queriers) {
-        this.queriers = queriers;
+    LinkQuery(int id) {
         this.id = id;
     }
 
@@ -125,10 +125,6 @@ final class LinkQuery {
         question.subjectEpoch = directory.getEpoch(link.getIndex(1 - end));
     }
 
-    Querier getQuerier() {
-        return queriers.get(id);
-    }
-
     End getEnd(int end) {
         return end == 0 ? end0 : end1;
     }
@@ -137,8 +133,8 @@ final class LinkQuery {
         return !end0.isInFlight && !end1.isInFlight;
     }
 
-    void reset(Querier querier, LinkState source) {
-        queriers.set(id, querier);
+    void reset(Querier newQuerier, LinkState source) {
+        querier = newQuerier;
         link.copyFrom(source);
         end0.reset();
         end1.reset();

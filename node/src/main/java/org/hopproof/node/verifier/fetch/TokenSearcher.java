@@ -85,17 +85,17 @@ final class TokenSearcher {
     /** Returns the finished search of {@code candidates}, or null if {@code request} now waits for it or is blocked. */
     @Nullable
     Search awaitSearch(AnswerRequest request, LinkState link, int end, LongArrayList candidates) {
-        Search search = findSearch(request.getQuerier(), link, end, candidates);
+        Search search = findSearch(request.querier, link, end, candidates);
         if (search == null) {
             search = new Search(candidates.toLongArray());
-            searches.put(hashSearch(request.getQuerier(), link, end, candidates), search);
+            searches.put(hashSearch(request.querier, link, end, candidates), search);
             if (searches.size() > MAX_SEARCH_COUNT) {
                 Search evicted = searches.removeFirst();
                 evicted.discardUnsentCandidates();
             }
         }
         if (request.maySend) {
-            sendCandidates(search, request.getQuerier(), link, end);
+            sendCandidates(search, request.querier, link, end);
         }
         if (search.isFinished()) {
             return search;
