@@ -31,8 +31,8 @@ routes. Three alternating runs of `-p request=incidents` on 32 cores, against th
 | Longest task on the verifier's loop | 184, 128, 114 ms | 30, 14, 13 ms |
 | `GET incidents` | 5.7, 4.9, 3.1 ms | |
 
-The long tasks are probably collections that copy the growing index, and one of them can cost other updates their deadline. An index in
-primitive arrays would avoid that, and was not built. The `leaks` requests have no figure: runs of all four kinds exceeded their timeout of 70 s, at 25 s for each.
+The long tasks are probably collections that copy the growing index, and one of them can cost other updates their deadline. The last section
+has the fix.
 
 ## Wrong guesses
 
@@ -59,3 +59,17 @@ collector must trace it. The parts were not measured apart.
 
 `policy suggest` walked every route in one task. Each path now counts its routes, and the walk takes 4,096 paths a task. Counts for
 each neighbor, kept at every announcement, would have added a lookup to the hot path of a mass reset.
+
+`benchmarks/run LeakIndex`, three alternating runs on 32 cores. A request's time includes its TLS handshake; the three `leaks` requests ran
+in separate processes at the same time. Why `incidents` got slower was not examined.
+
+| 1,000,000 leaking routes | Now | With objects (5534652) |
+|---|---|---|
+| Longest task on the verifier's loop while they arrive | 24, 10, 17 ms | 142, 115, 165 ms |
+| The same while their session closes, the worse of two | 21, 10, 26 ms | 250, 186, 76 ms |
+| Verifier thread for each route | 1,427, 1,298, 1,414 ns | 1,707, 1,141, 1,453 ns |
+| All listed after | 2.4, 2.2, 2.3 s | 2.9, 2.2, 3.6 s |
+| `incidents` | 8.7, 7.9, 9.5 ms | 4.0, 4.6, 7.1 ms |
+| `leaks?prefix=8.0.0.0/16` | 13, 16, 11 ms | |
+| `leaks?limit=5000` | 87, 96, 80 ms | |
+| `leaks?neighbor=4`, which scans the whole incident | 223, 225, 108 ms | |

@@ -81,6 +81,23 @@ for each run. No verdict was wrong or missed.
 
 **The goal of 1,000,000 is still missed over BGP, and in two runs of three over BMP.**
 
+`benchmarks/run RouterTable` at each step, in ms for 1,000,000 routes: three rounds in turn, with BGP and BMP at the same time, on a
+noisy VM of 32 cores and with the compiler options of a node. Each step includes those above it.
+
+| Step | BGP | BMP |
+|---|---|---|
+| Before (5534652) | 2,374, 2,745, 2,398 | 1,272, 1,575, 1,284 |
+| One store of prefixes, with the new leak index (b55a72d) | 3,258, 3,121, 2,906 | 1,540, 1,698, 1,601 |
+| Messages framed in place, larger reads, one flush for each burst (fb7216b) | 2,180, 2,606, 2,598 | 1,353, 1,270, 1,269 |
+| No reference stores in the readers, which cost G1's memory fence; no second decoding (4ca0b19) | 2,215, 2,231, 2,109 | 1,331, 1,345, 1,303 |
+| The prefix slots of a read loaded ahead (9be7cdc) | 2,306, 1,862, 2,161 | 1,258, 1,165, 1,096 |
+| Attributes stored in the form of a returned copy (bfe64cd) | 1,988, 1,517, 1,771 | 1,251, 1,097, 987 |
+| References in young pages, batches sized ahead | 2,027, 1,411, 2,100 | 1,284, 1,041, 1,278 |
+| Returned routes loaded with their verdicts | 1,763, 1,543, 1,741 | 1,259, 1,151, 1,174 |
+
+The single store made this loop about a quarter slower, for a cause that was not isolated: it adds reference counts and volatile
+array reads. The last two steps show no gain beyond the noise.
+
 The warm-up now also runs strict mode. That was not measured alone.
 
 What remains over BGP is flat, and much of it is first touches of memory: the stored attributes when they are written and again when
