@@ -1,7 +1,7 @@
 # Independent check of the promises
 
 A model that wrote none of the product listed the promises, wrote its own recorder and checker from the manual, and ran them on
-separate virtual machines. No person reviewed them. They are about 550 lines of Python and are not in this repository. They share
+separate virtual machines. No person reviewed them. They are about 800 lines, mostly Python, and are not in this repository. They share
 no code with `lab.history`; the log readers use the product's log client, and the verdict rules are the design's executable model.
 
 ## Promises
@@ -21,11 +21,14 @@ no code with `lab.history`; the log readers use the product's log client, and th
 | protocol.md | One result for each request | None is missing on a live connection, and none is unrequested |
 | failover.md, relays.md | A lost host, relay or replica costs no verdict | 99.9% of the other routers' updates in 200 ms. The lost host's routers have verdicts within 1 s |
 | failover.md | A rolling restart leaves no update undecided | The same, with no undecided result |
+| recovery.md, http-api.md (run 3) | A rotated credential opens nothing private, also on an old disk | No policy, token or budget after the command returns; on a host that is cut off, none after 25 s. No verdict but `stale_log` |
+| http-api.md (run 3) | The metrics credential opens only `/metrics`, and changes with the router's | No other path is served |
+| log.md (run 3) | Every replica holds the whole history | `audit` accepts each data directory, and prints one head |
 
-Not checked: G2's odds and timing, G5's two subjects for a route, `disclosure_limit`, credential and key rotation, non-members and
+Not checked: G2's odds and timing, G5's two subjects for a route, `disclosure_limit`, key rotation, non-members and
 ASPA records, lying members, and real routers. The charges are those that `GET budget` reports.
 
-## Method
+## Method of runs 1 and 2
 
 13 machines: 3 replicas, 3 relays and 6 hosts with 2 cores each, and the recorder with 6. 4,000 networks with one standby each and
 default budgets. `warm_up_seconds` is 12, where deployment.md advises 60 for such machines. For 415 s the recorder sends:
@@ -38,7 +41,7 @@ default budgets. `warm_up_seconds` is 12, where deployment.md advises 60 for suc
 The faults are the rows of the table below. A power loss drops unsynced writes, and the replica's marker is deleted after it.
 21 errors were planted in each record, one at a time, and the checker reported each under the right promise.
 
-## Results
+## Results of runs 1 and 2
 
 Neither run shows a violation of P1 to P5, G1, G3 to G5, a lost change or a refilled budget.
 
@@ -74,7 +77,7 @@ the first missed update of the failed host's routers to the last late or undecid
 Run 1's host restarts had one host missing: the script had not synced the old disk that it copied, so the next power loss destroyed
 that host's key file. The host refused to start and named the file. Run 2 syncs the copy; its schedule is the same.
 
-## Findings, none of them fixed
+## Findings of runs 1 and 2
 
 - **A rolling restart is not free of undecided results on these machines.** In run 2, the second host's restart left 17 of 121,918
   updates as `timeout`, and the relays' 9 of 122,400. The first restart's row includes 7 s in which hosts were still warming up after the total power loss.
@@ -112,3 +115,72 @@ With MEDs on all routes, hopproof and the reference differed on seeds 2 and 3 an
 cycle: an eBGP route with a MED, an iBGP route of the same AS without one, and an eBGP route of another AS. Two networks *without*
 hopproof, one of which saw the leaks announced and withdrawn, also differed on seed 4; they agreed on seeds 1 and 2, and on seed 3 in
 one of two runs (the other was stopped at a timeout). So BIRD's own choice depends on history there, and no exact comparison is possible.
+
+## Run 3, on dc9b0a1
+
+Another model that wrote none of the product repeated the check after the datagrams, the drain and the changes to credentials. It
+changed the method as follows.
+
+- Hosts and relays run as `hopproof node` and `hopproof relay`. A lab's processes do not drain on SIGTERM, so they cannot test a planned restart.
+- A restart waits until every host's `/health` has been 200 for 5 s.
+- There are 4 relays, and the MTU is 1,500. For 240 of the 622 s, two sites are 30 ms apart with 0.1% loss. Their relays sent about 870,000 datagrams and repaired 766.
+- Three credentials are rotated. Two are on the host that then returns with an old disk, and is cut off from the log and its partners for 14 s. One is rotated while the network's other host is cut off.
+- Afterwards the log is filled to 12,504 blocks, past the snapshot interval of 8,192. One replica then restarts with an empty disk, and all three are audited.
+
+The record has 3,436,736 results with 19,820,526 citations, 3,302 acknowledged and 336 indeterminate changes, 10,595 log reads and 264 charges. The
+oldest superseded epoch cited was 24.8 s old. It shows no violation of P1 to P5, G1 or G3 to G5, no lost change and no refilled budget. The three
+histories are valid and have one head. The checker reported each of 23 planted errors.
+
+| Sites | Fault | Share | Gap |
+|---|---|---|---|
+| 2 | None, from a cold start; all 188 misses are in the first 0.3 s | **99.595%** | |
+| 2 | Restarts of three hosts, then of two relays | 99.998 to 100%; **6 timeouts** | None |
+| 2 | Power loss of a host, then of a replica | 99.999% | 0.53 s |
+| 2 | Power loss of a relay | 99.989% | |
+| 2 | One-way partition: a host cannot send; cannot receive | 99.997%; 100% | 0.99 s; 0.92 s |
+| 2 | One-way partition of a relay and a replica | 99.992% | |
+| 2 | Pause of a host | 99.993% | 0.80 s |
+| 2 | Pause of a relay and of the log's leader | 99.973% | |
+| 1 | Power loss and an old disk: a host, then a replica | 100% | 0.46 s |
+| 1 | The same with empty disks | 100% | 0.45 s |
+| 1 | All hosts cut off from each other for 33 s | 99.947% | |
+| 1 | A host cut off from the log and its partners for 35 s | 100% | 0.13 s |
+| 1 | A replica down while another restarts; power loss of all replicas | 100% | |
+| 1 | Power loss of everything, over 45 s | 54% | |
+| 1 | Restarts of three hosts, two relays and three replicas | 100% | None |
+
+A separate `deploy bench mass-reset` at 12,000 updates a second lost a host's power 3 s into a phase of 10 s. The other routers got 100% of 100,130
+updates in time. The 99.9th percentile was 77 ms, against 84 and 61 ms in two phases without a fault, and the hosts were about 60% busy. The
+lost host's routers were not measured, since their load generator ran on it.
+
+### Findings, none of them fixed in the code
+
+- **One check failed.** The host with the old disk accepted the rotated operator credential for `verify` for 4 s after its first log sync, in 5 probes.
+  All got `no_commitment`, and the policy, tokens and budget were refused throughout. By the code, `Prover.authenticate` learns that the store is outdated only
+  at the committer's first round, and an observer path, which needs no own commitment, would be decided in that time. Refusing the credential once the
+  log's sequence number is ahead of the store would close the window.
+- `rotate credential` returns before the standbys have synced. In a trial on one machine, a healthy standby accepted the old credential 98 ms after the command
+  returned, and refused it at 255 ms. The checker first reported that as a violation; it now lists a standby's first 5 s apart, and recovery.md states that limit.
+  Run 3 had no such case on a healthy standby.
+- The host that was cut off served the rotated credential for 16.0 s, and answered for 17.4 s after a lowered limit. Both are within the documented 25 s.
+- The 6 timeouts of the restarts in two sites came in three groups, 7 to 24 s after a stop and near the time at which that process returned. The record does not show
+  whether the return or a packet loss caused them.
+- Hosts that are cut off from each other still give `no_commitment` for the few networks that are behind (108 updates).
+- A stop with a change in flight logs a `RejectedExecutionException` as an error.
+- The limit of 10 subjects lets one client's forged routes spend its network's 4 charges at 22% of the hosts that it targets; with 8 it was 11%. G5, which is about one route, holds.
+
+### Review by reading, a04d8c6 to dc9b0a1
+
+| Subject | Judgement |
+|---|---|
+| Datagram keys and nonces | One random key for each direction of each link, sent inside TLS. Only a link's first keys are used, so no nonce repeats |
+| Replay, reflection, amplification | Each number is accepted once, the two directions have different keys, and nothing unauthenticated is answered. The socket is connected to the TLS peer's address |
+| A malicious listed relay | Its datagrams pass the same source checks as its TLS frames, and may hold only messages. False acknowledgements change only the window towards itself |
+| Datagram memory | 128 received datagrams for each link, and 64 links for each relay. Frames that wait for encoding and the socket's buffers are bounded for each link, but outside the relay's queue budget |
+| Lossy UDP | A path that loses many datagrams but still acknowledges keeps a window of 4, so it keeps losing some messages although TCP might not. Not tested |
+| Batched answers, admission | A subject's stored entry is still read only for a token or a provider, so G2's single code path is unchanged. Admission decides only between waiting and refusing |
+| Metrics credential, reads from a standby | No finding. A change never moves to a standby by itself |
+| `HistoryFetcher` | It syncs the blocks before the snapshot is accepted. A silent source blocks the follower's Raft thread for two request timeouts of 1.5 to 6 s each |
+| Changes to existing tests | None was eased. `ProvenLeakTest` expects one session end in place of the last leak's end, and a new test in `LeakTrackerTest` covers that event. `LinkTokenTest` allows 4 ordinary subjects where it allowed 8 |
+
+No test calls `NodeDaemon.drainAndClose` directly; run 3 exercised it. Not checked in run 3: a snapshot sent to a running follower, burst loss, and `bench faults`.
