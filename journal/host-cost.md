@@ -100,3 +100,9 @@ three rows are the poll interval's: half the latency for half as much CPU time a
 | The JDK's compression function without `MessageDigest` | 1.7%, through private methods that need `--add-opens` |
 | Only headers in TLS between a host and its relay | Under 4%, and a record layer of our own |
 | Caching the upper nodes of a prover's tree in the verifier | A verifier asks most provers once |
+
+## After these changes
+
+Five further labs of `6530279` at 1,200,000/s for 3 s: 85.7% and 84.7% in time unchanged, 95.8% and 85.2% with 4 threads for the collector,
+and 73.5% with those and huge pages for `malloc`. The machine was 85 to 88% busy in each. The spread between labs is larger than either
+option's gain in the third series, so neither was kept.
