@@ -184,3 +184,6 @@ lost host's routers were not measured, since their load generator ran on it.
 | Changes to existing tests | None was eased. `ProvenLeakTest` expects one session end in place of the last leak's end, and a new test in `LeakTrackerTest` covers that event. `LinkTokenTest` allows 4 ordinary subjects where it allowed 8 |
 
 No test calls `NodeDaemon.drainAndClose` directly; run 3 exercised it. Not checked in run 3: a snapshot sent to a running follower, burst loss, and `bench faults`.
+
+**After run 3.** The credential of an old disk was refused only from the committer's first round, which follows the rebuilding of the trees.
+It is now refused right after the first sync (`oldDiskRefusesItsCredentialsFromTheFirstSyncOn`). The recorded check was not repeated for that change.

@@ -231,6 +231,7 @@ public final class ProverGroup implements QuestionHandler, Closeable {
     private void runCommitter() {
         try {
             waitForFirstSync();
+            markOutdatedProvers(mirror.getView().directory());
             openBudgets(mirror.getView().directory());
             committer.rebuildTrees();
             runRounds();
@@ -256,6 +257,16 @@ public final class ProverGroup implements QuestionHandler, Closeable {
             drainRequests();
             committer.stopIfExcluded();
             wakeups.tryAcquire(POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    /** Ends the credentials of an old disk now, because the first round follows the rebuilding of the trees by seconds. */
+    private void markOutdatedProvers(Directory directory) {
+        for (Prover prover : provers) {
+            LoggedNetwork logged = LoggedNetwork.find(directory, prover.getAsn());
+            if (logged != null && logged.isOutdated(logged.promoteSecrets(prover.getNetwork()))) {
+                prover.applyLog(logged.findCommitter(), true);
+            }
         }
     }
 

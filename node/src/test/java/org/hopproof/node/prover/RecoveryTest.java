@@ -9,6 +9,7 @@ import static org.hopproof.node.prover.ProverFixture.QUERIER;
 import static org.hopproof.node.prover.ProverFixture.asns;
 import static org.hopproof.node.prover.ProverFixture.withProviders;
 
+import java.nio.file.Path;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -259,6 +260,22 @@ class RecoveryTest extends ProverTestBase {
                 budget -> budget.rotateTokenKey(Duration.ZERO),
                 budget -> budget.setBlocked(QUERIER, true),
                 budget -> budget.setSettings(BudgetSettings.DEFAULT));
+    }
+
+    /** A ledger that cannot be opened stops the start between the first sync and the first round. */
+    @Test
+    void oldDiskRefusesItsCredentialsFromTheFirstSyncOn() throws IOException {
+        TestHost host = fixture.startHost(OLD_POLICY);
+        byte[] oldStore = host.readStoreFile();
+        host.getProver(1).getBudget().setBlocked(QUERIER, true).join();
+        host.stop();
+        Path ledger = host.dataDirectory.resolve(ProverGroup.LEDGER_DIRECTORY);
+        Files.move(ledger, ledger.resolveSibling("moved"));
+        Files.createFile(ledger);
+
+        assertThatThrownBy(() -> host.restartFrom(oldStore)).hasCauseInstanceOf(IOException.class);
+        assertThat(host.getProver(1).authenticate(fixture.networks.get(1).routerCredential()))
+                .isNull();
     }
 
     @ParameterizedTest

@@ -7,7 +7,7 @@ import org.hopproof.node.verifier.cache.MemoryLimit;
 
 /**
  * Limits the subjects that one client makes the verifier ask each prover about with neither a token nor a provider
- * answer to show that the link exists. Forged routes from one router thus rarely spend this network's whole share of a
+ * answer to show that the link exists. Forged routes from one router thus usually do not spend this network's whole share of a
  * prover's budget. A subject counts once, however often it is asked again. Thread-safe.
  */
 public final class SubjectLimit {
