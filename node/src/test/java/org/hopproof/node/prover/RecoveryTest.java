@@ -9,10 +9,10 @@ import static org.hopproof.node.prover.ProverFixture.QUERIER;
 import static org.hopproof.node.prover.ProverFixture.asns;
 import static org.hopproof.node.prover.ProverFixture.withProviders;
 
-import java.nio.file.Path;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
