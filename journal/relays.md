@@ -140,3 +140,36 @@ if the worker had saved no report at all, and the machines were released before 
 loopback machines ended one worker with "the hub gave no answer before the run": `hub-change` asked the hub one question, right after the
 paused hosts were resumed, and gave up if it timed out. It now repeats the question, and one more run on the six machines was complete.
 That this also ended the 13 workers is likely, but not shown.
+
+## Figures from before the datagrams
+
+These were the manual's figures until the run on 234 machines replaced them.
+
+### Fewer machines
+
+Builds before `605fa24`, with 2 cores for each host and relay, 3 replicas and no standbys.
+
+| Machines | `mass-reset` | Decided in 200 ms | p99.9 |
+|---|---|---|---|
+| 13 hosts, 3 relays | 100,000/s, the first traffic | 99.92% | |
+| | The highest rate in time | 206,000/s | |
+| 216 hosts, 60 relays | 300,000/s: the first traffic, and later | 99.815%, 99.988% | 190, 170 ms |
+| | 600,000/s | 99.773% | 190 ms |
+| | 1,000,000/s | 97.0% | 197 ms |
+| | 2,000,000/s | 66.3% | 255 ms |
+| | 3,000,000/s | 50.1%; 1,505,000/s | 223 ms |
+
+### Wide-area round trips
+
+The 216 hosts and 60 relays in three sites, with 1,500-byte packets and 0.1% loss between sites, and the default
+`net.ipv4.tcp_slow_start_after_idle=1`.
+
+| Round trip | `mass-reset` | Decided in 200 ms | Median |
+|---|---|---|---|
+| 80 ms | 100,000/s | 98.0% | 127 ms |
+| | 300,000/s: the first traffic, and later | 68.6%, 84.5% | 150, 147 ms |
+| 150 ms | 100,000/s | 32.2% | 188 ms |
+| | 300,000/s | 21.5% | 187 ms |
+
+The round trip and the batching leave no time for a second round trip. A lost packet needs one, and stalls every message behind it on
+its connection. So does a connection whose congestion window is still small.

@@ -81,13 +81,29 @@ run each in the table's order, they gave 98.6%, 99.98% and 95.4%, with the misse
 In every run under 99.9%, the two hosts with the most misses were those of one relay, the same within a set. Its VM had the most stolen CPU time of the 27: 40 s against a median
 of 7 s in the first set, and 102 s against 17 s in the second. In the first set the misses came in episodes of 1 to 2 s.
 
-The product does not avoid such a relay. It keeps forwarding, only some 100 ms late, and the retransmission timer expires at 178 ms, too late to help. Moving
-traffic away by each relay's recent delay was not built.
+Such a relay keeps forwarding, only some 100 ms late, and the retransmission timer expires at 178 ms, too late to help.
 
 To test that explanation we stopped four relays of the second set, the slowest among them. 135,000/s rose to 99.23%, but 68,000/s stayed at 99.5% in three
 runs, now spread over all hosts and seconds, and with 8% fewer questions. The round trip to a host was that of its first relay, and a stopped relay
 kept its last value, here from a run in one site. Verifiers took its hosts for near and asked in two rounds. A host that starts while a relay is down
 would do the same. The round trip is now that of the first relay that can be reached. That fix has a test, and no run on these VMs.
+
+### Avoiding a slow relay
+
+So a querier now counts late replies for each relay (`SlowRelays`), and sends new questions through the other relay of that end. A fixed
+penalty for a few seconds would end whenever both relays had been late once, so it avoids the one that was late more recently. Near hosts are left
+out: their retransmissions fit the deadline, and spreading an overload over both relays would halve the batches.
+
+234 machines ([docs/scale.md](../docs/scale.md#three-sites)), 80 ms. The same machines ran `6530279` first, and after a restart that commit
+with `SLOW_PENALTY` at 0; the two did not alternate.
+
+| Offered | Without | With |
+|---|---|---|
+| 300,000/s: the first traffic, and later | 93.0%; 96.7%, 95.8% | 96.1%; 99.1%, 98.7% |
+| Their misses in the last three seconds | 14,797; 10,072, 17,384 | 3,098; 881, 1,496 |
+| 100,000/s | 99.910% | 99.994% |
+
+What remains is the first second, when the machines are saturated and no relay is the better one.
 
 ## Not measured
 
