@@ -103,7 +103,7 @@ with `SLOW_PENALTY` at 0; the two did not alternate.
 | Their misses in the last three seconds | 14,797; 10,072, 17,384 | 3,098; 881, 1,496 |
 | 100,000/s | 99.910% | 99.994% |
 
-What remains is the first second, when the machines are saturated and no relay is the better one.
+Most of what remains is in the first second. Its cause was not profiled on these machines.
 
 ## Not measured
 
