@@ -85,6 +85,11 @@ record LoggedNetwork(Directory directory, int index) {
         return network.secrets().version().isOutdated(getSequence());
     }
 
+    /** Like {@link #isOutdated}, for a network whose pending secrets the committer may not have promoted yet. */
+    boolean isOutdatedAfterPromotion(StoredNetwork network) {
+        return isOutdated(promoteSecrets(network));
+    }
+
     @Nullable
     StoredCommitment findCurrentRow(StoredNetwork network) {
         return network.commitments().stream()

@@ -165,7 +165,7 @@ public final class ProverGroup implements QuestionHandler, Closeable {
         LogView view = mirror.getView();
         LoggedNetwork logged = LoggedNetwork.find(view.directory(), prover.getAsn());
         return logged != null
-                && !logged.isOutdated(logged.promoteSecrets(prover.getNetwork()))
+                && !logged.isOutdatedAfterPromotion(prover.getNetwork())
                 && (view.isUsable(clock) || !(prover.hasPartners() || mirror.isDenied()));
     }
 
@@ -264,7 +264,7 @@ public final class ProverGroup implements QuestionHandler, Closeable {
     private void markOutdatedProvers(Directory directory) {
         for (Prover prover : provers) {
             LoggedNetwork logged = LoggedNetwork.find(directory, prover.getAsn());
-            if (logged != null && logged.isOutdated(logged.promoteSecrets(prover.getNetwork()))) {
+            if (logged != null && logged.isOutdatedAfterPromotion(prover.getNetwork())) {
                 prover.applyLog(logged.findCommitter(), true);
             }
         }
