@@ -19,6 +19,9 @@
     <module>net</module>
     <module>log</module>
     <module>relay</module>
+    <module>transport</module>
+    <module>prover</module>
+    <module>verifier</module>
     <module>node</module>
     <module>formats</module>
     <module>client</module>

@@ -8,18 +8,18 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>hopproof-node</artifactId>
-  <description>Prover, privacy budget and verifier</description>
+  <description>Connects the provers and verifiers of a host to the log and the relays</description>
 
   <dependencies>
     <dependency>
       <groupId>org.hopproof</groupId>
-      <artifactId>hopproof-relay</artifactId>
+      <artifactId>hopproof-prover</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
-      <groupId>org.xerial</groupId>
-      <artifactId>sqlite-jdbc</artifactId>
-      <version>3.54.1.0</version>
+      <groupId>org.hopproof</groupId>
+      <artifactId>hopproof-verifier</artifactId>
+      <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>org.hopproof</groupId>

@@ -17,12 +17,12 @@ import org.hopproof.net.Clock;
 import org.hopproof.net.FileTrees;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.net.Identity;
-import org.hopproof.node.budget.BudgetSettings;
-import org.hopproof.node.budget.BudgetState;
-import org.hopproof.node.prover.ProverGroup;
-import org.hopproof.node.prover.ProverStatus;
-import org.hopproof.node.store.Provisioning;
-import org.hopproof.node.store.Provisioning.ProvisionedNetwork;
+import org.hopproof.prover.ProverGroup;
+import org.hopproof.prover.ProverStatus;
+import org.hopproof.prover.budget.BudgetSettings;
+import org.hopproof.prover.budget.BudgetState;
+import org.hopproof.prover.store.Provisioning;
+import org.hopproof.prover.store.Provisioning.ProvisionedNetwork;
 
 /** The store of one host that runs all networks of a generated topology, admitted to an in-memory log. */
 final class ProverHost implements AutoCloseable {

@@ -12,8 +12,8 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import org.hopproof.gateway.client.ClientProfile;
 import org.hopproof.gateway.client.VerifyClient;
-import org.hopproof.gateway.http.ApiClient;
-import org.hopproof.gateway.http.ApiException;
+import org.hopproof.http.api.ApiClient;
+import org.hopproof.http.api.ApiException;
 import org.hopproof.net.Address;
 
 /**

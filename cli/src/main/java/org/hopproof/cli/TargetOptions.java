@@ -7,7 +7,7 @@ import java.util.List;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
 import org.hopproof.gateway.client.ClientProfile;
-import org.hopproof.gateway.http.ApiClient;
+import org.hopproof.http.api.ApiClient;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;

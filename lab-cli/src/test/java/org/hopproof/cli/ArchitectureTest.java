@@ -36,7 +36,19 @@ class ArchitectureTest {
     void moduleDependsOnlyOnEarlierModules() throws IOException {
         List<String> modules = findInPom(ROOT, MODULE_ELEMENT);
         assertThat(modules)
-                .containsSubsequence("core", "net", "log", "node", "formats", "client", "router", "http", "daemon");
+                .containsSubsequence(
+                        "core",
+                        "net",
+                        "log",
+                        "transport",
+                        "prover",
+                        "verifier",
+                        "node",
+                        "formats",
+                        "client",
+                        "router",
+                        "http",
+                        "daemon");
         for (int i = 0; i < modules.size(); i++) {
             assertThat(findInPom(ROOT.resolve(modules.get(i)), DEPENDENCY_ELEMENT))
                     .isSubsetOf(modules.subList(0, i + 1));
@@ -44,14 +56,19 @@ class ArchitectureTest {
     }
 
     @Test
-    void gatewayPackagesHaveNoCycle() {
-        slices().matching("org.hopproof.gateway.(**)").should().beFreeOfCycles().check(CLASSES);
+    void interfacePackagesHaveNoCycle() {
+        for (String module : List.of("formats", "router", "http", "daemon")) {
+            slices().matching("org.hopproof." + module + ".(**)")
+                    .should()
+                    .beFreeOfCycles()
+                    .check(CLASSES);
+        }
     }
 
     @Test
     void eachVerifierPackageDependsOnlyOnEarlierOnes() {
         List<String> packages = Stream.of(".cache", ".fetch", ".evaluation", ".watch", "")
-                .map(name -> "org.hopproof.node.verifier" + name)
+                .map(name -> "org.hopproof.verifier" + name)
                 .toList();
         for (int i = 1; i < packages.size(); i++) {
             noClasses()
@@ -68,16 +85,14 @@ class ArchitectureTest {
     void formatsAndClientDoNotDependOnTheNode() {
         noClasses()
                 .that()
-                .resideInAnyPackage(
-                        "org.hopproof.gateway.bgp.message..",
-                        "org.hopproof.gateway.client..",
-                        "org.hopproof.gateway.evidence..",
-                        "org.hopproof.gateway.format..",
-                        "org.hopproof.gateway.input..",
-                        "org.hopproof.gateway.mrt..")
+                .resideInAnyPackage("org.hopproof.formats..", "org.hopproof.gateway.client..")
                 .should()
                 .dependOnClassesThat()
-                .resideInAPackage("org.hopproof.node..")
+                .resideInAnyPackage(
+                        "org.hopproof.node..",
+                        "org.hopproof.prover..",
+                        "org.hopproof.verifier..",
+                        "org.hopproof.transport..")
                 .check(CLASSES);
     }
 
@@ -103,7 +118,7 @@ class ArchitectureTest {
                 .resideInAnyPackage("org.hopproof.lab.topology..")
                 .should()
                 .dependOnClassesThat()
-                .haveNameMatching("org\\.hopproof\\.(node\\.verifier\\..*|core\\..*\\.(VerdictRules|NormalizedPath))")
+                .haveNameMatching("org\\.hopproof\\.(verifier\\..*|core\\..*\\.(VerdictRules|NormalizedPath))")
                 .check(CLASSES);
     }
 }

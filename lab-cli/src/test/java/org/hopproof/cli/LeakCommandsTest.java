@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.policy.Policy;
-import org.hopproof.gateway.leak.LeakSettings;
+import org.hopproof.http.leak.LeakSettings;
 import org.hopproof.lab.cluster.Lab;
 import org.hopproof.lab.cluster.LabOptions;
 import org.hopproof.lab.topology.Topology;

@@ -23,7 +23,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.hopproof.core.path.Role;
-import org.hopproof.gateway.http.ApiClient;
+import org.hopproof.http.api.ApiClient;
 import org.hopproof.lab.cluster.Lab;
 import org.hopproof.net.Json;
 import org.junit.jupiter.api.AfterAll;

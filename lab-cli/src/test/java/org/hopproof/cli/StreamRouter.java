@@ -6,10 +6,10 @@ import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
+import org.hopproof.formats.text.PrefixText;
 import org.hopproof.gateway.client.ClientProfile;
 import org.hopproof.gateway.client.StreamClient;
 import org.hopproof.gateway.client.StreamSession;
-import org.hopproof.gateway.format.PrefixText;
 import org.hopproof.net.Transport;
 
 /** A router that keeps routes watched over the stream protocol until it is closed. */

@@ -6,7 +6,7 @@ import java.util.Base64;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.hopproof.cli.member.ReportOptions;
-import org.hopproof.gateway.evidence.EvidenceAudit;
+import org.hopproof.formats.evidence.EvidenceAudit;
 import org.hopproof.log.audit.LogHistory;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.Federation;

@@ -5,7 +5,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
-import org.hopproof.gateway.input.TextLines;
+import org.hopproof.formats.input.TextLines;
 import org.hopproof.log.directory.Directory;
 
 /** Collects distinct ASNs from lines that each hold one ASN, a range such as {@code 64496-64511}, or an as-rel link. */

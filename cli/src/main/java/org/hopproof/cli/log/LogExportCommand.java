@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.hopproof.cli.member.ReportOptions;
-import org.hopproof.gateway.daemon.NodeConfig;
+import org.hopproof.daemon.NodeConfig;
 import org.hopproof.log.audit.LogExport;
 import org.hopproof.log.client.RemoteLogClient;
 import org.hopproof.log.directory.ChainHead;

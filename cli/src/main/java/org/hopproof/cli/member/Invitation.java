@@ -6,12 +6,12 @@ import java.nio.file.Path;
 import java.util.Map;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
-import org.hopproof.gateway.daemon.NodeConfig;
+import org.hopproof.daemon.NodeConfig;
 import org.hopproof.log.directory.Binary;
 import org.hopproof.net.DurableFiles;
 import org.hopproof.net.Json;
-import org.hopproof.node.replication.RejoinFile;
-import org.hopproof.node.store.Access;
+import org.hopproof.prover.replication.RejoinFile;
+import org.hopproof.prover.store.Access;
 
 /**
  * The secret file from {@code standby add} to {@code standby join}.

@@ -1,8 +1,8 @@
 package org.hopproof.cli.member;
 
 import org.hopproof.core.BadInputException;
-import org.hopproof.gateway.daemon.NodeConfig;
-import org.hopproof.gateway.http.HttpSettings;
+import org.hopproof.daemon.NodeConfig;
+import org.hopproof.http.api.HttpSettings;
 import org.hopproof.net.Address;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;

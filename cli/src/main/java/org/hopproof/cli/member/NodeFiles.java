@@ -10,19 +10,19 @@ import java.util.Map;
 import java.util.function.Predicate;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
+import org.hopproof.daemon.NodeConfig;
 import org.hopproof.gateway.client.ClientProfile;
-import org.hopproof.gateway.daemon.NodeConfig;
 import org.hopproof.net.Address;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.net.Identity;
-import org.hopproof.node.prover.ProverGroup;
-import org.hopproof.node.replication.RejoinFile;
-import org.hopproof.node.store.Access;
-import org.hopproof.node.store.DataDirectoryLock;
-import org.hopproof.node.store.NetworkSecrets;
-import org.hopproof.node.store.NodeStore;
-import org.hopproof.node.store.SecretsRequest;
-import org.hopproof.node.store.StoredNetwork;
+import org.hopproof.prover.ProverGroup;
+import org.hopproof.prover.replication.RejoinFile;
+import org.hopproof.prover.store.Access;
+import org.hopproof.prover.store.DataDirectoryLock;
+import org.hopproof.prover.store.NetworkSecrets;
+import org.hopproof.prover.store.NodeStore;
+import org.hopproof.prover.store.SecretsRequest;
+import org.hopproof.prover.store.StoredNetwork;
 import org.jspecify.annotations.Nullable;
 
 /** The files of a node on this machine, found through its configuration. */

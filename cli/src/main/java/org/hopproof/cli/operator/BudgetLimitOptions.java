@@ -2,7 +2,7 @@ package org.hopproof.cli.operator;
 
 import java.util.Objects;
 import org.hopproof.core.BadInputException;
-import org.hopproof.node.budget.BudgetSettings;
+import org.hopproof.prover.budget.BudgetSettings;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 

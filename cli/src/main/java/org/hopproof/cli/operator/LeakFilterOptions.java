@@ -9,7 +9,7 @@ import java.net.URLEncoder;
 import java.util.function.Function;
 import org.hopproof.cli.TargetOptions;
 import org.hopproof.core.BadInputException;
-import org.hopproof.gateway.http.ApiClient;
+import org.hopproof.http.api.ApiClient;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;

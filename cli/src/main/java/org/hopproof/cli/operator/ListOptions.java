@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
-import org.hopproof.gateway.format.PolicyList;
+import org.hopproof.formats.text.PolicyList;
 import picocli.CommandLine.Option;
 
 /** The three neighbor lists as options. Each may be repeated, and takes ASNs separated by commas or spaces. */

@@ -2,7 +2,7 @@ package org.hopproof.cli.operator;
 
 import java.io.IOException;
 import java.io.PrintWriter;
-import org.hopproof.gateway.http.ApiClient;
+import org.hopproof.http.api.ApiClient;
 
 /** Warns the operator that an acknowledged change has not reached every host of the network. */
 final class ReplicationWarning {

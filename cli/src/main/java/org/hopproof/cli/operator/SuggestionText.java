@@ -4,8 +4,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
-import org.hopproof.gateway.format.PolicyFile;
-import org.hopproof.gateway.format.PolicyJson;
+import org.hopproof.formats.text.PolicyFile;
+import org.hopproof.formats.text.PolicyJson;
 
 /** A policy suggestion as a policy file whose comments explain it. */
 final class SuggestionText {

@@ -8,12 +8,12 @@ import java.io.Writer;
 import org.hopproof.core.path.Asn;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Result;
-import org.hopproof.gateway.evidence.EvidenceAudit;
-import org.hopproof.gateway.format.JsonLines;
-import org.hopproof.gateway.format.PrefixText;
-import org.hopproof.gateway.format.ResultJson;
-import org.hopproof.gateway.format.ResultText;
-import org.hopproof.gateway.format.UpdateJson;
+import org.hopproof.formats.evidence.EvidenceAudit;
+import org.hopproof.formats.text.JsonLines;
+import org.hopproof.formats.text.PrefixText;
+import org.hopproof.formats.text.ResultJson;
+import org.hopproof.formats.text.ResultText;
+import org.hopproof.formats.text.UpdateJson;
 import org.hopproof.net.Json;
 
 /** Writes verified routes, for people or as JSON Lines. Not thread-safe. */

@@ -16,7 +16,7 @@ import org.hopproof.core.verdict.HopType;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.core.verdict.Verdict;
-import org.hopproof.gateway.format.ResultJson;
+import org.hopproof.formats.text.ResultJson;
 import org.junit.jupiter.api.Test;
 
 class CodecTest {

@@ -14,12 +14,12 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.hopproof.cli.Main;
-import org.hopproof.gateway.bgp.BgpSettings;
-import org.hopproof.gateway.daemon.NodeConfig;
+import org.hopproof.daemon.NodeConfig;
 import org.hopproof.lab.cluster.JvmOptions;
 import org.hopproof.net.Address;
 import org.hopproof.net.Json;
-import org.hopproof.node.budget.LinkTokenList;
+import org.hopproof.prover.budget.LinkTokenList;
+import org.hopproof.router.bgp.BgpSettings;
 
 /** A lab in a namespace of its own, whose AS64510 accepts routers on loopback and over management links. */
 final class RouterLab implements AutoCloseable {

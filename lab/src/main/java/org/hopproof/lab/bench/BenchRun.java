@@ -13,7 +13,7 @@ import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.hopproof.core.policy.Policy;
-import org.hopproof.gateway.http.ApiClient;
+import org.hopproof.http.api.ApiClient;
 import org.hopproof.lab.cluster.Cluster;
 import org.hopproof.lab.topology.RoutePlanner;
 import org.hopproof.lab.topology.Topology;

@@ -5,7 +5,7 @@ import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import org.hopproof.gateway.http.ApiClient;
+import org.hopproof.http.api.ApiClient;
 import org.jspecify.annotations.Nullable;
 
 /** Polls one network's count of received questions on a thread of its own, to find the peak rate. Thread-safe. */

@@ -12,10 +12,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import org.hopproof.gateway.http.ApiClient;
+import org.hopproof.http.api.ApiClient;
 import org.hopproof.lab.cluster.ProcessKind;
 import org.hopproof.lab.cluster.ProcessStatus;
-import org.hopproof.node.verifier.VerifierStatistics;
+import org.hopproof.verifier.VerifierStatistics;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -14,8 +14,8 @@ import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.net.Address;
 import org.hopproof.net.Fingerprint;
-import org.hopproof.node.budget.BudgetState;
-import org.hopproof.node.store.StoredNetwork;
+import org.hopproof.prover.budget.BudgetState;
+import org.hopproof.prover.store.StoredNetwork;
 import org.jspecify.annotations.Nullable;
 
 /**

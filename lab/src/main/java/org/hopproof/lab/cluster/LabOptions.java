@@ -3,7 +3,7 @@ package org.hopproof.lab.cluster;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import org.hopproof.gateway.daemon.NodeConfig;
+import org.hopproof.daemon.NodeConfig;
 
 /** How a {@link Lab} is started. Set the fields before {@link Lab#create}. Not thread-safe. */
 public final class LabOptions {

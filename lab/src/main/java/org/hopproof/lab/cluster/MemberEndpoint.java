@@ -20,11 +20,11 @@ import org.hopproof.net.Clock;
 import org.hopproof.net.Environment;
 import org.hopproof.net.Identity;
 import org.hopproof.net.Transport;
-import org.hopproof.node.transport.AnswerListener;
-import org.hopproof.node.transport.HostTransport;
-import org.hopproof.node.transport.QuestionHandler;
-import org.hopproof.node.transport.QuestionSender;
-import org.hopproof.node.transport.RelaySettings;
+import org.hopproof.transport.AnswerListener;
+import org.hopproof.transport.HostTransport;
+import org.hopproof.transport.QuestionHandler;
+import org.hopproof.transport.QuestionSender;
+import org.hopproof.transport.RelaySettings;
 
 /**
  * A host in this process that runs no node, with which a lab's members send questions or answers of their own making.

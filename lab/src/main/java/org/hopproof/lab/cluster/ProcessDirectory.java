@@ -5,12 +5,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.hopproof.gateway.daemon.NodeConfig;
+import org.hopproof.daemon.NodeConfig;
 import org.hopproof.net.DurableFiles;
 import org.hopproof.net.Json;
-import org.hopproof.node.replication.RejoinFile;
-import org.hopproof.node.store.NodeStore;
-import org.hopproof.node.store.StoredNetwork;
+import org.hopproof.prover.replication.RejoinFile;
+import org.hopproof.prover.store.NodeStore;
+import org.hopproof.prover.store.StoredNetwork;
 
 /**
  * Everything that one process reads: configuration, keys and {@code data/}. All paths in it are relative, so it can be

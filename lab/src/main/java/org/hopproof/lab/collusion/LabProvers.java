@@ -15,12 +15,12 @@ import org.hopproof.core.commitment.OpeningVerifier;
 import org.hopproof.core.commitment.PeerClaimOpener;
 import org.hopproof.core.commitment.PeerClaims.Release;
 import org.hopproof.core.path.Role;
-import org.hopproof.gateway.format.PolicyChange;
-import org.hopproof.gateway.format.PolicyList;
+import org.hopproof.formats.text.PolicyChange;
+import org.hopproof.formats.text.PolicyList;
 import org.hopproof.lab.collusion.QuestionClient.Reply;
 import org.hopproof.lab.topology.UpdatePlan;
-import org.hopproof.node.budget.BudgetReport;
-import org.hopproof.node.transport.Question;
+import org.hopproof.prover.budget.BudgetReport;
+import org.hopproof.transport.Question;
 
 /**
  * The lab's real provers. Which questions were charged is read from each operator's budget report, so the coalition

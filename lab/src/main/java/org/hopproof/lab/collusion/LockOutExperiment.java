@@ -9,7 +9,7 @@ import org.hopproof.lab.collusion.CollusionReport.Outcome;
 import org.hopproof.lab.collusion.CollusionReport.Share;
 import org.hopproof.lab.collusion.QuestionClient.Reply;
 import org.hopproof.lab.topology.UpdatePlan;
-import org.hopproof.node.transport.Question;
+import org.hopproof.transport.Question;
 
 /** Spends every budget of the lab under the default settings, and sends honest routes during and after that. */
 final class LockOutExperiment {

@@ -13,9 +13,9 @@ import org.hopproof.core.verdict.Reason;
 import org.hopproof.lab.cluster.Lab;
 import org.hopproof.lab.cluster.MemberEndpoint;
 import org.hopproof.log.directory.Directory;
-import org.hopproof.node.transport.AnswerListener;
-import org.hopproof.node.transport.Question;
-import org.hopproof.node.transport.QuestionSender;
+import org.hopproof.transport.AnswerListener;
+import org.hopproof.transport.Question;
+import org.hopproof.transport.QuestionSender;
 
 /**
  * Sends hop questions to a lab through its relays, as members that run no node. One

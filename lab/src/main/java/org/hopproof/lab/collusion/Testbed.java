@@ -10,12 +10,12 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.core.policy.Relation;
-import org.hopproof.gateway.http.ApiClient;
+import org.hopproof.http.api.ApiClient;
 import org.hopproof.lab.cluster.Lab;
 import org.hopproof.lab.topology.RoutePlanner;
 import org.hopproof.lab.topology.Shuffles;
 import org.hopproof.lab.topology.Topology;
-import org.hopproof.node.budget.BudgetReport;
+import org.hopproof.prover.budget.BudgetReport;
 
 /** What the experiments of one run share: the lab, its hub, and its members in a random order. Not thread-safe. */
 final class Testbed implements AutoCloseable {

@@ -8,9 +8,9 @@ import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.hopproof.lab.collusion.CollusionReport.Timing;
-import org.hopproof.node.budget.BudgetReport;
-import org.hopproof.node.budget.BudgetSettings;
-import org.hopproof.node.transport.Question;
+import org.hopproof.prover.budget.BudgetReport;
+import org.hopproof.prover.budget.BudgetSettings;
+import org.hopproof.transport.Question;
 
 /**
  * Tests whether latency distinguishes the hub's neighbors from free non-neighbors. Free questions are unlimited, so each sample

@@ -10,7 +10,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.Labels;
-import org.hopproof.gateway.input.TextLines;
+import org.hopproof.formats.input.TextLines;
 import org.hopproof.lab.cluster.ProcessKind;
 import org.hopproof.lab.cluster.Provisioner.HostAddresses;
 import org.hopproof.net.Address;

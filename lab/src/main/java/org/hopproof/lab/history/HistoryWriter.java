@@ -12,7 +12,7 @@ import org.hopproof.lab.topology.Topology;
 import org.hopproof.lab.topology.TopologyFiles;
 import org.hopproof.lab.workload.Workload;
 import org.hopproof.net.Json;
-import org.hopproof.node.budget.BudgetSettings;
+import org.hopproof.prover.budget.BudgetSettings;
 
 /** Writes the record of one run, and owns the clock from which all its times count. Thread-safe. */
 public final class HistoryWriter {

@@ -23,10 +23,10 @@ import java.util.Map;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
 import org.hopproof.core.policy.Policy;
-import org.hopproof.gateway.format.JsonLines;
-import org.hopproof.gateway.format.PolicyJson;
-import org.hopproof.gateway.input.AsRelReader;
-import org.hopproof.gateway.input.TextLines;
+import org.hopproof.formats.input.AsRelReader;
+import org.hopproof.formats.input.TextLines;
+import org.hopproof.formats.text.JsonLines;
+import org.hopproof.formats.text.PolicyJson;
 import org.hopproof.net.Json;
 
 /** Reads and writes a {@link Topology} as CAIDA as-rel or as a policies file (JSON Lines). */

@@ -5,9 +5,9 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.hopproof.gateway.format.JsonLines;
-import org.hopproof.gateway.format.UpdateJson;
-import org.hopproof.gateway.format.UpdateLine;
+import org.hopproof.formats.text.JsonLines;
+import org.hopproof.formats.text.UpdateJson;
+import org.hopproof.formats.text.UpdateLine;
 
 /** Writes an {@link UpdatePlan} in the JSON Lines format that {@code replay} and {@code verify} read. */
 public final class UpdateFiles {

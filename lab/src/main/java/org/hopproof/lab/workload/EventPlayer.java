@@ -17,10 +17,10 @@ import java.util.concurrent.TimeUnit;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.Labels;
 import org.hopproof.core.path.Asn;
+import org.hopproof.formats.text.PolicyChange;
+import org.hopproof.formats.text.PolicyList;
 import org.hopproof.gateway.client.ClientProfile;
-import org.hopproof.gateway.format.PolicyChange;
-import org.hopproof.gateway.format.PolicyList;
-import org.hopproof.gateway.http.ApiClient;
+import org.hopproof.http.api.ApiClient;
 import org.hopproof.lab.workload.ReplayEvent.Change;
 import org.hopproof.lab.workload.ReplayEvent.Fault;
 

@@ -12,9 +12,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Update;
+import org.hopproof.formats.input.InputRecord;
+import org.hopproof.formats.input.UpdateReader;
 import org.hopproof.gateway.client.UpdateCodec;
-import org.hopproof.gateway.input.InputRecord;
-import org.hopproof.gateway.input.UpdateReader;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -10,9 +10,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.Labels;
-import org.hopproof.gateway.format.JsonValues;
-import org.hopproof.gateway.format.PolicyChange;
-import org.hopproof.gateway.input.TextLines;
+import org.hopproof.formats.input.TextLines;
+import org.hopproof.formats.text.JsonValues;
+import org.hopproof.formats.text.PolicyChange;
 import org.hopproof.net.Json;
 
 /** One line of an events file. {@code index} counts the events from 0, and times are already divided by the speed. */

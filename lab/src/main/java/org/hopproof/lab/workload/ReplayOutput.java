@@ -8,8 +8,8 @@ import java.util.List;
 import org.hopproof.core.path.Asn;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
-import org.hopproof.gateway.format.JsonLines;
-import org.hopproof.gateway.format.ResultJson;
+import org.hopproof.formats.text.JsonLines;
+import org.hopproof.formats.text.ResultJson;
 import org.hopproof.lab.workload.EventPlayer.Acknowledgement;
 
 /**

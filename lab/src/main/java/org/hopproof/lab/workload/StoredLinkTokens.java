@@ -11,9 +11,9 @@ import java.util.stream.IntStream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.lab.cluster.Lab;
-import org.hopproof.node.budget.BudgetState;
-import org.hopproof.node.store.NodeStore;
-import org.hopproof.node.store.StoredNetwork;
+import org.hopproof.prover.budget.BudgetState;
+import org.hopproof.prover.store.NodeStore;
+import org.hopproof.prover.store.StoredNetwork;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -26,7 +26,7 @@ import org.hopproof.core.verdict.Result;
 import org.hopproof.core.verdict.Verdict;
 import org.hopproof.lab.topology.Topology;
 import org.hopproof.lab.workload.Workload;
-import org.hopproof.node.budget.BudgetSettings;
+import org.hopproof.prover.budget.BudgetSettings;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

@@ -26,26 +26,26 @@ enum PlantedFault {
             }
             """),
     EARLY_ACKNOWLEDGEMENT(
-            "node",
-            "node/prover/NetworkState",
+            "prover",
+            "prover/NetworkState",
             "requests.activate(change.request(), change.tree(), hasNewPending ? pending : null, round);",
             "change.request().result().complete(change.tree() == null ? prover.getStatus().epoch() : change.tree().getEpoch());"),
     SKIPPED_USABILITY_CHECK("log", "log/client/LogView", "getAgeMillis(clock) < USABLE_MILLIS", "isSynced()"),
-    MIXED_EPOCHS("node", "node/verifier/cache/LinkEnd", "directory.getEpoch(index) ^ getEpoch(word)", "0"),
+    MIXED_EPOCHS("verifier", "verifier/cache/LinkEnd", "directory.getEpoch(index) ^ getEpoch(word)", "0"),
     BUDGET_RESET_ON_RESTART(
-            "node",
-            "node/budget/BudgetGroup",
+            "prover",
+            "prover/budget/BudgetGroup",
             "accounts.computeIfAbsent(spec.asn(), Account::new)",
             "new Account(spec.asn())"),
     NO_RELAY_FAILOVER(
-            "node",
-            "node/transport/RelayLinks",
+            "transport",
+            "transport/RelayLinks",
             "return findReadyLink(0) != null || findReadyLink(1) != null;",
             "return findReadyLink(0) != null && findReadyLink(1) != null;"),
     /** A standby has a slot in the directory, but is never asked. */
     UNUSED_STANDBY(
-            "node",
-            "node/transport/RelayedSender",
+            "transport",
+            "transport/RelayedSender",
             "int hostIndex = directory.getHostIndex(proverIndex, slot);",
             "int hostIndex = slot == 0 ? directory.getHostIndex(proverIndex, slot) : -1;");
 

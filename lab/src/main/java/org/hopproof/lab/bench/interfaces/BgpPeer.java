@@ -7,13 +7,13 @@ import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
-import org.hopproof.gateway.bgp.message.ByteReader;
-import org.hopproof.gateway.bgp.message.MessageHeader;
-import org.hopproof.gateway.bgp.message.OpenMessage;
-import org.hopproof.gateway.bgp.message.UpdateEncoding;
-import org.hopproof.gateway.bgp.message.UpdateParser;
-import org.hopproof.gateway.synthetic.TableEncoder;
+import org.hopproof.formats.bgp.ByteReader;
+import org.hopproof.formats.bgp.MessageHeader;
+import org.hopproof.formats.bgp.OpenMessage;
+import org.hopproof.formats.bgp.UpdateEncoding;
+import org.hopproof.formats.bgp.UpdateParser;
 import org.hopproof.net.Address;
+import org.hopproof.router.synthetic.TableEncoder;
 
 /** The active end of a BGP session on a blocking socket. It either sends routes or reads them, from one thread. */
 final class BgpPeer implements AutoCloseable {

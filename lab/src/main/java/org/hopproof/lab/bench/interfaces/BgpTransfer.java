@@ -2,10 +2,10 @@ package org.hopproof.lab.bench.interfaces;
 
 import java.io.IOException;
 import org.hopproof.core.path.Update;
-import org.hopproof.gateway.bgp.message.Family;
-import org.hopproof.gateway.bgp.message.UpdateParser;
-import org.hopproof.gateway.synthetic.TableEncoder;
+import org.hopproof.formats.bgp.Family;
+import org.hopproof.formats.bgp.UpdateParser;
 import org.hopproof.net.Address;
+import org.hopproof.router.synthetic.TableEncoder;
 
 /** Plays a router in strict mode, which gets every route back with its verdict. First verdicts count. */
 final class BgpTransfer implements Transfer {

@@ -10,10 +10,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import org.hopproof.core.path.Role;
-import org.hopproof.gateway.bgp.message.OpenMessage;
-import org.hopproof.gateway.synthetic.TableEncoder;
+import org.hopproof.formats.bgp.OpenMessage;
 import org.hopproof.lab.cluster.Polling;
 import org.hopproof.net.Address;
+import org.hopproof.router.synthetic.TableEncoder;
 
 /** A BIRD process with the shipped enforcement configuration and the four peers of {@code router.conf}. */
 final class BirdRouter implements AutoCloseable {

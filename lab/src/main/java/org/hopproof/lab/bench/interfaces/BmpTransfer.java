@@ -14,14 +14,14 @@ import java.util.stream.LongStream;
 import org.hopproof.core.Labels;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Verdict;
-import org.hopproof.gateway.format.PrefixText;
-import org.hopproof.gateway.http.ApiClient;
-import org.hopproof.gateway.router.RouteVerdict;
-import org.hopproof.gateway.synthetic.TableEncoder;
+import org.hopproof.formats.text.PrefixText;
+import org.hopproof.http.api.ApiClient;
 import org.hopproof.lab.cluster.Polling;
 import org.hopproof.net.Address;
 import org.hopproof.net.Json;
-import org.hopproof.node.verifier.VerifierStatistics;
+import org.hopproof.router.session.RouteVerdict;
+import org.hopproof.router.synthetic.TableEncoder;
+import org.hopproof.verifier.VerifierStatistics;
 
 /**
  * Plays a monitored router. BMP returns nothing, so the leaks are checked one by one from the event stream, and the

@@ -12,14 +12,14 @@ import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.hopproof.core.path.Update;
-import org.hopproof.gateway.bgp.message.UpdateParser;
-import org.hopproof.gateway.format.PrefixText;
-import org.hopproof.gateway.synthetic.TableEncoder;
+import org.hopproof.formats.bgp.UpdateParser;
+import org.hopproof.formats.text.PrefixText;
 import org.hopproof.lab.bench.interfaces.BirdRouter.Peer;
 import org.hopproof.lab.cluster.Lab;
 import org.hopproof.lab.cluster.Polling;
 import org.hopproof.lab.topology.Oracle;
 import org.hopproof.net.Address;
+import org.hopproof.router.synthetic.TableEncoder;
 
 /**
  * Times leaks through a real BIRD and its node: from a leak's scheduled arrival until the router has selected its

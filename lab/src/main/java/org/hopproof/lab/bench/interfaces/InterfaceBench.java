@@ -15,11 +15,7 @@ import org.hopproof.core.path.Asn;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Verdict;
-import org.hopproof.gateway.bgp.BgpSettings;
-import org.hopproof.gateway.bmp.BmpSettings;
-import org.hopproof.gateway.http.ApiClient;
-import org.hopproof.gateway.router.RouteVerdict;
-import org.hopproof.gateway.synthetic.TableEncoder;
+import org.hopproof.http.api.ApiClient;
 import org.hopproof.lab.bench.ResourceMeter;
 import org.hopproof.lab.bench.ResourceUsage;
 import org.hopproof.lab.cluster.Lab;
@@ -33,6 +29,10 @@ import org.hopproof.lab.topology.TrafficPatterns;
 import org.hopproof.lab.topology.UpdatePlan;
 import org.hopproof.lab.workload.LinkTokenSource;
 import org.hopproof.net.Address;
+import org.hopproof.router.bgp.BgpSettings;
+import org.hopproof.router.bmp.BmpSettings;
+import org.hopproof.router.session.RouteVerdict;
+import org.hopproof.router.synthetic.TableEncoder;
 
 /**
  * Times a full table through each interface of a node, with link tokens. Each

@@ -9,7 +9,7 @@ import java.io.InputStream;
 import java.util.Arrays;
 import org.hopproof.core.Labels;
 import org.hopproof.core.verdict.Verdict;
-import org.hopproof.gateway.router.RouteVerdict;
+import org.hopproof.router.session.RouteVerdict;
 
 /** A transfer that yields one JSON result a line, in input order: an HTTP batch or {@code verify --input}. */
 final class ResultLineTransfer implements Transfer {

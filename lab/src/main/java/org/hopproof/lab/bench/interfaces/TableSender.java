@@ -5,7 +5,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
-import org.hopproof.gateway.synthetic.EncodedTable;
+import org.hopproof.router.synthetic.EncodedTable;
 
 /**
  * Writes routes from a thread of its own: open-loop at a given rate, or with rate 0 as fast as TCP allows. A route's

@@ -2,7 +2,7 @@ package org.hopproof.lab.bench.interfaces;
 
 import java.io.IOException;
 import java.time.Duration;
-import org.hopproof.gateway.router.RouteVerdict;
+import org.hopproof.router.session.RouteVerdict;
 import org.jspecify.annotations.Nullable;
 
 /** One table on its way through one interface. Creating it encodes the table; only {@link #sendTable} is timed. */

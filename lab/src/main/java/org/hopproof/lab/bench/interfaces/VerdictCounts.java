@@ -1,6 +1,6 @@
 package org.hopproof.lab.bench.interfaces;
 
-import org.hopproof.gateway.router.RouteVerdict;
+import org.hopproof.router.session.RouteVerdict;
 
 /**
  * How a table's verdicts compare with the oracle's. Both are {@link RouteVerdict} codes.

@@ -15,9 +15,9 @@ import org.hopproof.core.commitment.OpeningVerifier;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.log.client.LogMirror;
 import org.hopproof.log.directory.Directory;
-import org.hopproof.node.transport.AnswerListener;
-import org.hopproof.node.transport.Question;
-import org.hopproof.node.transport.QuestionSender;
+import org.hopproof.transport.AnswerListener;
+import org.hopproof.transport.Question;
+import org.hopproof.transport.QuestionSender;
 
 /**
  * Makes the simulated hosts of one event loop ask each other, and verifies every opening. Each asks a few fixed

@@ -20,7 +20,7 @@ import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Verdict;
 import org.hopproof.gateway.client.ClientProfile;
 import org.hopproof.gateway.client.VerifyClient;
-import org.hopproof.gateway.http.ApiClient;
+import org.hopproof.http.api.ApiClient;
 import org.hopproof.lab.bench.relays.EndpointWorker.Request;
 import org.hopproof.lab.bench.relays.EndpointWorker.Step;
 import org.hopproof.lab.bench.relays.RelayBenchReport.HostCost;

@@ -13,12 +13,12 @@ import org.hopproof.log.directory.HostRoute;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.net.Identity;
 import org.hopproof.net.Transport;
-import org.hopproof.node.transport.AnswerListener;
-import org.hopproof.node.transport.AnswerWriter;
-import org.hopproof.node.transport.Endpoint;
-import org.hopproof.node.transport.Question;
-import org.hopproof.node.transport.TransportStatus.RelayStatus;
 import org.hopproof.relay.link.QueueBudget;
+import org.hopproof.transport.AnswerListener;
+import org.hopproof.transport.AnswerWriter;
+import org.hopproof.transport.Endpoint;
+import org.hopproof.transport.Question;
+import org.hopproof.transport.TransportStatus.RelayStatus;
 import org.jspecify.annotations.Nullable;
 
 /**

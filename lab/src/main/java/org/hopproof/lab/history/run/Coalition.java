@@ -18,9 +18,9 @@ import org.hopproof.lab.cluster.MemberEndpoint;
 import org.hopproof.lab.history.Event;
 import org.hopproof.lab.history.HistoryWriter;
 import org.hopproof.log.directory.Directory;
-import org.hopproof.node.transport.AnswerListener;
-import org.hopproof.node.transport.Question;
-import org.hopproof.node.transport.QuestionSender;
+import org.hopproof.transport.AnswerListener;
+import org.hopproof.transport.Question;
+import org.hopproof.transport.QuestionSender;
 
 /**
  * Members with a host of their own that ask the lab's target networks questions without tokens, and record the outcomes. They

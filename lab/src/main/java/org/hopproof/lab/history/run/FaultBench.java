@@ -24,8 +24,8 @@ import org.hopproof.lab.topology.TrafficPatterns;
 import org.hopproof.lab.topology.UpdatePlan;
 import org.hopproof.lab.workload.LinkTokenWorkload;
 import org.hopproof.lab.workload.Workload;
-import org.hopproof.node.budget.BudgetSettings;
-import org.hopproof.node.budget.BudgetState;
+import org.hopproof.prover.budget.BudgetSettings;
+import org.hopproof.prover.budget.BudgetState;
 
 /** Runs routers, operators, log readers and a coalition against a new lab under faults, and records their history. */
 public final class FaultBench implements FaultPlayer.HostActions {

@@ -14,12 +14,12 @@ import org.hopproof.lab.cluster.HostSpec;
 import org.hopproof.lab.cluster.Lab;
 import org.hopproof.lab.cluster.MemberEndpoint;
 import org.hopproof.log.directory.Directory;
-import org.hopproof.node.store.NodeStore;
-import org.hopproof.node.store.StoredCommitment;
-import org.hopproof.node.transport.AnswerListener;
-import org.hopproof.node.transport.AnswerWriter;
-import org.hopproof.node.transport.Question;
-import org.hopproof.node.transport.Refusal;
+import org.hopproof.prover.store.NodeStore;
+import org.hopproof.prover.store.StoredCommitment;
+import org.hopproof.transport.AnswerListener;
+import org.hopproof.transport.AnswerWriter;
+import org.hopproof.transport.Question;
+import org.hopproof.transport.Refusal;
 
 /**
  * Replaces a stopped host of the lab, with its key and tree seeds, and gives the opposite of each

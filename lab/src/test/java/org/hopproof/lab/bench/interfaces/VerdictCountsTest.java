@@ -1,9 +1,9 @@
 package org.hopproof.lab.bench.interfaces;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.hopproof.gateway.router.RouteVerdict.LEAK;
-import static org.hopproof.gateway.router.RouteVerdict.UNKNOWN;
-import static org.hopproof.gateway.router.RouteVerdict.VALID;
+import static org.hopproof.router.session.RouteVerdict.LEAK;
+import static org.hopproof.router.session.RouteVerdict.UNKNOWN;
+import static org.hopproof.router.session.RouteVerdict.VALID;
 
 import org.junit.jupiter.api.Test;
 

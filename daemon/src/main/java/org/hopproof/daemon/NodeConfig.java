@@ -1,0 +1,125 @@
+package org.hopproof.daemon;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.hopproof.core.BadInputException;
+import org.hopproof.http.api.HttpSettings;
+import org.hopproof.http.aspa.AspaSettings;
+import org.hopproof.http.leak.LeakSettings;
+import org.hopproof.log.directory.HostRoute;
+import org.hopproof.net.Address;
+import org.hopproof.net.DurableFiles;
+import org.hopproof.net.Json;
+import org.hopproof.prover.budget.BudgetSettings;
+import org.hopproof.router.bgp.BgpSettings;
+import org.hopproof.router.bmp.BmpSettings;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A host's configuration file (TOML). It holds no secret: keys, credentials and policies are in the data directory.
+ * Fields are public so that a launcher can fill them in; each starts at its default. Not thread-safe.
+ */
+@JsonIgnoreProperties("verifier") // Version 0.1.0 wrote this table into every file.
+public final class NodeConfig {
+    public static final int DEFAULT_PEER_PORT = 8472;
+    public static final int DEFAULT_STREAM_PORT = 8473;
+
+    /** The name of the host's TLS key file in the data directory. */
+    public static final String IDENTITY_FILE_NAME = "host.pem";
+
+    private static final int FORMAT_VERSION = 1;
+    private static final int MAX_THREAD_COUNT = 256;
+
+    public int version = FORMAT_VERSION;
+
+    /** A relative path in a file is relative to that file's directory. */
+    public String dataDirectory = "data";
+
+    public String federationFile = "federation.toml";
+
+    /** One or two of the directory's relays, the preferred one first. Empty lets the host choose two near ones. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    public List<Address> relays = List.of();
+
+    /** Where this host's own relay listens, if the directory lists no shared relay or lists this host as one. */
+    public Address peerListen = new Address("127.0.0.1", DEFAULT_PEER_PORT);
+
+    /** The address that the host publishes for its own relay; null for {@link #peerListen}. */
+    public @Nullable Address peerAddress;
+
+    /** Where this host accepts the other hosts of its networks; null for the address that 'standby add' gave it. */
+    public @Nullable Address replicationListen;
+
+    public Address streamListen = new Address("127.0.0.1", DEFAULT_STREAM_PORT);
+
+    /** The number of event loops for verifiers and questions; 0 means three for every four processors. */
+    public int threads;
+
+    /** The longest time spent compiling the hot path before the host reports ready; 0 skips the warm-up. */
+    public int warmUpSeconds = 25;
+
+    public BudgetSettings budget = BudgetSettings.DEFAULT;
+    public HttpSettings http = HttpSettings.of(new Address("127.0.0.1", HttpSettings.DEFAULT_PORT));
+    public LeakSettings leaks = LeakSettings.DEFAULT;
+
+    /** The source of public ASPA records for non-members; null for none. */
+    public @Nullable AspaSettings aspa;
+
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    public List<BgpSettings> bgp = List.of();
+
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    public List<BmpSettings> bmp = List.of();
+
+    private Path baseDirectory = Path.of("");
+
+    public static NodeConfig load(Path file) throws IOException {
+        NodeConfig config = Json.readFile(Json.TOML, file, NodeConfig.class);
+        config.baseDirectory = requireNonNull(file.toAbsolutePath().getParent());
+        config.checkValues(file.toString());
+        return config;
+    }
+
+    /** Rejects a value that is out of range. The message starts with {@code source}. */
+    public void checkValues(String source) {
+        checkRange(source, "version", version, FORMAT_VERSION, FORMAT_VERSION);
+        checkRange(source, "threads", threads, 0, MAX_THREAD_COUNT);
+        checkRange(source, "warm_up_seconds", warmUpSeconds, 0, 60);
+        checkRange(source, "the number of relays", relays.size(), 0, HostRoute.MAX_RELAY_COUNT);
+        if (peerAddress == null && isWildcard(peerListen)) {
+            throw new BadInputException(source + ": peer_listen " + peerListen
+                    + " is no address that other hosts can dial; set peer_address");
+        }
+    }
+
+    private static boolean isWildcard(Address address) {
+        return address.host().matches("[0.:]+");
+    }
+
+    private static void checkRange(String source, String field, int value, int min, int max) {
+        if (value < min || value > max) {
+            String expected = min == max ? String.valueOf(min) : "between " + min + " and " + max;
+            throw new BadInputException(source + ": " + field + " " + value + " is not " + expected);
+        }
+    }
+
+    public void save(Path file) throws IOException {
+        DurableFiles.writePublic(file, Json.TOML.writeValueAsBytes(this));
+    }
+
+    /** Resolves a path that this configuration names. */
+    public Path resolvePath(String path) {
+        return baseDirectory.resolve(path);
+    }
+
+    public int resolveThreadCount() {
+        int coreCount = Runtime.getRuntime().availableProcessors();
+        // A loop that shares its core with a stream thread or the collector delays every path that crosses it.
+        return threads > 0 ? threads : Math.min(MAX_THREAD_COUNT, coreCount - coreCount / 4);
+    }
+}

@@ -1,0 +1,251 @@
+package org.hopproof.daemon;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.hopproof.core.BadInputException;
+import org.hopproof.daemon.stream.StreamServer;
+import org.hopproof.gateway.client.ClientProfile;
+import org.hopproof.http.api.HttpServer;
+import org.hopproof.http.api.HttpSettings;
+import org.hopproof.http.api.NodeServices;
+import org.hopproof.http.aspa.AspaSource;
+import org.hopproof.http.aspa.AspaStatus;
+import org.hopproof.http.leak.LeakTracker;
+import org.hopproof.log.client.LogClient;
+import org.hopproof.log.client.RemoteLogClient;
+import org.hopproof.log.directory.Federation;
+import org.hopproof.log.directory.NetworkKeys;
+import org.hopproof.net.Environment;
+import org.hopproof.net.Identity;
+import org.hopproof.net.Transport;
+import org.hopproof.node.Host;
+import org.hopproof.node.HostSettings;
+import org.hopproof.node.Node;
+import org.hopproof.prover.replication.RejoinFile;
+import org.hopproof.prover.replication.Replicator;
+import org.hopproof.prover.store.NodeStore;
+import org.hopproof.prover.store.StoredNetwork;
+import org.hopproof.router.bgp.BgpSettings;
+import org.hopproof.router.bmp.BmpSettings;
+import org.hopproof.router.session.RouterListener;
+import org.hopproof.transport.RelaySettings;
+import org.hopproof.verifier.Verifier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A {@link Host} with its listeners for routers and operators: what {@code hopproof node} runs. Thread-safe. */
+public final class NodeDaemon implements Closeable {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeDaemon.class);
+
+    /** Splitting and encrypting costs a small part of verifying, so one stream loop serves several verifier loops. */
+    private static final int VERIFIER_LOOPS_PER_STREAM_LOOP = 4;
+
+    /** A host of more networks needs its cores to build their trees, and warms up afterwards. */
+    private static final int MAX_EARLY_WARM_UP_NETWORK_COUNT = 16;
+
+    /** In the order of closing. */
+    private final Deque<AutoCloseable> resources;
+
+    private final Host host;
+    private final RouterServer routerServer;
+    private final StreamServer streamServer;
+    private final HttpServer httpServer;
+
+    private NodeDaemon(
+            NodeConfig config,
+            Identity identity,
+            LogClient logClient,
+            Environment environment,
+            Deque<AutoCloseable> resources)
+            throws IOException {
+        this.resources = resources;
+        int threadCount = config.resolveThreadCount();
+        HostSettings settings = new HostSettings(
+                config.resolvePath(config.dataDirectory),
+                identity,
+                new RelaySettings(config.relays, config.peerListen, config.peerAddress),
+                threadCount,
+                config.budget);
+        WarmUp warmUp = new WarmUp(config, environment);
+        resources.push(warmUp);
+        host = Host.start(settings, logClient, environment, warmUp::start);
+        resources.push(host);
+        if (host.getNodes().size() <= MAX_EARLY_WARM_UP_NETWORK_COUNT) {
+            warmUp.start();
+        }
+        host.getProvers()
+                .startReplication(new Replicator.Settings(
+                        identity,
+                        environment.interceptor(),
+                        config.replicationListen,
+                        config.resolvePath(RejoinFile.FILE_NAME)));
+        routerServer = new RouterServer(host, LoggerFactory.getLogger(RouterListener.class));
+        resources.push(routerServer);
+        LeakTracker leaks = LeakTracker.start(config.leaks, host, settings.dataDirectory());
+        resources.push(leaks);
+        NodeServices services = new NodeServices(leaks, startAspaSource(config), routerServer::getStatuses);
+        // A small host saves two thread hand-offs for each update by reading the streams on its verifiers' loops.
+        Transport streamTransport = host.getTransport();
+        if (threadCount >= VERIFIER_LOOPS_PER_STREAM_LOOP) {
+            streamTransport = Transport.createPaced(
+                    "stream", threadCount / VERIFIER_LOOPS_PER_STREAM_LOOP, environment.interceptor());
+            resources.push(streamTransport);
+        }
+        streamServer = StreamServer.start(streamTransport, config.streamListen, identity, new HostAuthenticator(host));
+        resources.push(streamServer);
+        httpServer = HttpServer.start(resolveHttpSettings(config), host, services);
+        resources.push(httpServer);
+        httpServer.monitorTransport(streamTransport);
+        if (!config.bgp.isEmpty() || !config.bmp.isEmpty()) {
+            httpServer.monitorTransport(routerServer.getTransport());
+        }
+        for (BgpSettings bgp : config.bgp) {
+            routerServer.listen(bgp);
+        }
+        for (BmpSettings bmp : config.bmp) {
+            routerServer.listen(bmp);
+        }
+    }
+
+    /** Opens every listener and returns without waiting for the log. A host with an empty data directory first waits for its partners. A failed start leaves nothing open. */
+    public static NodeDaemon start(NodeConfig config, Environment environment) throws IOException {
+        Path dataDirectory = config.resolvePath(config.dataDirectory);
+        Federation federation = Federation.load(config.resolvePath(config.federationFile));
+        Path identityFile = dataDirectory.resolve(NodeConfig.IDENTITY_FILE_NAME);
+        RejoinFile.restoreIfEmpty(
+                config.resolvePath(RejoinFile.FILE_NAME), dataDirectory, identityFile, environment.interceptor());
+        Map<Integer, NetworkKeys> keys;
+        try (NodeStore store = NodeStore.open(dataDirectory)) {
+            keys = store.loadNetworks().stream().collect(Collectors.toMap(StoredNetwork::asn, StoredNetwork::keys));
+        }
+        if (!Files.exists(identityFile)) {
+            throw new BadInputException(identityFile + " does not exist; restore the host key from a backup");
+        }
+        Identity identity = Identity.load(identityFile);
+        return start(
+                config,
+                identity,
+                RemoteLogClient.createForHost(federation, identity, keys, environment)
+                        .updateFederationFile(config.resolvePath(config.federationFile)),
+                environment);
+    }
+
+    /** Starts with the given key and log, and takes ownership of {@code logClient}. */
+    public static NodeDaemon start(NodeConfig config, Identity identity, LogClient logClient, Environment environment)
+            throws IOException {
+        Deque<AutoCloseable> resources = new ArrayDeque<>();
+        resources.push(logClient);
+        try {
+            return new NodeDaemon(config, identity, logClient, environment, resources);
+        } catch (IOException | RuntimeException e) {
+            closeResources(resources);
+            throw e;
+        }
+    }
+
+    private Supplier<AspaStatus> startAspaSource(NodeConfig config) {
+        if (config.aspa == null) {
+            return () -> AspaStatus.OFF;
+        }
+        AspaSource source = new AspaSource(config.aspa, config::resolvePath, host.getClock(), host::setAspaRecords);
+        resources.push(source);
+        return source::getStatus;
+    }
+
+    private static HttpSettings resolveHttpSettings(NodeConfig config) {
+        HttpSettings http = config.http;
+        if (http.certificateFile() == null || http.keyFile() == null) {
+            return http;
+        }
+        return new HttpSettings(
+                http.listen(),
+                config.resolvePath(http.certificateFile()).toString(),
+                config.resolvePath(http.keyFile()).toString(),
+                http.hostNames());
+    }
+
+    private record HostAuthenticator(Host host) implements StreamServer.Authenticator {
+        @Override
+        public @Nullable Verifier findVerifier(int asn, String credential) {
+            Node node = host.findNode(asn);
+            return node != null && node.authenticate(credential) != null ? node.getVerifier() : null;
+        }
+
+        @Override
+        public boolean isServing() {
+            return host.whenReady().isDone()
+                    && host.isConnected()
+                    && !host.getProvers().isCatchingUp()
+                    && host.getMirror().getView().isUsable(host.getClock());
+        }
+
+        @Override
+        public long getCredentialVersion() {
+            return host.getProvers().getCredentialVersion();
+        }
+    }
+
+    /** Completes when the host is ready and the warm-up has ended. Requests are served before that, more slowly. */
+    public CompletableFuture<Void> whenReady() {
+        return host.whenReady();
+    }
+
+    public Host getHost() {
+        return host;
+    }
+
+    /** Returns a profile with the addresses that the listeners are bound to. */
+    public ClientProfile createProfile(int asn, String credential) {
+        return new ClientProfile(
+                asn,
+                streamServer.getAddress(),
+                httpServer.getAddress(),
+                host.getIdentity().getFingerprint(),
+                credential);
+    }
+
+    /** Describes the listeners, for a log line. */
+    public String describeListeners() {
+        return "stream on " + streamServer.getAddress() + ", HTTP on " + httpServer.getAddress();
+    }
+
+    /** Closes the listeners, so that routers turn to a standby, then lets other hosts' questions complete, then closes. */
+    public synchronized void drainAndClose() {
+        while (!resources.isEmpty() && !host.equals(resources.peek())) {
+            closeResource(resources.pop());
+        }
+        if (!resources.isEmpty()) {
+            host.drainLinks();
+        }
+        close();
+    }
+
+    /** Closes the listeners first and the store last. Everything that was acknowledged is already on disk. */
+    @Override
+    public synchronized void close() {
+        closeResources(resources);
+    }
+
+    private static void closeResources(Deque<AutoCloseable> resources) {
+        while (!resources.isEmpty()) {
+            closeResource(resources.pop());
+        }
+    }
+
+    private static void closeResource(AutoCloseable resource) {
+        try {
+            resource.close();
+        } catch (Exception e) {
+            LOG.warn("a part of the node failed to close", e);
+        }
+    }
+}

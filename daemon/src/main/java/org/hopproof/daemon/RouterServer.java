@@ -1,0 +1,78 @@
+package org.hopproof.daemon;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.hopproof.core.BadInputException;
+import org.hopproof.core.path.Asn;
+import org.hopproof.net.Transport;
+import org.hopproof.node.Host;
+import org.hopproof.node.Node;
+import org.hopproof.router.bgp.BgpSettings;
+import org.hopproof.router.bgp.BgpSpeaker;
+import org.hopproof.router.bmp.BmpListener;
+import org.hopproof.router.bmp.BmpSettings;
+import org.hopproof.router.session.RouterContext;
+import org.hopproof.router.session.RouterListener;
+import org.hopproof.router.session.RouterMemory;
+import org.hopproof.router.session.RouterStatus;
+import org.slf4j.Logger;
+
+/** A host's BGP and BMP listeners, with the event loops that parse their sessions. Thread-safe. */
+final class RouterServer implements AutoCloseable {
+    /** Listeners take the loops in turn. A loop's thread starts only when it gets one. */
+    private static final int THREAD_COUNT = 4;
+
+    private final Transport transport = new Transport("router", THREAD_COUNT, Transport.Interceptor.NONE);
+    private final RouterMemory memory = RouterMemory.createForHeap();
+    private final List<RouterListener> listeners = new CopyOnWriteArrayList<>();
+    private final Host host;
+    private final Logger log;
+
+    RouterServer(Host host, Logger log) {
+        this.host = host;
+        this.log = log;
+    }
+
+    RouterListener listen(BgpSettings settings) throws IOException {
+        return addListener(BgpSpeaker.start(settings, createContext(getNode("bgp", settings.asn()))));
+    }
+
+    RouterListener listen(BmpSettings settings) throws IOException {
+        Node node = getNode("bmp", settings.asn());
+        return addListener(BmpListener.start(settings, node.getProver()::isNeighborListed, createContext(node)));
+    }
+
+    private RouterListener addListener(RouterListener listener) {
+        listeners.add(listener);
+        return listener;
+    }
+
+    private Node getNode(String table, long asn) {
+        Node node = host.findNode(Asn.fromLong(asn));
+        if (node == null) {
+            throw new BadInputException("[[" + table + "]] asn " + asn + " is not a network of this host");
+        }
+        return node;
+    }
+
+    private RouterContext createContext(Node node) {
+        return new RouterContext(node.getVerifier(), transport.getNextEventLoop(), memory, log);
+    }
+
+    Transport getTransport() {
+        return transport;
+    }
+
+    List<RouterStatus> getStatuses() {
+        return listeners.stream()
+                .flatMap(listener -> listener.getStatuses().stream())
+                .toList();
+    }
+
+    @Override
+    public void close() {
+        listeners.forEach(RouterListener::close);
+        transport.close();
+    }
+}

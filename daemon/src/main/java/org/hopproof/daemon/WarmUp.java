@@ -1,0 +1,164 @@
+package org.hopproof.daemon;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.Writer;
+import java.lang.management.CompilationMXBean;
+import java.lang.management.ManagementFactory;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.hopproof.core.policy.Policy;
+import org.hopproof.http.api.ApiClient;
+import org.hopproof.net.Environment;
+import org.hopproof.node.Host;
+import org.hopproof.node.Node;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Has the JIT compiler compile the hot path before real traffic needs it, by loading a {@link PrivateFederation} until
+ * the compiler goes quiet or the time is up. A failure costs only the warm-up. Thread-safe.
+ *
+ * <p>Each round has new connections and a policy change, and the verifiers keep losing their cached answers. The rounds
+ * share one federation, because starting one would take most of a small machine's time.
+ */
+final class WarmUp implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
+    private static final int NON_MEMBER_COUNT = 800;
+    private static final int HTTP_UPDATE_COUNT = 200;
+    private static final long ROUND_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** The compiler's time in a round below which it is quiet: a fifth of a core, or a fortieth of a larger machine. */
+    private static final long QUIET_COMPILATION_MILLIS =
+            Math.max(200, 25L * Runtime.getRuntime().availableProcessors());
+
+    private static final long MIN_DECIDED_COUNT = 100_000;
+
+    private static final int EVICTIONS_PER_ROUND = 4;
+
+    private final Duration timeLimit;
+    private final NodeConfig config;
+    private final Environment environment;
+    private final CountDownLatch closed = new CountDownLatch(1);
+    private final CompletableFuture<Void> finished = new CompletableFuture<>();
+    private boolean isStarted;
+
+    /** The daemon's own {@code config} and {@code environment} keep the compiler's type profiles accurate. */
+    WarmUp(NodeConfig config, Environment environment) {
+        this.config = config;
+        timeLimit = Duration.ofSeconds(config.warmUpSeconds);
+        this.environment = environment;
+    }
+
+    /** Runs the warm-up on its own thread, unless it has been started. The future never fails. */
+    synchronized CompletableFuture<Void> start() {
+        if (timeLimit.isZero() || closed.getCount() == 0) {
+            return CompletableFuture.completedFuture(null);
+        }
+        if (!isStarted) {
+            isStarted = true;
+            Thread thread = new Thread(this::runLogged, "warm-up");
+            thread.setDaemon(true);
+            thread.start();
+        }
+        return finished;
+    }
+
+    private void runLogged() {
+        LOG.info("warming up on a private federation for at most {} s", timeLimit.toSeconds());
+        try {
+            long startNanos = System.nanoTime();
+            long decidedCount = runRounds();
+            LOG.info("warmed up with {} verdicts in {} ms", decidedCount, (System.nanoTime() - startNanos) / 1_000_000);
+        } catch (IOException | ExecutionException | InterruptedException | RuntimeException e) {
+            LOG.warn("the warm-up failed, so the first updates may be slow: {}", e.toString());
+        } finally {
+            finished.complete(null);
+        }
+    }
+
+    /** Returns the number of Valid and Invalid verdicts. */
+    private long runRounds() throws IOException, ExecutionException, InterruptedException {
+        long endNanos = System.nanoTime() + timeLimit.toNanos();
+        RouterWarmUp.Tables tables = RouterWarmUp.encodeTables(config);
+        long decidedCount = 0;
+        try (PrivateFederation federation =
+                new PrivateFederation(WarmUpTopology.createPolicies(), NON_MEMBER_COUNT, environment)) {
+            federation.getDaemon().whenReady().get(endNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+            sendHttpRequests(new ApiClient(federation.getProfiles().get(0)));
+            try (WarmUpLoad load = new WarmUpLoad(federation)) {
+                long compilationMillis;
+                int round = 0;
+                do {
+                    long previousMillis = readCompilationMillis();
+                    runRound(federation.getDaemon().getHost(), tables, round++, endNanos);
+                    load.reconnect();
+                    compilationMillis = readCompilationMillis() - previousMillis;
+                    decidedCount = load.getDecidedCount();
+                    LOG.debug(
+                            "round {}: {} verdicts so far, {} ms of compilation",
+                            round,
+                            decidedCount,
+                            compilationMillis);
+                } while (endNanos - System.nanoTime() > ROUND_NANOS / 2
+                        && closed.getCount() > 0
+                        && (compilationMillis > QUIET_COMPILATION_MILLIS || decidedCount < MIN_DECIDED_COUNT));
+            }
+        } catch (TimeoutException timeIsUp) {
+            LOG.debug("the private federation did not start within the warm-up's time");
+        }
+        return decidedCount;
+    }
+
+    private void runRound(Host host, RouterWarmUp.Tables tables, int round, long endNanos)
+            throws IOException, InterruptedException {
+        try (RouterWarmUp routers = new RouterWarmUp(host)) {
+            routers.sendTables(tables);
+            Policy changed = WarmUpTopology.createChangedPolicy(round);
+            getNode(host, changed.asn()).getProver().setPolicy(changed);
+            long stepNanos = Math.min(ROUND_NANOS, endNanos - System.nanoTime()) / EVICTIONS_PER_ROUND;
+            for (int step = 0; step < EVICTIONS_PER_ROUND; step++) {
+                closed.await(stepNanos, TimeUnit.NANOSECONDS);
+                host.getNodes().forEach(Node::evictAnswers);
+            }
+        }
+    }
+
+    /** Loads the HTTP handlers. Otherwise the first scrape would discard the compiled code of every channel pipeline. */
+    private static void sendHttpRequests(ApiClient client) throws IOException {
+        client.getHostStatus();
+        try (BufferedReader metrics = client.openLines("/metrics");
+                InputStream results = client.postBatch(
+                        "{\"as_path\": [2, 9]}\n".repeat(HTTP_UPDATE_COUNT).getBytes(StandardCharsets.UTF_8))) {
+            metrics.transferTo(Writer.nullWriter());
+            results.transferTo(OutputStream.nullOutputStream());
+        }
+    }
+
+    private static Node getNode(Host host, int asn) {
+        return Objects.requireNonNull(host.findNode(asn));
+    }
+
+    private static long readCompilationMillis() {
+        CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
+        boolean isAvailable = compiler != null && compiler.isCompilationTimeMonitoringSupported();
+        return isAvailable ? compiler.getTotalCompilationTime() : 0;
+    }
+
+    /** Ends a running warm-up and waits until its directory is deleted. */
+    @Override
+    public synchronized void close() {
+        closed.countDown();
+        if (isStarted) {
+            finished.join();
+        }
+    }
+}

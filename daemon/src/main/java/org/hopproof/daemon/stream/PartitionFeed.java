@@ -1,0 +1,51 @@
+package org.hopproof.daemon.stream;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import org.hopproof.gateway.client.Frames;
+
+/** Passes one connection's frames for one verifier loop to their {@link SessionGroup}. Runs on the connection's loop. */
+final class PartitionFeed {
+    final SessionGroup group;
+    private final BatchQueue queue;
+    private final FlowControl flow;
+    private final FrameBuffer batch;
+
+    PartitionFeed(SessionGroup group, BatchQueue queue, FlowControl flow, ByteBufAllocator allocator) {
+        this.group = group;
+        this.queue = queue;
+        this.flow = flow;
+        batch = new FrameBuffer(allocator, this::submitBatch);
+    }
+
+    void addFrame(ByteBuf input, int start, int length) {
+        batch.getBuffer().writeBytes(input, start, length);
+    }
+
+    /** Makes {@code session} known to the group, in order with the frames. */
+    void openSession(ServerSession session) {
+        group.addOpeningSession(session);
+        ByteBuf buffer = batch.getBuffer();
+        Frames.writeHeader(buffer, Frames.OPEN, Integer.BYTES);
+        buffer.writeInt(session.id);
+    }
+
+    void flush() {
+        batch.flush();
+    }
+
+    private void submitBatch(ByteBuf frames) {
+        long arrivalNanos = System.nanoTime();
+        flow.addBatch(frames);
+        queue.addBatch(() -> group.handleBatch(frames, arrivalNanos));
+    }
+
+    /** Drops the group's sessions with their watched routes. */
+    void close() {
+        try {
+            flush();
+        } finally {
+            queue.addBatch(group::closeSessions);
+        }
+    }
+}

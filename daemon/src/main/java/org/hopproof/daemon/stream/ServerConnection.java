@@ -1,0 +1,328 @@
+package org.hopproof.daemon.stream;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.CorruptedFrameException;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.hopproof.core.path.Asn;
+import org.hopproof.core.verdict.Reason;
+import org.hopproof.core.verdict.Result;
+import org.hopproof.gateway.client.Frames;
+import org.hopproof.gateway.client.ResultCodec;
+import org.hopproof.net.Address;
+import org.hopproof.verifier.Verifier;
+import org.hopproof.verifier.VerifierClient;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+
+/**
+ * The reading side of one router connection: checks the framing, authenticates sessions and copies each frame into the
+ * batch of its partition's event loop. Runs on the channel's event loop.
+ */
+final class ServerConnection extends ByteToMessageDecoder {
+    private static final Logger LOG = LoggerFactory.getLogger(ServerConnection.class);
+    private static final int MAX_CREDENTIAL_LENGTH = 1024;
+    private static final int TICKS_PER_HEARTBEAT = 2;
+    private static final int TICK_MILLIS = Frames.HEARTBEAT_INTERVAL_MILLIS / TICKS_PER_HEARTBEAT;
+    private static final int TICKS_PER_SECOND = 1000 / TICK_MILLIS;
+    private static final Result NOT_OPEN = Result.refuse(Reason.UNREACHABLE, "the session is not open");
+    private static final RoutePartitioner SINGLE_PARTITION = new RoutePartitioner(1);
+
+    /** An accepted OPEN. Its partitions are assigned on its first request, when the client's other sessions are open. */
+    private static final class Login {
+        final int asn;
+        final String credential;
+        final Verifier verifier;
+        RoutePartitioner partitioner = SINGLE_PARTITION;
+        PartitionFeed[] feeds = {};
+
+        Login(int asn, String credential, Verifier verifier) {
+            this.asn = asn;
+            this.credential = credential;
+            this.verifier = verifier;
+        }
+    }
+
+    private final StreamServer server;
+    private final Channel channel;
+    private final StreamServer.Authenticator authenticator;
+    private final StreamLimits limits;
+    private final FlowControl flow;
+    private final FrameBuffer replies;
+    private final Map<EventLoop, PartitionFeed> feedsByLoop = new HashMap<>();
+    private final List<PartitionFeed> feeds = new ArrayList<>();
+    private final Int2ObjectOpenHashMap<Login> loginsBySession = new Int2ObjectOpenHashMap<>();
+    private final Future<?> ticker;
+    private long credentialVersion;
+
+    /** The negotiated protocol version; 0 before HELLO. */
+    private int version;
+
+    private boolean isAuthenticated;
+    private boolean isReportedAsServing;
+    private boolean isFailed;
+    private int deniedCount;
+    private long tickCount;
+
+    ServerConnection(
+            StreamServer server, Channel channel, StreamServer.Authenticator authenticator, StreamLimits limits) {
+        this.server = server;
+        this.channel = channel;
+        this.authenticator = authenticator;
+        this.limits = limits;
+        flow = new FlowControl(channel, server.bufferBudget);
+        replies = new FrameBuffer(channel.alloc(), flow::sendFrames);
+        credentialVersion = authenticator.getCredentialVersion();
+        ticker = channel.eventLoop()
+                .scheduleWithFixedDelay(this::advanceTick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
+        int start = input.readerIndex();
+        int limit = input.writerIndex();
+        isFailed |= flow.isClosed();
+        while (!isFailed && limit - start >= Frames.HEADER_LENGTH) {
+            int header = input.getInt(start);
+            int bodyLength = Frames.getBodyLength(header);
+            int maxLength = Frames.MAX_REQUEST_BODY_LENGTH;
+            if (bodyLength > maxLength) {
+                throw new CorruptedFrameException("frame length " + bodyLength + " exceeds " + maxLength);
+            }
+            if (limit - start < Frames.HEADER_LENGTH + bodyLength) {
+                break;
+            }
+            handleFrame(Frames.getType(header), input, start, bodyLength);
+            start += Frames.HEADER_LENGTH + bodyLength;
+        }
+        input.readerIndex(isFailed ? limit : start);
+        flow.updateReading();
+    }
+
+    private void handleFrame(int type, ByteBuf input, int start, int bodyLength) {
+        int body = start + Frames.HEADER_LENGTH;
+        if (version == 0) {
+            version = Math.min(Frames.VERSION, Frames.readGreeting(input, body, type == Frames.HELLO ? bodyLength : 0));
+            Frames.writeGreeting(replies.getBuffer(), Frames.WELCOME, version);
+            if (version > 1) {
+                writeHeartbeat();
+            }
+            return;
+        }
+        if (bodyLength < getMinBodyLength(type)) {
+            throw new CorruptedFrameException("frame length " + bodyLength + " is too short for type " + type);
+        }
+        int sessionId = input.getInt(body);
+        if (type == Frames.OPEN) {
+            openSession(sessionId, input, body, bodyLength);
+            return;
+        }
+        Login login = loginsBySession.get(sessionId);
+        if (login == null) {
+            refuseRequest(type, input, body);
+        } else if (type == Frames.CLOSE) {
+            releaseLogin(loginsBySession.remove(sessionId));
+            for (PartitionFeed feed : login.feeds) {
+                feed.addFrame(input, start, Frames.HEADER_LENGTH + bodyLength);
+            }
+        } else {
+            if (login.feeds.length == 0) {
+                assignPartitions(sessionId, login);
+            }
+            // A single verification has no route id, and may go to any partition.
+            long key = type == Frames.VERIFY
+                    ? input.getUnsignedInt(body + 4)
+                    : input.getLong(body + (type == Frames.ANNOUNCE ? 8 : 4));
+            login.feeds[login.partitioner.getPartition(key)].addFrame(input, start, Frames.HEADER_LENGTH + bodyLength);
+        }
+    }
+
+    private static int getMinBodyLength(int type) {
+        return switch (type) {
+            case Frames.CLOSE -> 4;
+            case Frames.OPEN, Frames.VERIFY -> 8;
+            case Frames.WITHDRAW -> 12;
+            case Frames.ANNOUNCE -> 16;
+            default -> throw new CorruptedFrameException("frame type " + type + " is not a request");
+        };
+    }
+
+    private void openSession(int sessionId, ByteBuf input, int body, int bodyLength) {
+        if (loginsBySession.containsKey(sessionId)) {
+            throw new CorruptedFrameException("session " + Integer.toUnsignedString(sessionId) + " is already open");
+        }
+        int asn = input.getInt(body + 4);
+        String credential = input.toString(body + 8, Math.min(bodyLength - 8, MAX_CREDENTIAL_LENGTH), UTF_8);
+        Verifier verifier = bodyLength - 8 > MAX_CREDENTIAL_LENGTH ? null : authenticator.findVerifier(asn, credential);
+        if (verifier == null) {
+            denySession(sessionId, "the credential is not valid for " + Asn.format(asn) + " on this host");
+            return;
+        }
+        if (!server.sessionRegistry.addSession(verifier)) {
+            denySession(sessionId, "the host already has " + limits.maxSessionCount() + " sessions");
+            return;
+        }
+        loginsBySession.put(sessionId, new Login(asn, credential, verifier));
+        if (!isAuthenticated) {
+            isAuthenticated = true;
+            server.removeUnauthenticated(channel);
+        }
+        Frames.writeOpened(replies.getBuffer(), version, sessionId, !verifier.isCold());
+    }
+
+    private void assignPartitions(int sessionId, Login login) {
+        List<EventLoop> loops = server.sessionRegistry.assignEventLoops(login.verifier);
+        login.partitioner = new RoutePartitioner(loops.size());
+        login.feeds = loops.stream()
+                .map(loop -> feedsByLoop.computeIfAbsent(loop, this::createFeed))
+                .toArray(PartitionFeed[]::new);
+        Address address = Address.of((InetSocketAddress) channel.remoteAddress());
+        VerifierClient client = login.verifier.createClient("stream " + address);
+        for (int partition = 0; partition < loops.size(); partition++) {
+            PartitionFeed feed = login.feeds[partition];
+            feed.openSession(new ServerSession(sessionId, feed.group, client, login.partitioner, partition));
+        }
+    }
+
+    private PartitionFeed createFeed(EventLoop loop) {
+        SessionGroup group = new SessionGroup(loop, flow, channel.alloc(), version);
+        PartitionFeed feed = new PartitionFeed(group, server.getQueue(loop), flow, channel.alloc());
+        feeds.add(feed);
+        return feed;
+    }
+
+    private void releaseLogin(Login login) {
+        server.sessionRegistry.removeSession(login.verifier, login.partitioner.partitionCount());
+    }
+
+    /** Hashes the credentials only after a change, because a connection may have 100,000 sessions. */
+    private void closeIfCredentialReplaced() {
+        long currentVersion = authenticator.getCredentialVersion();
+        if (currentVersion == credentialVersion) {
+            return;
+        }
+        credentialVersion = currentVersion;
+        for (Login login : loginsBySession.values()) {
+            if (authenticator.findVerifier(login.asn, login.credential) == null) {
+                closeWithError("the credential of " + Asn.format(login.asn) + " has been replaced");
+                return;
+            }
+        }
+    }
+
+    private void denySession(int sessionId, String cause) {
+        Frames.writeSessionText(replies.getBuffer(), Frames.DENIED, sessionId, cause);
+        if (++deniedCount >= limits.maxDeniedCount()) {
+            throw new CorruptedFrameException(deniedCount + " sessions were denied; the last because " + cause);
+        }
+    }
+
+    private void refuseRequest(int type, ByteBuf input, int body) {
+        if (type == Frames.VERIFY || type == Frames.ANNOUNCE) {
+            ResultCodec.writeFrame(
+                    replies.getBuffer(),
+                    version,
+                    type == Frames.VERIFY ? Frames.RESULT : Frames.ROUTE_RESULT,
+                    input.getInt(body),
+                    input.getInt(body + 4),
+                    type == Frames.VERIFY ? 0 : input.getLong(body + 8),
+                    NOT_OPEN);
+        }
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        replies.flush();
+        for (int index = 0; index < feeds.size(); index++) {
+            feeds.get(index).flush();
+        }
+        // The inherited method would ask for another read while reading is paused.
+        discardSomeReadBytes();
+        flow.setInputBytes(internalBuffer().capacity());
+        flow.updateReading();
+        context.fireChannelReadComplete();
+    }
+
+    private void advanceTick() {
+        try {
+            checkConnection();
+        } catch (RuntimeException | Error e) {
+            flow.abortConnection("an internal error", e);
+        }
+    }
+
+    private void checkConnection() {
+        closeIfCredentialReplaced();
+        flow.updateReading();
+        tickCount++;
+        if (!isAuthenticated && tickCount >= (long) limits.authenticationSeconds() * TICKS_PER_SECOND) {
+            closeWithError("no session was opened within " + limits.authenticationSeconds() + " s");
+        } else if (flow.getStallNanos() > TimeUnit.SECONDS.toNanos(limits.stallSeconds())) {
+            flow.abortConnection("the client has not read its results for " + limits.stallSeconds() + " s", null);
+        } else if (!isFailed && isHeartbeatDue()) {
+            writeHeartbeat();
+            replies.flush();
+        }
+    }
+
+    private boolean isHeartbeatDue() {
+        return version > 1
+                ? tickCount % TICKS_PER_HEARTBEAT == 0 || authenticator.isServing() != isReportedAsServing
+                : version == 1 && tickCount % TICKS_PER_SECOND == 0;
+    }
+
+    private void writeHeartbeat() {
+        isReportedAsServing = authenticator.isServing();
+        Frames.writeHeartbeat(replies.getBuffer(), version, isReportedAsServing);
+    }
+
+    private void closeWithError(String cause) {
+        if (isFailed) {
+            return;
+        }
+        isFailed = true;
+        // An unauthenticated client must not be able to fill the log file.
+        LOG.atLevel(isAuthenticated ? Level.WARN : Level.DEBUG)
+                .log("closing the stream connection from {}: {}", channel.remoteAddress(), cause);
+        ByteBuf reply = replies.getBuffer();
+        int start = Frames.beginFrame(reply);
+        reply.writeCharSequence(cause, UTF_8);
+        Frames.endFrame(reply, start, Frames.ERROR);
+        replies.flush();
+        channel.close();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (cause instanceof CorruptedFrameException) {
+            closeWithError(String.valueOf(cause.getMessage()));
+        } else {
+            LOG.debug("the stream connection from {} failed", channel.remoteAddress(), cause);
+            isFailed = true;
+            channel.close();
+        }
+    }
+
+    @Override
+    protected void handlerRemoved0(ChannelHandlerContext context) {
+        ticker.cancel(false);
+        flow.close();
+        replies.flush();
+        loginsBySession.values().forEach(this::releaseLogin);
+        loginsBySession.clear();
+        feeds.forEach(PartitionFeed::close);
+    }
+}

@@ -1,0 +1,154 @@
+package org.hopproof.daemon.stream;
+
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import org.hopproof.core.path.Update;
+import org.hopproof.core.verdict.Reason;
+import org.hopproof.core.verdict.Result;
+import org.hopproof.verifier.VerdictListener;
+import org.hopproof.verifier.VerifierClient;
+import org.hopproof.verifier.VerifierSession;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One partition of an authenticated session, on its verifier loop. Request ids and route ids may coincide, so single
+ * verifications and watched routes use separate verifier sessions, each opened on first use.
+ */
+final class ServerSession {
+    private static final Result SUPERSEDED =
+            Result.refuse(Reason.NONE, "the route was replaced or withdrawn before its verdict was ready");
+
+    final int id;
+    private final SessionGroup group;
+    private final VerifierClient client;
+    private final RoutePartitioner partitioner;
+    private final int partition;
+    private @Nullable Requests requests;
+    private @Nullable WatchedRoutes routes;
+
+    ServerSession(int id, SessionGroup group, VerifierClient client, RoutePartitioner partitioner, int partition) {
+        this.id = id;
+        this.group = group;
+        this.client = client;
+        this.partitioner = partitioner;
+        this.partition = partition;
+    }
+
+    /** Both verifier sessions read one cache, so either takes the hint. */
+    void prefetchUpdate(Update update) {
+        Binding binding = routes != null ? routes : requests;
+        if (binding != null) {
+            binding.session.prefetchUpdate(update);
+        }
+    }
+
+    void verify(int requestId, Update update, boolean withEvidence) {
+        if (requests == null) {
+            requests = new Requests();
+        }
+        requests.getBatchSession().verify(requestId, update, withEvidence);
+    }
+
+    void announce(int requestId, long routeId, Update update) {
+        if (routes == null) {
+            routes = new WatchedRoutes();
+        }
+        routes.announce(requestId, partitioner.toLocalId(routeId), update);
+    }
+
+    void withdraw(long routeId) {
+        if (routes != null) {
+            routes.withdraw(partitioner.toLocalId(routeId));
+        }
+    }
+
+    void close() {
+        if (requests != null) {
+            requests.session.close();
+        }
+        if (routes != null) {
+            routes.session.close();
+        }
+    }
+
+    /** A verifier session and its listener. */
+    abstract class Binding implements VerdictListener {
+        final VerifierSession session = client.openSession(group.eventLoop, this);
+        private boolean isInBatch;
+
+        VerifierSession getBatchSession() {
+            if (!isInBatch) {
+                isInBatch = true;
+                session.beginBatch(group.joinBatch(this));
+            }
+            return session;
+        }
+
+        void endBatch() {
+            isInBatch = false;
+            session.endBatch();
+        }
+    }
+
+    private final class Requests extends Binding {
+        @Override
+        public void onVerdict(long requestId, Result result) {
+            group.writeResult(id, (int) requestId, result);
+        }
+    }
+
+    private final class WatchedRoutes extends Binding {
+        private static final long NO_REQUEST = -1;
+
+        /** The unsigned request id of each announce that has no result yet, by local route id. */
+        private final Long2LongOpenHashMap requestIds = new Long2LongOpenHashMap();
+
+        /** The announce in progress. Many are decided during the call, and never enter the map. */
+        private long currentRequestId = NO_REQUEST;
+
+        private long currentLocalId;
+
+        WatchedRoutes() {
+            requestIds.defaultReturnValue(NO_REQUEST);
+        }
+
+        void announce(int requestId, long localId, Update update) {
+            VerifierSession batchSession = getBatchSession();
+            completeRequest(localId, SUPERSEDED);
+            currentLocalId = localId;
+            currentRequestId = Integer.toUnsignedLong(requestId);
+            batchSession.announce(localId, update);
+            if (currentRequestId != NO_REQUEST) {
+                requestIds.put(localId, currentRequestId);
+                currentRequestId = NO_REQUEST;
+            }
+        }
+
+        void withdraw(long localId) {
+            VerifierSession batchSession = getBatchSession();
+            completeRequest(localId, SUPERSEDED);
+            batchSession.withdraw(localId);
+        }
+
+        @Override
+        public void onVerdict(long localId, Result result) {
+            completeRequest(localId, result);
+        }
+
+        @Override
+        public void onVerdictChange(long localId, Result result) {
+            group.writeVerdictChange(id, partitioner.toRouteId(partition, localId), result);
+        }
+
+        private void completeRequest(long localId, Result result) {
+            long requestId = currentRequestId;
+            if (requestId == NO_REQUEST || localId != currentLocalId) {
+                requestId = requestIds.remove(localId);
+            } else {
+                currentRequestId = NO_REQUEST;
+            }
+            if (requestId != NO_REQUEST) {
+                group.writeRouteResult(id, (int) requestId, partitioner.toRouteId(partition, localId), result);
+            }
+        }
+    }
+}

@@ -1,0 +1,67 @@
+package org.hopproof.daemon;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.hopproof.core.BadInputException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class NodeConfigTest {
+    @TempDir
+    Path directory;
+
+    private NodeConfig loadText(String text) throws IOException {
+        return NodeConfig.load(Files.writeString(directory.resolve("node.toml"), text));
+    }
+
+    @Test
+    void listensOnLoopbackAndResolvesPathsBesideTheFileByDefault() throws IOException {
+        NodeConfig config = loadText("\uFEFF# nothing\r\n");
+        assertThat(config.peerListen.host()).isEqualTo("127.0.0.1");
+        assertThat(config.streamListen.host()).isEqualTo("127.0.0.1");
+        assertThat(config.http.listen().host()).isEqualTo("127.0.0.1");
+        assertThat(config.resolvePath(config.dataDirectory)).isEqualTo(directory.resolve("data"));
+    }
+
+    @Test
+    void keepsEveryValueThroughSaveAndLoad() throws IOException {
+        NodeConfig config = loadText("""
+                threads = 3
+                peer_listen = "[::]:1"
+                peer_address = "node.example:2"
+                [budget]
+                guess_limit = 0
+                [verifier]
+                refresh_at_once = true
+                [[bmp]]
+                asn = 4200000000
+                routers = ["192.0.2.1"]
+                """);
+        config.save(directory.resolve("copy.toml"));
+        assertThat(NodeConfig.load(directory.resolve("copy.toml")))
+                .usingRecursiveComparison()
+                .isEqualTo(config);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "thread = 3 | thread",
+                "threads = -1 | threads -1",
+                "version = 2 | version 2",
+                "stream_listen = \"8473\" | is not host:port",
+                "peer_listen = \"0.0.0.0:8472\" | set peer_address"
+            })
+    void namesTheFileAndTheBadValue(String text, String expectedMessage) {
+        assertThatThrownBy(() -> loadText(text))
+                .isInstanceOf(BadInputException.class)
+                .hasMessageContainingAll("node.toml", expectedMessage);
+    }
+}

@@ -1,0 +1,71 @@
+package org.hopproof.daemon;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import org.hopproof.core.path.Update;
+import org.hopproof.core.policy.Policy;
+import org.hopproof.core.verdict.Verdict;
+import org.hopproof.gateway.client.ClientProfile;
+import org.hopproof.gateway.client.VerifyClient;
+import org.hopproof.http.api.HttpSettings;
+import org.hopproof.log.client.InMemoryLog;
+import org.hopproof.net.Address;
+import org.hopproof.net.Environment;
+import org.hopproof.net.Identity;
+import org.hopproof.prover.store.Provisioning;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(value = 3, unit = TimeUnit.MINUTES)
+class WarmUpTest {
+    @Test
+    void loadsItsFederationWithValidAndLeakedRoutes() throws Exception {
+        try (var federation = new PrivateFederation(WarmUpTopology.createPolicies(), 0, Environment.SYSTEM);
+                var client = new VerifyClient()) {
+            federation.getDaemon().whenReady().join();
+            List<ClientProfile> profiles = federation.getProfiles();
+            SplittableRandom random = new SplittableRandom(2);
+            Set<Verdict> verdicts = EnumSet.noneOf(Verdict.class);
+            while (!verdicts.containsAll(Set.of(Verdict.VALID, Verdict.INVALID))) {
+                Update update = new Update();
+                ClientProfile profile = profiles.get(WarmUpTopology.drawRoute(random, update) - 1);
+                verdicts.add(client.verify(profile, update, false).join().verdict);
+            }
+            try (WarmUpLoad load = new WarmUpLoad(federation)) {
+                while (load.getDecidedCount() < 5000) {
+                    Thread.sleep(10);
+                }
+            }
+            assertThat(federation.getDaemon().getHost().getStatistics().receivedQuestions())
+                    .isGreaterThan(1000);
+        }
+    }
+
+    @Test
+    void leavesNoTraceInTheRealHostOrItsLog(@TempDir Path directory) throws Exception {
+        InMemoryLog log = new InMemoryLog();
+        var networks =
+                Provisioning.provisionHost(directory, List.of(new Policy(1, new int[0], new int[0], new int[0])));
+        log.admit(List.of(networks.get(0).admission()));
+        NodeConfig config = new NodeConfig();
+        config.dataDirectory = directory.toString();
+        config.peerListen = new Address("127.0.0.1", 0);
+        config.streamListen = config.peerListen;
+        config.http = HttpSettings.of(config.peerListen);
+        config.threads = 1;
+        config.warmUpSeconds = 2;
+        try (NodeDaemon daemon = NodeDaemon.start(config, Identity.generate(), log, Environment.SYSTEM)) {
+            daemon.whenReady().join();
+            assertThat(daemon.getHost().getStatistics().receivedQuestions()).isZero();
+            assertThat(log.getDirectory().getSize()).isEqualTo(1);
+            assertThat(log.getDirectory().getHostCount()).isEqualTo(1);
+        }
+    }
+}

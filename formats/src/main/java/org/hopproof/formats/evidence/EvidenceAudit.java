@@ -1,0 +1,234 @@
+package org.hopproof.formats.evidence;
+
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.JsonNode;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.hopproof.core.BadInputException;
+import org.hopproof.core.Labels;
+import org.hopproof.core.commitment.OpeningVerifier;
+import org.hopproof.core.commitment.PeerClaims;
+import org.hopproof.core.path.Asn;
+import org.hopproof.core.path.NormalizedPath;
+import org.hopproof.core.path.Role;
+import org.hopproof.core.policy.Relation;
+import org.hopproof.core.verdict.Answer;
+import org.hopproof.core.verdict.Evidence;
+import org.hopproof.core.verdict.HopType;
+import org.hopproof.core.verdict.Result;
+import org.hopproof.core.verdict.Verdict;
+import org.hopproof.core.verdict.VerdictRules;
+import org.hopproof.formats.input.TextLines;
+import org.hopproof.formats.text.ResultJson;
+import org.hopproof.formats.text.UpdateJson;
+import org.hopproof.formats.text.UpdateLine;
+import org.hopproof.log.audit.LogHistory;
+import org.hopproof.net.Json;
+
+/**
+ * Checks saved results without trusting the node that issued them: every citation must be proven against the root that
+ * the log holds for its epoch, and the verdict must follow from the citations. It cannot tell whether those epochs were
+ * current when the verdict was issued.
+ */
+public final class EvidenceAudit {
+    /** The value of the {@code version} field of each line of an evidence file. */
+    public static final int FORMAT_VERSION = 2;
+
+    /** Version 1 has no {@code leak_proven}, and omits the last hop of a neighbor that is not in the policy. */
+    private static final int FIRST_FORMAT_VERSION = 1;
+
+    /**
+     * @param confirmedCount the results whose proofs and verdict are right
+     * @param unprovenCount the refused results, and the Unknown ones with no citation, which claim nothing
+     * @param aspaCount the results that are right if their public ASPA records are, which the log cannot show
+     * @param failures one message for each of the other results
+     */
+    public record Report(
+            long confirmedCount, long unprovenCount, long aspaCount, long proofCount, List<String> failures) {}
+
+    private static final class MismatchException extends Exception {
+        private static final long serialVersionUID = 1;
+
+        MismatchException(String message) {
+            super(message);
+        }
+    }
+
+    private final LogHistory history;
+    private final OpeningVerifier openings = new OpeningVerifier();
+    private final List<String> failures = new ArrayList<>();
+    private long resultCount;
+    private long unprovenCount;
+    private long aspaCount;
+    private long proofCount;
+    private int lineVersion;
+
+    private EvidenceAudit(LogHistory history) {
+        this.history = history;
+    }
+
+    /** @throws BadInputException if {@code file} is empty or has a line that is not a saved result */
+    public static Report checkFile(Path file, LogHistory history) throws IOException {
+        EvidenceAudit audit = new EvidenceAudit(history);
+        TextLines.parseFile(file, audit::checkLine);
+        if (audit.resultCount == 0) {
+            throw new BadInputException(file + " holds no result");
+        }
+        long confirmedCount = audit.resultCount - audit.unprovenCount - audit.aspaCount - audit.failures.size();
+        return new Report(confirmedCount, audit.unprovenCount, audit.aspaCount, audit.proofCount, audit.failures);
+    }
+
+    private void checkLine(String line) {
+        Result result = ResultJson.read(parseObject(line));
+        resultCount++;
+        boolean hasCitation = false;
+        for (int hop = 0; hop < result.hopCount; hop++) {
+            hasCitation |= result.getSenderAnswer(hop) != Answer.NONE || result.getReceiverAnswer(hop) != Answer.NONE;
+        }
+        if (!result.verdict.isDecided() && !result.leakProven && !hasCitation) {
+            unprovenCount++;
+            return;
+        }
+        try {
+            checkResult(UpdateJson.parseLine(line), result);
+            aspaCount += result.hasAspaAnswers ? 1 : 0;
+        } catch (MismatchException e) {
+            failures.add("result " + resultCount + ": " + e.getMessage());
+        }
+    }
+
+    private JsonNode parseObject(String line) {
+        try {
+            JsonNode object = Json.MAPPER.readTree(line);
+            lineVersion = object.path("version").asInt();
+            if (lineVersion < FIRST_FORMAT_VERSION || lineVersion > FORMAT_VERSION) {
+                throw new BadInputException(
+                        "version '" + object.path("version").asText() + "' is not " + FIRST_FORMAT_VERSION + " or "
+                                + FORMAT_VERSION + "; expected a file written by 'verify --evidence'");
+            }
+            return object;
+        } catch (JacksonException e) {
+            throw new BadInputException("invalid JSON: " + e.getOriginalMessage(), e);
+        }
+    }
+
+    private static void require(boolean condition, String failure) throws MismatchException {
+        if (!condition) {
+            throw new MismatchException(failure);
+        }
+    }
+
+    private void checkResult(UpdateLine route, Result result) throws MismatchException {
+        NormalizedPath path = new NormalizedPath();
+        String problem = path.loadUpdate(route.update);
+        require(problem == null, "the path is malformed: " + problem);
+        int hopCount = path.getHopCount();
+        boolean hasOwnHop = result.hopCount == hopCount + 1;
+        require(
+                (hasOwnHop || result.hopCount == hopCount)
+                        && (result.hopCount == 0
+                                || Arrays.equals(result.asns, 0, path.length, path.asns, 0, path.length)),
+                "the hops are not those of as_path");
+        if (hasOwnHop) {
+            require(
+                    path.getRole() != Role.OBSERVER && result.asns[path.length] == route.verifier,
+                    "the last hop does not cite the verifier's commitment");
+        } else {
+            require(
+                    path.getRole() == Role.OBSERVER
+                            || (path.getRole() == Role.UNSPECIFIED && lineVersion == FIRST_FORMAT_VERSION),
+                    "the hop to the verifier is missing");
+        }
+        Int2IntMap epochs = new Int2IntOpenHashMap();
+        for (int hop = 0; hop < result.hopCount; hop++) {
+            int sender = result.asns[hop];
+            int receiver = result.asns[hop + 1];
+            checkCitation(result, epochs, sender, receiver, result.getSenderAnswer(hop), result.getSenderEpoch(hop));
+            checkCitation(
+                    result, epochs, receiver, sender, result.getReceiverAnswer(hop), result.getReceiverEpoch(hop));
+            require(
+                    hasProvenType(result, hop, hop == hopCount),
+                    "the type of hop " + hop + " contradicts its citations");
+        }
+        Result recomputed = result.copy();
+        Relation relation = hasOwnHop ? VerdictRules.getNeighborRelation(result) : Relation.PROVIDER;
+        VerdictRules.decidePath(recomputed, hopCount, relation, path.getRole(), result.reason);
+        require(
+                describeVerdict(recomputed).equals(describeVerdict(result)),
+                "it states " + describeVerdict(result) + ", but its citations give " + describeVerdict(recomputed));
+    }
+
+    /** Mutual transit may read as down. Customers are not committed, so the verifier's own hop may read as up. */
+    private static boolean hasProvenType(Result result, int hop, boolean isOwnHop) {
+        HopType type = result.getHopType(hop);
+        Answer receiver = result.getReceiverAnswer(hop);
+        if (type == HopType.DOWN) {
+            return receiver == Answer.PROVIDER;
+        }
+        if (isOwnHop && type != HopType.UNPROVEN) {
+            return receiver == (type == HopType.PEER ? Answer.PEER : Answer.NOT_PROVIDER);
+        }
+        return type == VerdictRules.getHopType(result.getSenderAnswer(hop), receiver);
+    }
+
+    private String describeVerdict(Result result) {
+        String reason = result.verdict == Verdict.VALID ? "" : " (" + Labels.format(result.reason) + ")";
+        return Labels.format(result.verdict) + reason + " with ramp_check " + Labels.format(result.rampCheck)
+                + (lineVersion == FIRST_FORMAT_VERSION ? "" : " and leak_proven " + result.leakProven);
+    }
+
+    private void checkCitation(Result result, Int2IntMap epochs, int asn, int subject, Answer answer, int epoch)
+            throws MismatchException {
+        if (answer == Answer.NONE) {
+            return;
+        }
+        String name = "the answer of " + Asn.format(asn) + " about " + Asn.format(subject) + " in epoch " + epoch;
+        require(epochs.getOrDefault(asn, epoch) == epoch, "it cites two epochs of " + Asn.format(asn));
+        epochs.put(asn, epoch);
+        LogHistory.Commitment commitment = history.findCommitment(asn, epoch);
+        if (commitment == null) {
+            throw new MismatchException(name + " has no commitment in the log");
+        }
+        int subjectIndex = history.getDirectory().findIndex(subject);
+        if (subjectIndex < 0 || subjectIndex >= commitment.leafCount()) {
+            require(
+                    lineVersion == FIRST_FORMAT_VERSION && answer == Answer.NOT_PROVIDER,
+                    name + " has no leaf in that commitment");
+            return;
+        }
+        Evidence proof = result.evidence.stream()
+                .filter(candidate ->
+                        candidate.asn() == asn && candidate.subject() == subject && candidate.epoch() == epoch)
+                .findFirst()
+                .orElseThrow(() -> new MismatchException(name + " has no proof"));
+        byte[] opening = proof.opening();
+        require(
+                openings.verifyOpening(
+                        asn,
+                        epoch,
+                        subject,
+                        subjectIndex,
+                        commitment.leafCount(),
+                        commitment.root(),
+                        opening,
+                        0,
+                        opening.length),
+                name + " does not match the root in the log");
+        require(
+                OpeningVerifier.isProvider(opening, 0) == (answer == Answer.PROVIDER),
+                name + " is not what its proof shows");
+        byte[] peerKey = proof.peerKey();
+        require(
+                answer != Answer.PEER
+                        || (peerKey != null
+                                && peerKey.length == PeerClaims.KEY_LENGTH
+                                && openings.verifyPeerKey(opening, OpeningVerifier.getPeerLockOffset(0), peerKey, 0)),
+                name + " has no key that opens its peer claim");
+        proofCount++;
+    }
+}

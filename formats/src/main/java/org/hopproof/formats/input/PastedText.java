@@ -1,0 +1,54 @@
+package org.hopproof.formats.input;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.StringReader;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.hopproof.core.BadInputException;
+import org.hopproof.core.path.Update;
+import org.hopproof.formats.text.SkippedInput;
+
+/** Parses text that a user typed or pasted, in any form that a route file may have. Thread-safe. */
+public final class PastedText {
+    private PastedText() {}
+
+    /**
+     * Returns the routes of {@code text} and the errors of its bad lines, in order.
+     *
+     * @throws BadInputException if there is neither, or if the text cannot be read to its end
+     */
+    public static List<InputRecord> parseRoutes(String text) {
+        SkippedInput skipped = new SkippedInput();
+        TextSource source = new TextSource(new BufferedReader(new StringReader(text)), skipped);
+        List<InputRecord> records = new ArrayList<>();
+        try {
+            for (InputRecord record = new InputRecord(); source.readRecord(record); record = new InputRecord()) {
+                records.add(record);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        if (records.isEmpty()) {
+            String counts = skipped.formatCounts();
+            throw new BadInputException("the text holds no AS path" + (counts.isEmpty() ? "" : ", only " + counts));
+        }
+        return records;
+    }
+
+    /** @throws BadInputException unless {@code text} holds exactly one route and no bad line */
+    public static Update parseRoute(String text) {
+        List<InputRecord> records = parseRoutes(text);
+        for (InputRecord record : records) {
+            if (record.error != null) {
+                throw new BadInputException((records.size() == 1 ? "" : "line " + record.number + ": ") + record.error);
+            }
+        }
+        if (records.size() > 1) {
+            throw new BadInputException(
+                    "the text holds " + records.size() + " routes; give one, or verify them as a file");
+        }
+        return records.get(0).update;
+    }
+}

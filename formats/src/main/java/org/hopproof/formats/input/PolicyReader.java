@@ -1,0 +1,54 @@
+package org.hopproof.formats.input;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import org.hopproof.core.BadInputException;
+import org.hopproof.core.path.Asn;
+import org.hopproof.formats.text.AspaJson;
+import org.hopproof.formats.text.PolicyChange;
+import org.hopproof.formats.text.PolicyFile;
+import org.hopproof.formats.text.PolicyList;
+
+/** Reads one network's lists from a file, a pipe or {@code -}, which may be compressed. Each error names the file. */
+public final class PolicyReader {
+    private static final int MAX_LEADING_SPACE_COUNT = 4096;
+
+    private PolicyReader() {}
+
+    /** Reads a {@link PolicyFile}. */
+    public static PolicyChange readPolicyFile(Path file, int owner) throws IOException {
+        return TextLines.parseText(file, reader -> {
+            StringWriter text = new StringWriter();
+            reader.transferTo(text);
+            return PolicyFile.parse(TextLines.normalizeSpaces(text.toString()), owner);
+        });
+    }
+
+    /** Reads an RPKI validator's JSON, which gives the providers only, or as-rel, which gives all three lists. */
+    public static PolicyChange importPolicy(Path file, int owner) throws IOException {
+        return TextLines.parseText(file, reader -> {
+            if (isJson(reader)) {
+                return new PolicyChange().set(PolicyList.PROVIDERS, AspaJson.readProviders(reader, owner));
+            }
+            AsRelReader links = new AsRelReader();
+            TextLines.parseLines(reader, links::parseLine);
+            return links.getPolicies().stream()
+                    .filter(policy -> policy.asn() == owner)
+                    .findFirst()
+                    .map(PolicyChange::replaceAll)
+                    .orElseThrow(() -> new BadInputException("no link involves " + Asn.format(owner)));
+        });
+    }
+
+    private static boolean isJson(BufferedReader reader) throws IOException {
+        reader.mark(MAX_LEADING_SPACE_COUNT);
+        int character = ' ';
+        for (int count = 0; count < MAX_LEADING_SPACE_COUNT && Character.isWhitespace(character); count++) {
+            character = reader.read();
+        }
+        reader.reset();
+        return character == '{' || character == '[';
+    }
+}

@@ -1,0 +1,52 @@
+package org.hopproof.formats.input;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.hopproof.core.BadInputException;
+import org.hopproof.formats.text.SkippedInput;
+import org.jspecify.annotations.Nullable;
+
+/** The routes and errors that the text parsers have found and the reader has not yet returned. Not thread-safe. */
+final class RouteQueue {
+    final SkippedInput skipped;
+
+    /** The line that new records get as their number. */
+    long lineNumber;
+
+    private final Queue<InputRecord> records = new ArrayDeque<>();
+
+    RouteQueue(SkippedInput skipped) {
+        this.skipped = skipped;
+    }
+
+    /** Queues and returns the route that {@code parser} fills in, or the error that it throws. */
+    InputRecord addRoute(Consumer<InputRecord> parser) {
+        InputRecord record = new InputRecord();
+        record.number = lineNumber;
+        try {
+            parser.accept(record);
+        } catch (BadInputException e) {
+            record.error = e.getMessage();
+        }
+        records.add(record);
+        return record;
+    }
+
+    void addError(String message) {
+        addRoute(record -> record.error = message);
+    }
+
+    void cancelRecord(InputRecord record) {
+        records.remove(record);
+    }
+
+    @Nullable
+    InputRecord peekRecord() {
+        return records.peek();
+    }
+
+    InputRecord removeRecord() {
+        return records.remove();
+    }
+}

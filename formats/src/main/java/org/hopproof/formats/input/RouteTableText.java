@@ -1,0 +1,202 @@
+package org.hopproof.formats.input;
+
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.hopproof.core.BadInputException;
+import org.hopproof.core.path.Update;
+import org.hopproof.formats.text.JsonValues;
+import org.hopproof.formats.text.PathText;
+import org.hopproof.formats.text.PrefixText;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of a router's table, such as {@code *> 192.0.2.0/24  198.51.100.1   0   0 64502 64500 i}. The metric, the
+ * preference and the weight look like ASNs and may be blank, so the spacing and the header determine where the path starts.
+ * A row in which they do not is refused. Not thread-safe.
+ */
+final class RouteTableText {
+    private enum Layout {
+        UNKNOWN,
+        /** IOS, IOS XR, NX-OS and FRR: a right-aligned weight and one space precede the path. */
+        WEIGHT_FIRST,
+        /** Junos, EOS and VRP: the path has a left-aligned column. */
+        OWN_COLUMN,
+        /** OpenBGPD: the preference and the metric are always printed. */
+        TWO_NUMBERS
+    }
+
+    static final String PREFIX = "(?:\\d{1,3}(?:\\.\\d{1,3}){3}|\\p{XDigit}{0,4}:[\\p{XDigit}:.]{1,44})/\\d{1,3}";
+
+    private static final Pattern HEADER = Pattern.compile(
+            "(?i)(?:ID\\s+)?(?:Network|Prefix)\\s+Next ?hop\\b.*path.*|flags\\s.*destination\\s+gateway\\s.*");
+    private static final Pattern ROW_START = Pattern.compile("(?<status>[\\s*>=a-zA-Z?!#%&+|-]{0,20}?)(?:(?<prefix>"
+            + PREFIX + ")|(?<classful>\\d{1,3}(?:\\.\\d{1,3}){3})(?=\\s+\\d+\\.\\d+\\.\\d+\\.\\d))(?=\\s|$)");
+    private static final Pattern GOBGP_ROW = Pattern.compile("\\S{0,10}\\s*?(" + PREFIX
+            + ")\\s+\\S+([^:]*?)(?:\\s(?:\\d+d )?\\d\\d:\\d\\d:\\d\\d)?\\s*+(\\[\\{Origin:.*)");
+    private static final Pattern VALIDATION_STATE = Pattern.compile(".*(?:[NV!]-[?V!]|[*>]\\s+[NV!])\\s+");
+    private static final Pattern ORIGIN_CODE = Pattern.compile("(?<=[\\d\\s})\\]])[ieIE?](?=$|\\s+(?:Or-ID|C-LST))");
+    private static final Pattern NEXT_HOP = Pattern.compile("\\d\\.\\d+\\.\\d+\\.\\d|:\\p{XDigit}*:|\\bSelf\\b");
+    private static final Pattern FIELD = Pattern.compile("\\S+");
+    private static final Pattern NUMERIC_FIELD = Pattern.compile("(?!\\d+\\.\\d+\\.\\d+\\.)[\\d.,{}()\\[\\]]+|-");
+    private static final Pattern COLUMN_GAP = Pattern.compile("\\s{2,}|\\t");
+    private static final Pattern DEFAULT_WEIGHT = Pattern.compile("^(?:(?:\\d+ ){0,2}0(?: |$)|(?:\\d+ ){0,2}32768$)");
+
+    private final RouteQueue routes;
+    private Layout layout = Layout.UNKNOWN;
+    private boolean hasHeader;
+
+    /** The prefix of the last row that had one. Further paths and wrapped rows omit it. */
+    private @Nullable String prefix;
+
+    /** Whether the last line was a row without its path, which a long prefix or next hop pushes to the next line. */
+    private boolean isRowOpen;
+
+    RouteTableText(RouteQueue routes) {
+        this.routes = routes;
+    }
+
+    /** Returns whether the stripped {@code line} is a table's header, which then applies to the following rows. */
+    boolean parseHeader(String line) {
+        if (!HEADER.matcher(line).matches()) {
+            return false;
+        }
+        finishTable();
+        hasHeader = true;
+        layout = line.startsWith("flags")
+                ? Layout.TWO_NUMBERS
+                : line.contains("LocPrf") && line.contains("Weight") ? Layout.WEIGHT_FIRST : Layout.OWN_COLUMN;
+        return true;
+    }
+
+    void finishTable() {
+        finishRow();
+        hasHeader = false;
+        layout = Layout.UNKNOWN;
+        prefix = null;
+    }
+
+    private void finishRow() {
+        if (isRowOpen) {
+            isRowOpen = false;
+            routes.addError("the row of " + prefix + " before this line has no path and origin code");
+        }
+    }
+
+    /** Returns whether the stripped {@code line} is a row, or a part of one. */
+    boolean parseRow(String line) {
+        if (line.contains("[{Origin:")) {
+            routes.addRoute(record -> parseGobgpRow(line, record.update));
+            return true;
+        }
+        Matcher start = ROW_START.matcher(line);
+        boolean hasPrefix = start.lookingAt();
+        boolean hasStatus = hasPrefix ? !start.group("status").isBlank() : line.startsWith("*") || line.startsWith(">");
+        String rest = hasPrefix ? line.substring(start.end()) : line;
+        Matcher originCode = ORIGIN_CODE.matcher(rest);
+        boolean hasOriginCode = originCode.find();
+        String columns = hasOriginCode ? rest.substring(0, originCode.start()) : rest;
+        int numbersIndex = findNumericFields(columns);
+        boolean hasNextHop = (hasHeader || hasStatus)
+                ? numbersIndex > 0
+                : NEXT_HOP.matcher(columns.substring(0, numbersIndex)).find();
+        boolean isRow = hasOriginCode
+                ? hasNextHop || isRowOpen
+                : (hasHeader || (hasStatus && rest.isEmpty()))
+                        && (hasPrefix
+                                || hasStatus
+                                || (isRowOpen && NEXT_HOP.matcher(rest).find()));
+        if (!isRow) {
+            return false;
+        }
+        if (hasPrefix) {
+            finishRow();
+            prefix = start.group("prefix") != null ? start.group("prefix") : addClassfulLength(start.group("classful"));
+        }
+        isRowOpen = !hasOriginCode && columns.substring(numbersIndex).isBlank();
+        if (!isRowOpen) {
+            Layout rowLayout =
+                    hasPrefix && VALIDATION_STATE.matcher(start.group("status")).matches() && !hasHeader
+                            ? Layout.TWO_NUMBERS
+                            : hasOriginCode
+                                            && !hasHeader
+                                            && Character.isUpperCase(
+                                                    originCode.group().charAt(0))
+                                    ? Layout.OWN_COLUMN
+                                    : layout;
+            routes.addRoute(record -> {
+                if (!hasOriginCode) {
+                    throw new BadInputException("the row is truncated: it has no origin code");
+                }
+                setPrefix(record.update);
+                PathText.parseSegments(selectPath(columns.substring(numbersIndex), rowLayout), record.update);
+            });
+        }
+        return true;
+    }
+
+    private void setPrefix(Update update) {
+        if (prefix != null) {
+            PrefixText.parse(prefix, update);
+        }
+    }
+
+    /** IOS omits the length of a classful network. */
+    private static String addClassfulLength(String address) {
+        int firstByte = Integer.parseInt(address.substring(0, address.indexOf('.')));
+        return address + "/" + (firstByte == 0 ? 0 : firstByte < 128 ? 8 : firstByte < 192 ? 16 : 24);
+    }
+
+    /** Returns the index after the last field that can be neither a number nor a part of a path. */
+    private static int findNumericFields(String columns) {
+        return FIELD.matcher(columns)
+                .results()
+                .filter(field -> !NUMERIC_FIELD.matcher(field.group()).matches())
+                .mapToInt(MatchResult::end)
+                .max()
+                .orElse(0);
+    }
+
+    private static String selectPath(String numbers, Layout rowLayout) {
+        if (rowLayout == Layout.TWO_NUMBERS) {
+            return removeFields(numbers, 2);
+        }
+        String[] columns = COLUMN_GAP.split(numbers, -1);
+        String lastColumn = columns[columns.length - 1].strip();
+        boolean isAligned = columns.length > 1;
+        if (isAligned
+                && (rowLayout == Layout.OWN_COLUMN || numbers.indexOf('\t') >= 0)
+                && !lastColumn.startsWith("0 ")) {
+            return lastColumn;
+        }
+        if (isAligned && rowLayout == Layout.WEIGHT_FIRST && !lastColumn.contains(" 0 ")) {
+            return removeFields(lastColumn, 1);
+        }
+        Matcher weight = DEFAULT_WEIGHT.matcher(lastColumn);
+        if (!weight.find() && !lastColumn.isEmpty()) {
+            throw new BadInputException("cannot tell the path from the metric, preference and weight in '"
+                    + JsonValues.abbreviate(numbers.strip())
+                    + "'; paste the table with its header and spacing, or only the path");
+        }
+        return weight.replaceFirst("");
+    }
+
+    private static String removeFields(String text, int count) {
+        String[] fields = text.strip().split("\\s+", count + 1);
+        return fields.length > count ? fields[count] : "";
+    }
+
+    private static void parseGobgpRow(String line, Update update) {
+        Matcher row = GOBGP_ROW.matcher(line);
+        if (!row.matches()) {
+            throw new BadInputException("the GoBGP row has no IPv4 or IPv6 prefix and next hop");
+        }
+        PrefixText.parse(row.group(1), update);
+        PathText.parseSegments(row.group(2), update);
+        int communitiesIndex = row.group(3).indexOf("{LargeCommunity:");
+        if (communitiesIndex >= 0) {
+            CollectorText.addLargeCommunities(
+                    row.group(3).substring(communitiesIndex).split("}", 2)[0], update);
+        }
+    }
+}

@@ -1,0 +1,158 @@
+package org.hopproof.formats.text;
+
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.io.Reader;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.hopproof.core.BadInputException;
+import org.hopproof.core.path.Asn;
+import org.hopproof.net.Json;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads ASPA records from the JSON output of Routinator, rpki-client and StayRTR, from a list of such records, or from
+ * a single one. The ROAs, which are most of a validator's output, are skipped without being held in memory.
+ */
+public final class AspaJson {
+    private static final int MAX_RECORD_COUNT = 1_000_000;
+
+    /** Older rpki-client versions have one list for each address family. */
+    private static final Set<String> LIST_FIELDS = Set.of("aspas", "provider_authorizations", "ipv4", "ipv6");
+
+    private static final Set<String> RECORD_FIELDS =
+            Set.of("customer", "customer_asid", "providers", "provider_set", "expires");
+
+    /**
+     * The union of one customer's records, across address families.
+     *
+     * @param providers empty for an AS0 record
+     * @param expirySeconds the Unix time at which the first of the records expires, or {@link Long#MAX_VALUE}
+     */
+    public record Attestation(int[] providers, long expirySeconds) {
+        private Attestation merge(Attestation other) {
+            return new Attestation(
+                    IntStream.concat(IntStream.of(providers), IntStream.of(other.providers))
+                            .distinct()
+                            .toArray(),
+                    Math.min(expirySeconds, other.expirySeconds));
+        }
+    }
+
+    /** @param generated when the validator produced the document, if it says so */
+    public record Document(
+            Map<Integer, Attestation> attestationsByCustomer,
+            @Nullable Instant generated) {}
+
+    private final Map<Integer, Attestation> attestations = new HashMap<>();
+    private @Nullable Instant generated;
+    private int recordCount;
+    private boolean hasRecordList;
+
+    private AspaJson() {}
+
+    /**
+     * Returns the providers that the records of {@code customer} name.
+     *
+     * @throws BadInputException if there is no such record, so that a wrong file cannot erase the providers
+     */
+    public static int[] readProviders(Reader input, int customer) throws IOException {
+        Attestation attestation = readDocument(input).attestationsByCustomer().get(customer);
+        if (attestation == null) {
+            throw new BadInputException("no ASPA record has " + Asn.format(customer) + " as its customer");
+        }
+        return attestation.providers();
+    }
+
+    /** @throws BadInputException if any record is malformed, or the document has no list of ASPA records */
+    public static Document readDocument(Reader input) throws IOException {
+        AspaJson reader = new AspaJson();
+        try (JsonParser parser = Json.MAPPER.createParser(input)) {
+            while (parser.nextToken() != null) {
+                reader.readValue(parser);
+            }
+        } catch (JacksonException e) {
+            throw new BadInputException(Json.describeError(e), e);
+        }
+        if (!reader.hasRecordList && reader.recordCount == 0) {
+            throw new BadInputException("no ASPA record has been found: expected a JSON object with aspas or"
+                    + " provider_authorizations. Routinator writes them only with --enable-aspa");
+        }
+        return new Document(reader.attestations, reader.generated);
+    }
+
+    /** Reads a record, or a list or an object that holds records. */
+    private void readValue(JsonParser parser) throws IOException {
+        if (parser.currentToken() == JsonToken.START_ARRAY) {
+            hasRecordList = true;
+            while (parser.nextToken() != JsonToken.END_ARRAY) {
+                readValue(parser);
+            }
+            return;
+        }
+        if (parser.currentToken() != JsonToken.START_OBJECT) {
+            throw new BadInputException("expected a JSON object with aspas or provider_authorizations, or an ASPA"
+                    + " record, but found '" + JsonValues.abbreviate(parser.getText()) + "'");
+        }
+        ObjectNode record = Json.MAPPER.createObjectNode();
+        for (String field = parser.nextFieldName(); field != null; field = parser.nextFieldName()) {
+            parser.nextToken();
+            if (LIST_FIELDS.contains(field)) {
+                readValue(parser);
+            } else if (RECORD_FIELDS.contains(field)) {
+                record.set(field, Json.MAPPER.readTree(parser));
+            } else if (field.equals("metadata")) {
+                generated = readGenerationTime(Json.MAPPER.readTree(parser));
+            } else {
+                parser.skipChildren();
+            }
+        }
+        if (!record.isEmpty()) {
+            addRecord(record);
+        }
+    }
+
+    private void addRecord(JsonNode record) {
+        if (++recordCount > MAX_RECORD_COUNT) {
+            throw new BadInputException("the document exceeds the limit of " + MAX_RECORD_COUNT + " ASPA records");
+        }
+        int customer = JsonValues.readAsn("customer", selectField(record, "customer", "customer_asid"));
+        JsonNode list = selectField(record, "providers", "provider_set");
+        if (!list.isArray()) {
+            throw new BadInputException("the ASPA record of " + Asn.format(customer) + " has no providers list");
+        }
+        int[] providers = list.valueStream()
+                .mapToInt(entry -> JsonValues.readAsn("providers", entry.isObject() ? entry.path("asid") : entry))
+                .filter(asn -> asn != 0)
+                .distinct()
+                .toArray();
+        long expirySeconds = record.path("expires").asLong(Long.MAX_VALUE);
+        attestations.merge(customer, new Attestation(providers, expirySeconds), Attestation::merge);
+    }
+
+    /** Routinator writes {@code generated}, in Unix seconds, and rpki-client {@code buildtime}. */
+    private static @Nullable Instant readGenerationTime(JsonNode metadata) {
+        if (metadata.path("generated").asLong() > 0) {
+            return Instant.ofEpochSecond(Math.min(metadata.path("generated").asLong(), 1L << 40));
+        }
+        String text = metadata.path("buildtime").asText();
+        try {
+            return text.isEmpty() ? null : OffsetDateTime.parse(text).toInstant();
+        } catch (DateTimeParseException e) {
+            throw new BadInputException("buildtime '" + JsonValues.abbreviate(text) + "' is not an RFC 3339 time", e);
+        }
+    }
+
+    private static JsonNode selectField(JsonNode record, String name, String alternativeName) {
+        return record.path(record.has(name) ? name : alternativeName);
+    }
+}

@@ -1,0 +1,196 @@
+package org.hopproof.http.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.security.MessageDigest;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.hopproof.core.path.Asn;
+import org.hopproof.node.Host;
+import org.hopproof.node.Node;
+import org.hopproof.prover.store.Access;
+import org.hopproof.prover.store.Credentials;
+
+/** Checks a request head, authenticates it and selects its exchange. Thread-safe once the paths are added. */
+final class Dispatcher {
+    /** Starts the exchange of an authenticated request, on the connection's event loop. */
+    @FunctionalInterface
+    interface ExchangeFactory {
+        Exchange openExchange(Node node, Access access, Query query, HttpConnection connection) throws ApiException;
+    }
+
+    private record Operation(String path, Access access, ExchangeFactory factory) {}
+
+    static final String METRICS_PATH = "/metrics";
+
+    private static final Pattern NETWORK_PATH = Pattern.compile("/v1/networks/([^/]+)/(.+)");
+    private static final Set<HttpMethod> READ_METHODS = Set.of(HttpMethod.GET, HttpMethod.HEAD);
+    private static final Pattern BEARER = Pattern.compile("(?i)Bearer +(\\S+)");
+
+    /** Operations that disclose nothing private without the log, and so accept a credential that it has not confirmed. */
+    private static final Set<String> LOG_INDEPENDENT_PATHS = Set.of("/status", "/metrics", "status", "verify", "batch");
+
+    private final Host host;
+    private final OriginGuard guard;
+    private final Executor workers;
+    private final Quota routerQuota = new Quota(Access.ROUTER);
+    private final Quota operatorQuota = new Quota(Access.OPERATOR);
+    private final Quota metricsQuota = Quota.createForMetrics();
+    private final Map<String, Supplier<ApiResponse>> publicResponses = new HashMap<>();
+    private final Map<String, Operation> hostOperations = new HashMap<>();
+    private final Map<String, Map<HttpMethod, Operation>> operations = new HashMap<>();
+
+    Dispatcher(Host host, OriginGuard guard, Executor workers) {
+        this.host = host;
+        this.guard = guard;
+        this.workers = workers;
+    }
+
+    /** Serves a GET without a credential. {@code response} runs on the event loop and must be of bounded size. */
+    void addPublicPath(String path, Supplier<ApiResponse> response) {
+        publicResponses.put(path, response);
+    }
+
+    /** Serves a GET about the whole host, to a credential of any of its networks. */
+    void addHostPath(String path, Access access, Endpoint.Handler handler) {
+        hostOperations.put(path, new Operation(path, access, createFactory(handler)));
+    }
+
+    void addEndpoint(Endpoint endpoint) {
+        addOperation(endpoint.method(), endpoint.path(), endpoint.access(), createFactory(endpoint.handler()));
+    }
+
+    private ExchangeFactory createFactory(Endpoint.Handler handler) {
+        return (node, access, query, connection) -> new BufferedExchange(
+                connection, workers, body -> handler.handleRequest(new ApiRequest(node, access, query, body)));
+    }
+
+    void addOperation(HttpMethod method, String path, Access access, ExchangeFactory factory) {
+        operations.computeIfAbsent(path, ignored -> new TreeMap<>()).put(method, new Operation(path, access, factory));
+    }
+
+    /** Returns each operation that needs a credential, as its method and its path template. */
+    List<String> listOperations() {
+        Stream<String> networkOperations = operations.entrySet().stream()
+                .flatMap(path -> path.getValue().keySet().stream()
+                        .map(method -> method + " /v1/networks/{asn}/" + path.getKey()));
+        return Stream.concat(hostOperations.keySet().stream().map(path -> "GET " + path), networkOperations)
+                .toList();
+    }
+
+    Exchange openExchange(HttpRequest request, HttpConnection connection) throws ApiException {
+        guard.checkHeaders(request.headers());
+        Query query = new Query(request.uri());
+        Supplier<ApiResponse> publicResponse = publicResponses.get(query.getPath());
+        if (publicResponse != null) {
+            checkMethod(request.method(), READ_METHODS);
+            connection.sendResponse(publicResponse.get());
+            return Exchange.DISCARD;
+        }
+        Operation hostOperation = hostOperations.get(query.getPath());
+        if (hostOperation != null) {
+            checkMethod(request.method(), READ_METHODS);
+            String credential = parseCredential(request);
+            if (credential.startsWith(Credentials.METRICS_PREFIX)) {
+                return openMetrics(hostOperation, credential, query, connection);
+            }
+            return openOperation(
+                    hostOperation,
+                    findOwner(node -> node.authenticate(credential) != null),
+                    credential,
+                    query,
+                    connection);
+        }
+        Matcher path = NETWORK_PATH.matcher(query.getPath());
+        Map<HttpMethod, Operation> byMethod = path.matches() ? operations.get(path.group(2)) : null;
+        if (byMethod == null) {
+            throw new ApiException(HttpResponseStatus.NOT_FOUND, "no such path; /openapi.yaml lists them");
+        }
+        checkMethod(request.method(), byMethod.keySet());
+        int asn = Asn.parse(path.group(1));
+        Node node = host.findNode(asn);
+        if (node == null) {
+            throw new ApiException(HttpResponseStatus.NOT_FOUND, "this host runs no node for " + Asn.format(asn));
+        }
+        Operation operation = Objects.requireNonNull(byMethod.get(request.method()));
+        return openOperation(operation, node, parseCredential(request), query, connection);
+    }
+
+    private Exchange openMetrics(Operation operation, String credential, Query query, HttpConnection connection)
+            throws ApiException {
+        if (!query.getPath().equals(METRICS_PATH)) {
+            throw new ApiException(HttpResponseStatus.FORBIDDEN, "the metrics credential opens only " + METRICS_PATH);
+        }
+        Node node = findOwner(owner -> hasMetricsCredential(owner, credential));
+        connection.admitRequest(metricsQuota, () -> hasMetricsCredential(node, credential));
+        return operation.factory().openExchange(node, operation.access(), query, connection);
+    }
+
+    private static boolean hasMetricsCredential(Node node, String credential) {
+        String expected = node.getProver().findMetricsCredential();
+        return expected != null && MessageDigest.isEqual(expected.getBytes(UTF_8), credential.getBytes(UTF_8));
+    }
+
+    private Node findOwner(Predicate<Node> isOwner) throws ApiException {
+        for (Node node : host.getNodes()) {
+            if (isOwner.test(node)) {
+                return node;
+            }
+        }
+        host.getNodes().forEach(node -> node.getProver().checkCredentialsCurrent());
+        throw new ApiException(
+                HttpResponseStatus.UNAUTHORIZED, "the credential is not valid for any network of this host");
+    }
+
+    private Exchange openOperation(
+            Operation operation, Node node, String credential, Query query, HttpConnection connection)
+            throws ApiException {
+        boolean isConfirmed = host.getProvers().isSecretsVersionConfirmed(node.getProver());
+        Access access = node.authenticate(credential);
+        if (access == null) {
+            node.getProver().checkCredentialsCurrent();
+            throw new ApiException(
+                    HttpResponseStatus.UNAUTHORIZED, "the credential is not valid for " + Asn.format(node.getAsn()));
+        }
+        if (!access.includes(operation.access())) {
+            throw new ApiException(
+                    HttpResponseStatus.FORBIDDEN,
+                    query.getPath() + " needs the operator credential; this is the router credential");
+        }
+        if (!isConfirmed && !LOG_INDEPENDENT_PATHS.contains(operation.path())) {
+            throw node.getProver().createUnavailable();
+        }
+        connection.admitRequest(
+                access == Access.OPERATOR ? operatorQuota : routerQuota, () -> node.authenticate(credential) == access);
+        return operation.factory().openExchange(node, access, query, connection);
+    }
+
+    private static void checkMethod(HttpMethod method, Set<HttpMethod> allowed) throws ApiException {
+        if (!allowed.contains(method)) {
+            throw new ApiException(
+                    HttpResponseStatus.METHOD_NOT_ALLOWED, "method " + method + " is not one of " + allowed);
+        }
+    }
+
+    private static String parseCredential(HttpRequest request) throws ApiException {
+        Matcher bearer = BEARER.matcher(request.headers().get(HttpHeaderNames.AUTHORIZATION, ""));
+        if (!bearer.matches()) {
+            throw new ApiException(HttpResponseStatus.UNAUTHORIZED, "expected 'Authorization: Bearer CREDENTIAL'");
+        }
+        return bearer.group(1);
+    }
+}

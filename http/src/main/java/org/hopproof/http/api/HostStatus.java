@@ -1,0 +1,153 @@
+package org.hopproof.http.api;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.hopproof.core.Labels;
+import org.hopproof.core.path.Asn;
+import org.hopproof.http.aspa.AspaStatus;
+import org.hopproof.http.leak.LeakStatus;
+import org.hopproof.log.client.LogView;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.net.Fingerprint;
+import org.hopproof.node.Host;
+import org.hopproof.node.HostStatistics;
+import org.hopproof.node.Node;
+import org.hopproof.prover.ProverGroup;
+import org.hopproof.prover.ProverStatus;
+import org.hopproof.prover.budget.BudgetGroup;
+import org.hopproof.prover.budget.BudgetReport;
+import org.hopproof.transport.TransportStatus;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The body of {@code GET /status}. Every network of the host may read it, so it holds only totals and what the log publishes.
+ *
+ * @param problems why the host is not ready
+ * @param warnings what needs attention although the host may be ready
+ * @param tlsOnly whether the HTTP listener refuses plain HTTP
+ * @param networkStates the number of networks in each prover state
+ * @param budgetStates the number of networks in each budget state
+ */
+public record HostStatus(
+        boolean ready,
+        List<String> problems,
+        List<String> warnings,
+        Fingerprint hostFingerprint,
+        boolean tlsOnly,
+        int networkCount,
+        int stalledEventLoopCount,
+        Log log,
+        Map<String, Integer> networkStates,
+        Map<String, Integer> budgetStates,
+        TransportStatus transport,
+        Replication replication,
+        RouterSummary routers,
+        AspaStatus aspa,
+        LeakStatus leaks,
+        HostStatistics statistics) {
+    private static final int MAX_PROBLEM_COUNT = 10;
+
+    /** The host's mirror of the log. {@code syncAgeMs} is null before the first sync. */
+    public record Log(
+            boolean usable,
+            @Nullable Long syncAgeMs,
+            long height,
+            int listedAsnCount,
+            int memberCount,
+            int hostCount) {}
+
+    /**
+     * @param partners whether each other host of this host's networks is up, by address
+     * @param unreplicatedNetworkCount the networks with a change that another of their hosts has not confirmed
+     */
+    public record Replication(Map<String, Boolean> partners, int unreplicatedNetworkCount) {
+        static Replication read(ProverGroup provers) {
+            Map<String, Boolean> partners = new TreeMap<>();
+            provers.getPartners()
+                    .forEach(partner -> partners.put(partner.getHost().address().toString(), partner.isUp()));
+            return new Replication(partners, provers.countUnreplicated());
+        }
+    }
+
+    static HostStatus read(Host host, NodeServices services, int stalledLoopCount, boolean tlsOnly) {
+        LogView view = host.getMirror().getView();
+        Directory directory = view.directory();
+        Log log = new Log(
+                view.isUsable(host.getClock()),
+                view.isSynced() ? view.getAgeMillis(host.getClock()) : null,
+                directory.getHeight(),
+                directory.getSize(),
+                directory.getMemberCount(),
+                directory.getHostCount());
+        List<String> problems = findProblems(host, stalledLoopCount);
+        BudgetGroup budgets = host.findBudgets();
+        AspaStatus aspa = services.aspa().get();
+        LeakStatus leaks = services.leaks().getStatus();
+        Replication replication = Replication.read(host.getProvers());
+        TransportStatus transport = host.getTransportStatus();
+        return new HostStatus(
+                problems.isEmpty(),
+                problems,
+                new HostWarnings()
+                        .addTransport(transport)
+                        .addReplication(replication)
+                        .addAspa(aspa)
+                        .addLeaks(leaks)
+                        .toList(),
+                host.getIdentity().getFingerprint(),
+                tlsOnly,
+                host.getNodes().size(),
+                stalledLoopCount,
+                log,
+                labelCounts(ProverStatus.State.values(), host.getProvers().countByState()),
+                labelCounts(BudgetReport.Status.values(), budgets == null ? Map.of() : budgets.countByStatus()),
+                transport,
+                replication,
+                RouterSummary.read(host, services.routers().get()),
+                aspa,
+                leaks,
+                host.getStatistics());
+    }
+
+    /** Returns why the host cannot both verify routes and answer for all its networks; empty when it is ready. */
+    static List<String> findProblems(Host host, int stalledLoopCount) {
+        LogView view = host.getMirror().getView();
+        List<String> problems = new ArrayList<>();
+        if (stalledLoopCount > 0) {
+            problems.add(stalledLoopCount + " event loops have run no task for " + EventLoopMonitor.STALL_SECONDS
+                    + " s; restart the node");
+        }
+        if (view.isSynced() && !view.isUsable(host.getClock())) {
+            problems.add("the last sync with the log was " + view.getAgeMillis(host.getClock()) / 1000
+                    + " s ago; verdicts are unknown (stale_log)");
+        }
+        for (Node node : host.getNodes()) {
+            ProverStatus status = node.getProver().getStatus();
+            boolean isStarting = view.isSynced() && status.state() == ProverStatus.State.STARTING;
+            if ((isStarting || status.operatorAction() != null) && problems.size() < MAX_PROBLEM_COUNT) {
+                problems.add(Asn.format(node.getAsn()) + ": " + (isStarting ? "starting" : status.operatorAction()));
+            }
+        }
+        // A host that the log denies has no sync either; its networks' states above give that cause.
+        if (problems.isEmpty() && !view.isSynced()) {
+            problems.add("no sync with the log yet; check the replicas that the federation file names");
+        }
+        CompletableFuture<Void> started = host.whenReady();
+        if (problems.isEmpty() && (!started.isDone() || started.isCompletedExceptionally())) {
+            problems.add(
+                    started.isDone() ? "the host failed to start" : "connecting to the other hosts, or warming up");
+        }
+        return problems;
+    }
+
+    private static <E extends Enum<E>> Map<String, Integer> labelCounts(E[] states, Map<E, Integer> counts) {
+        Map<String, Integer> labelled = new LinkedHashMap<>();
+        Arrays.stream(states).forEach(state -> labelled.put(Labels.format(state), counts.getOrDefault(state, 0)));
+        return labelled;
+    }
+}

@@ -1,0 +1,66 @@
+package org.hopproof.http.api;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.hopproof.http.aspa.AspaStatus;
+import org.hopproof.http.leak.LeakStatus;
+import org.hopproof.transport.TransportStatus;
+
+/** Collects what needs an operator's attention on a host that may still be ready. Not thread-safe. */
+final class HostWarnings {
+    private final List<String> warnings = new ArrayList<>();
+
+    HostWarnings addTransport(TransportStatus transport) {
+        transport.relays().stream()
+                .filter(relay -> !relay.isConnected())
+                .forEach(relay -> warnings.add("the relay at " + relay.address() + " is not connected"));
+        if (transport.unreachableNetworkCount() > 0) {
+            warnings.add(transport.unreachableNetworkCount()
+                    + " members are unreachable, so paths through them are unknown");
+        }
+        return this;
+    }
+
+    HostWarnings addReplication(HostStatus.Replication replication) {
+        replication.partners().forEach((address, isUp) -> {
+            if (!isUp) {
+                warnings.add("the partner host at " + address + " is not connected");
+            }
+        });
+        if (replication.unreplicatedNetworkCount() > 0) {
+            warnings.add(replication.unreplicatedNetworkCount()
+                    + " networks have a change that a standby has not confirmed");
+        }
+        return this;
+    }
+
+    HostWarnings addAspa(AspaStatus aspa) {
+        String cause = aspa.error() == null ? "" : ": " + aspa.error();
+        if (aspa.state() == AspaStatus.State.MISSING) {
+            warnings.add("the ASPA records are missing and reject nothing" + cause);
+        } else if (aspa.state() == AspaStatus.State.STALE) {
+            warnings.add("the ASPA records are stale (" + aspa.ageSeconds() + " s old) and reject nothing" + cause);
+        } else if (aspa.error() != null) {
+            warnings.add("the ASPA records cannot be refreshed, so the last ones stay in use" + cause);
+        }
+        return this;
+    }
+
+    HostWarnings addLeaks(LeakStatus leaks) {
+        if (leaks.current().unindexedRouteCount() > 0) {
+            warnings.add(leaks.current().unindexedRouteCount()
+                    + " leaking routes are not listed, because the index reached its memory limit; enlarge the heap");
+        }
+        if (leaks.webhookError() != null) {
+            warnings.add("the last call of the webhook failed: " + leaks.webhookError());
+        }
+        if (leaks.historyError() != null) {
+            warnings.add("incidents are not being saved: " + leaks.historyError());
+        }
+        return this;
+    }
+
+    List<String> toList() {
+        return List.copyOf(warnings);
+    }
+}

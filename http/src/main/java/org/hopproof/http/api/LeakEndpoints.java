@@ -1,0 +1,86 @@
+package org.hopproof.http.api;
+
+import io.netty.handler.codec.http.HttpMethod;
+import java.util.concurrent.CompletableFuture;
+import org.hopproof.core.BadInputException;
+import org.hopproof.core.path.Update;
+import org.hopproof.formats.text.PrefixText;
+import org.hopproof.http.leak.IncidentPage;
+import org.hopproof.http.leak.LeakEventLog;
+import org.hopproof.http.leak.LeakQuery;
+import org.hopproof.http.leak.LeakTracker;
+import org.hopproof.http.leak.Prefix;
+import org.hopproof.http.leak.RoutePage;
+import org.hopproof.node.Node;
+import org.hopproof.prover.store.Access;
+import org.jspecify.annotations.Nullable;
+
+/** The watched routes that leak, their incidents and their events. Thread-safe. */
+final class LeakEndpoints {
+    private static final int DEFAULT_LIMIT = 100;
+    private static final int MAX_ROUTE_LIMIT = 5000;
+    private static final int MAX_INCIDENT_LIMIT = 1000;
+
+    private final LeakTracker tracker;
+    private final StreamLimit eventStreams = new StreamLimit(16, "event streams");
+
+    LeakEndpoints(LeakTracker tracker) {
+        this.tracker = tracker;
+    }
+
+    void addTo(Dispatcher dispatcher) {
+        dispatcher.addEndpoint(new Endpoint(HttpMethod.GET, "leaks", Access.ROUTER, this::listRoutes));
+        dispatcher.addEndpoint(new Endpoint(HttpMethod.GET, "incidents", Access.ROUTER, this::listIncidents));
+        dispatcher.addOperation(HttpMethod.GET, "events", Access.ROUTER, this::openEvents);
+    }
+
+    private CompletableFuture<RoutePage> listRoutes(ApiRequest request) {
+        request.getQuery().checkNames("incident", "leaker", "neighbor", "prefix", "cursor", "limit");
+        return tracker.listRoutes(request.getNode().getAsn(), parseQuery(request.getQuery(), MAX_ROUTE_LIMIT));
+    }
+
+    private CompletableFuture<IncidentPage> listIncidents(ApiRequest request) {
+        request.getQuery().checkNames("incident", "state", "leaker", "neighbor", "prefix", "cursor", "limit");
+        return tracker.listIncidents(request.getNode().getAsn(), parseQuery(request.getQuery(), MAX_INCIDENT_LIMIT));
+    }
+
+    private static LeakQuery parseQuery(Query query, int maxLimit) {
+        int limit = query.getCount("limit", DEFAULT_LIMIT, maxLimit);
+        if (limit == 0) {
+            throw new BadInputException("query parameter limit: 0 is not an integer from 1 to " + maxLimit);
+        }
+        return new LeakQuery(
+                query.getCount("incident", 0, Integer.MAX_VALUE),
+                query.getAsn("leaker"),
+                query.getAsn("neighbor"),
+                parsePrefix(query.findText("prefix")),
+                parseState(query.findText("state")),
+                query.findText("cursor"),
+                limit);
+    }
+
+    private static @Nullable Prefix parsePrefix(@Nullable String text) {
+        if (text == null) {
+            return null;
+        }
+        Update route = new Update();
+        PrefixText.parse(text, route);
+        return Prefix.of(route);
+    }
+
+    private static @Nullable Boolean parseState(@Nullable String state) {
+        if (state != null && !state.equals("open") && !state.equals("ended")) {
+            throw new BadInputException("query parameter state: '" + state + "' is not open or ended");
+        }
+        return state == null ? null : state.equals("open");
+    }
+
+    private Exchange openEvents(Node node, Access access, Query query, HttpConnection connection) throws ApiException {
+        query.checkNames("recent", "follow");
+        int recentCount = query.getCount("recent", 0, LeakEventLog.CAPACITY);
+        boolean isFollowing = query.findText("follow") == null || query.getFlag("follow");
+        LeakEventLog events = tracker.getEvents();
+        LeakEventLog.Reader reader = events.openReader(node.getAsn(), recentCount, isFollowing);
+        return new EventExchange(connection, events, reader, eventStreams.acquirePermit(node.getAsn()));
+    }
+}

@@ -1,0 +1,129 @@
+package org.hopproof.http.api;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.hopproof.http.aspa.AspaStatus;
+import org.hopproof.http.leak.LeakStatus;
+import org.hopproof.net.MetricSet;
+import org.hopproof.transport.TransportStatus;
+import org.hopproof.verifier.VerifierStatistics;
+
+/**
+ * A {@link HostStatus} in the Prometheus text format. The spent budget is not exported: a counter that moves only for
+ * a guess would distinguish a customer from any other network.
+ */
+final class Metrics {
+    private final MetricSet series = new MetricSet();
+
+    private Metrics() {}
+
+    static ApiResponse formatResponse(HostStatus status) throws IOException {
+        Metrics metrics = new Metrics();
+        metrics.addHostMetrics(status);
+        metrics.addVerifierMetrics(status.statistics().verifier());
+        metrics.addTransportMetrics(status.transport());
+        metrics.addReplicationMetrics(status.replication());
+        metrics.addRouterMetrics(status.routers());
+        metrics.addLeakMetrics(status.leaks());
+        metrics.addAspaMetrics(status.aspa());
+        ByteArrayOutputStream body = new ByteArrayOutputStream();
+        PrometheusTextFormatWriter.create().write(body, metrics.series.buildSnapshots());
+        return new ApiResponse(HttpResponseStatus.OK, PrometheusTextFormatWriter.CONTENT_TYPE, body.toByteArray());
+    }
+
+    private void addHostMetrics(HostStatus status) {
+        HostStatus.Log log = status.log();
+        double syncAgeSeconds = log.syncAgeMs() == null ? Double.POSITIVE_INFINITY : log.syncAgeMs() / 1000.0;
+        Runtime runtime = Runtime.getRuntime();
+        series.addGauge("ready", "1 if /health reports ready.", status.ready() ? 1 : 0);
+        series.addGauge("stalled_event_loops", "Event loops that run no task.", status.stalledEventLoopCount());
+        series.addGauge("log_sync_age_seconds", "Time since the last log sync was sent.", syncAgeSeconds);
+        series.addGauge("log_height", "Height of the mirrored log.", log.height());
+        series.addGauge("log_members", "Member networks in the directory.", log.memberCount());
+        series.addGauge("log_hosts", "Hosts in the directory.", log.hostCount());
+        series.addGauge("networks", "Networks of this host, by prover state.", "state", status.networkStates());
+        series.addGauge("budgets", "Networks of this host, by budget state.", "state", status.budgetStates());
+        series.addGauge("heap_used_bytes", "JVM heap in use.", runtime.totalMemory() - runtime.freeMemory());
+        series.addGauge("heap_max_bytes", "JVM heap limit.", runtime.maxMemory());
+        series.addCounter(
+                "received_questions",
+                "Hop questions received.",
+                status.statistics().receivedQuestions());
+    }
+
+    private void addVerifierMetrics(VerifierStatistics verifier) {
+        series.addCounter("verdicts", "Results of watched routes, by verdict.", "verdict", verifier.verdicts());
+        series.addCounter("verdict_reasons", "Those that are not valid.", "reason", verifier.reasons());
+        series.addCounter("lookups", "Results of paths that are not watched.", "verdict", verifier.lookups());
+        series.addCounter("proven_leaks", "Watched routes that began to leak.", verifier.provenLeaks());
+        series.addCounter("sent_questions", "Hop questions sent.", verifier.sentQuestions());
+        series.addCounter("verified_answers", "Answers whose proof was accepted.", verifier.verifiedAnswers());
+        series.addCounter("failed_questions", "Questions with no answer.", "reason", verifier.failedQuestions());
+        series.addCounter("pushed_changes", "Verdict changes sent for watched routes.", verifier.pushedChanges());
+        series.addGauge("watched_routes", "Routes held for routers.", verifier.watchedRoutes());
+        series.addGauge("watched_route_bytes", "Memory of the watched routes.", verifier.watchedRouteBytes());
+        series.addGauge("answer_cache_bytes", "Memory of the answer caches.", verifier.answerCacheBytes());
+        series.addGauge("connected_hosts", "Hosts with open connections.", verifier.connectedHosts());
+    }
+
+    private void addTransportMetrics(TransportStatus transport) {
+        long connectedCount = transport.relays().stream()
+                .filter(TransportStatus.RelayStatus::isConnected)
+                .count();
+        series.addGauge(
+                "configured_relays", "Relays of this host.", transport.relays().size());
+        series.addGauge("connected_relays", "Those that respond.", connectedCount);
+        series.addGauge("unreachable_members", "Members with no reachable host.", transport.unreachableNetworkCount());
+        series.addCounter("rejected_messages", "Forged or repeated messages.", transport.rejectedMessageCount());
+    }
+
+    private void addReplicationMetrics(HostStatus.Replication replication) {
+        Map<String, Integer> partners = new TreeMap<>();
+        replication.partners().forEach((address, isUp) -> partners.put(address, isUp ? 1 : 0));
+        series.addGauge("partner_up", "1 if another host of this host's networks is connected.", "partner", partners);
+        series.addGauge(
+                "unreplicated_networks",
+                "Networks with a change that a standby lacks.",
+                replication.unreplicatedNetworkCount());
+    }
+
+    private void addRouterMetrics(RouterSummary routers) {
+        Map<String, Integer> states = Map.of("established", routers.establishedCount(), "down", routers.downCount());
+        series.addGauge("router_sessions", "Configured BGP and BMP routers, by state.", "state", states);
+        series.addCounter("router_sessions_lost", "Established sessions that ended.", routers.lostSessionCount());
+        series.addCounter(
+                "first_as_mismatches",
+                "BMP updates that do not start with their peer.",
+                routers.firstAsMismatchCount());
+        series.addGauge(
+                "unlisted_neighbors", "Routers' neighbors that the policy lacks.", routers.unlistedNeighborCount());
+    }
+
+    private void addLeakMetrics(LeakStatus leaks) {
+        series.addGauge(
+                "leaked_routes",
+                "Watched routes with a proven leak.",
+                leaks.current().routeCount());
+        series.addGauge(
+                "leak_incidents",
+                "Incidents with a leaking route.",
+                leaks.current().openIncidentCount());
+        series.addCounter("leak_incidents_started", "New incidents.", leaks.startedIncidentCount());
+        series.addCounter("webhook_failures", "Notifications that were given up.", leaks.failedNotificationCount());
+    }
+
+    private void addAspaMetrics(AspaStatus aspa) {
+        Map<String, Integer> states = Arrays.stream(AspaStatus.State.values())
+                .collect(Collectors.toMap(AspaStatus.State::getLabel, state -> state == aspa.state() ? 1 : 0));
+        double ageSeconds = aspa.ageSeconds() == null ? Double.NaN : aspa.ageSeconds();
+        series.addGauge("aspa_source", "1 for the state of the ASPA source.", "state", states);
+        series.addGauge("aspa_records", "Public ASPA records in use.", aspa.recordCount());
+        series.addGauge("aspa_age_seconds", "Age of the last ASPA document.", ageSeconds);
+    }
+}

@@ -1,0 +1,35 @@
+package org.hopproof.http.api;
+
+import java.util.List;
+import org.hopproof.prover.NetworkHost;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The body of {@code GET /v1/networks/{asn}/status}.
+ *
+ * @param access what the presented credential grants
+ * @param epoch the epoch that the node can prove, or 0
+ * @param operatorAction the cause and the remedy, if {@code state} or that of the budget lasts until the operator acts
+ * @param receivedQuestions counted from the start of the host
+ * @param leakCount the watched routes that have a proven leak now
+ * @param unindexedLeakCount those of them that no listing shows, because the index was at its memory limit
+ * @param hosts the network's hosts; empty if it has no standby
+ * @param replicated whether every standby has confirmed the last acknowledged change
+ */
+public record NetworkStatus(
+        long asn,
+        String access,
+        String state,
+        int epoch,
+        @Nullable String operatorAction,
+        List<String> warnings,
+        long receivedQuestions,
+        long leakCount,
+        long unindexedLeakCount,
+        int openIncidentCount,
+        List<NetworkHost> hosts,
+        boolean replicated,
+        List<Router> routers) {
+    /** A configured BGP or BMP router. {@code since} is when {@code isEstablished} last changed. */
+    public record Router(String protocol, String address, boolean isEstablished, String since, long routeCount) {}
+}

@@ -1,0 +1,17 @@
+package org.hopproof.http.api;
+
+import java.util.List;
+import java.util.function.Supplier;
+import org.hopproof.core.path.Asn;
+import org.hopproof.http.aspa.AspaStatus;
+import org.hopproof.http.leak.LeakTracker;
+import org.hopproof.router.session.RouterStatus;
+
+/** The parts of a daemon, besides its host, that the HTTP API reports on. The suppliers are thread-safe. */
+public record NodeServices(LeakTracker leaks, Supplier<AspaStatus> aspa, Supplier<List<RouterStatus>> routers) {
+    List<RouterStatus> getRouters(int asn) {
+        return routers.get().stream()
+                .filter(router -> router.asn() == Asn.toLong(asn))
+                .toList();
+    }
+}

@@ -1,0 +1,154 @@
+package org.hopproof.http.api;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.hopproof.core.Labels;
+import org.hopproof.core.path.Asn;
+import org.hopproof.core.path.Role;
+import org.hopproof.core.policy.Policy;
+import org.hopproof.core.policy.Relation;
+import org.hopproof.verifier.WatchedTable.NeighborCount;
+import org.jspecify.annotations.Nullable;
+
+/** Compares a policy with the neighbors from which the network's routers hold routes. Immutable. */
+final class PolicyAdvisor {
+    /**
+     * @param roles the roles that the routers state; empty if none does
+     * @param relation what the committed policy says
+     */
+    record NeighborReport(long asn, List<String> roles, long routeCount, String relation) {}
+
+    /**
+     * Routes that this network announces and that other members would see as leaked, because the policy omits
+     * {@code provider}.
+     *
+     * @param kind {@code originated}, {@code from_customer} or {@code to_customers}
+     * @param asPath the start of their AS path where they are rejected
+     * @param routeCount the watched routes of that kind; null for originated ones, which are not watched
+     */
+    record Exposure(
+            long provider,
+            String kind,
+            List<Long> asPath,
+            @Nullable Long routeCount) {}
+
+    private static final class Neighbor {
+        final Set<Role> roles = EnumSet.noneOf(Role.class);
+        long routeCount;
+    }
+
+    private final Policy current;
+    private final Set<Integer> routeServers;
+    private final Map<Integer, Neighbor> neighbors = new TreeMap<>(Integer::compareUnsigned);
+
+    /** @param routeServers the ASNs of the route servers with which the routers have sessions */
+    PolicyAdvisor(Policy current, List<NeighborCount> counts, Set<Integer> routeServers) {
+        this.current = current;
+        this.routeServers = routeServers;
+        for (NeighborCount count : counts) {
+            if (count.role() != Role.OBSERVER && count.neighbor() != current.asn()) {
+                Neighbor neighbor = neighbors.computeIfAbsent(count.neighbor(), ignored -> new Neighbor());
+                neighbor.routeCount += count.routeCount();
+                if (count.role() != Role.UNSPECIFIED) {
+                    neighbor.roles.add(count.role());
+                }
+            }
+        }
+    }
+
+    List<NeighborReport> listNeighbors() {
+        return neighbors.entrySet().stream()
+                .map(entry -> new NeighborReport(
+                        Asn.toLong(entry.getKey()),
+                        entry.getValue().roles.stream().map(Labels::format).toList(),
+                        entry.getValue().routeCount,
+                        Labels.format(current.getRelation(entry.getKey()))))
+                .toList();
+    }
+
+    /** Returns the networks of the policy from which no route is watched. */
+    int[] findAbsentNeighbors() {
+        return Arrays.stream(current.getNeighbors())
+                .filter(asn -> !neighbors.containsKey(asn))
+                .toArray();
+    }
+
+    /**
+     * Returns the policy in which each neighbor with a stated role has that role. Other entries stay, since a session
+     * may be down. A neighbor that is a provider on one session and a peer on another is a provider.
+     */
+    Policy suggestPolicy() {
+        int[] providers = suggestList(current.providers(), Relation.PROVIDER);
+        int[] peers = Arrays.stream(suggestList(current.peers(), Relation.PEER))
+                .filter(asn -> !hasStatedRelation(asn, Relation.PROVIDER))
+                .toArray();
+        return new Policy(current.asn(), providers, peers, suggestList(current.customers(), Relation.CUSTOMER));
+    }
+
+    private int[] suggestList(int[] currentList, Relation relation) {
+        return IntStream.concat(
+                        Arrays.stream(currentList).filter(asn -> getRoles(asn).isEmpty()),
+                        neighbors.keySet().stream()
+                                .mapToInt(Integer::intValue)
+                                .filter(asn -> hasStatedRelation(asn, relation)))
+                .toArray();
+    }
+
+    private Set<Role> getRoles(int asn) {
+        Neighbor neighbor = neighbors.get(asn);
+        return neighbor == null ? Set.of() : neighbor.roles;
+    }
+
+    private boolean hasStatedRelation(int asn, Relation relation) {
+        return getRoles(asn).stream().anyMatch(role -> toRelation(asn, role) == relation);
+    }
+
+    /** A route server that is on the path counts as a provider. Behind a transparent one, the first AS is a peer. */
+    private Relation toRelation(int asn, Role role) {
+        return switch (role) {
+            case PROVIDER -> Relation.PROVIDER;
+            case PEER -> Relation.PEER;
+            case CUSTOMER, ROUTE_SERVER_CLIENT -> Relation.CUSTOMER;
+            case ROUTE_SERVER ->
+                routeServers.contains(asn) || current.getRelation(asn) == Relation.PROVIDER
+                        ? Relation.PROVIDER
+                        : Relation.PEER;
+            case UNSPECIFIED, OBSERVER -> Relation.NONE;
+        };
+    }
+
+    /**
+     * Only the list of providers can make a route look leaked: a hop to or from an omitted provider ends both ramps.
+     * The real providers are taken to be those of {@link #suggestPolicy}.
+     */
+    List<Exposure> findExposures(Policy proposed) {
+        Policy actual = suggestPolicy();
+        long self = Asn.toLong(current.asn());
+        List<Exposure> exposures = new ArrayList<>();
+        for (int asn : actual.providers()) {
+            if (proposed.getRelation(asn) == Relation.PROVIDER) {
+                continue;
+            }
+            long provider = Asn.toLong(asn);
+            exposures.add(new Exposure(provider, "originated", List.of(provider, self), null));
+            for (int customer : actual.customers()) {
+                Neighbor source = neighbors.get(customer);
+                if (source != null && customer != asn) {
+                    List<Long> path = List.of(provider, self, Asn.toLong(customer));
+                    exposures.add(new Exposure(provider, "from_customer", path, source.routeCount));
+                }
+            }
+            Neighbor source = neighbors.get(asn);
+            if (source != null && actual.customers().length > 0) {
+                exposures.add(new Exposure(provider, "to_customers", List.of(self, provider), source.routeCount));
+            }
+        }
+        return exposures;
+    }
+}

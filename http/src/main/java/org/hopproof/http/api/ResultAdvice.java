@@ -1,0 +1,75 @@
+package org.hopproof.http.api;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.hopproof.core.path.Asn;
+import org.hopproof.core.verdict.Answer;
+import org.hopproof.core.verdict.HopType;
+import org.hopproof.core.verdict.Reason;
+import org.hopproof.core.verdict.Result;
+import org.hopproof.log.directory.Directory;
+import org.jspecify.annotations.Nullable;
+
+/** What an operator needs to act on an Unknown: whose answers are missing, and the remedy. */
+final class ResultAdvice {
+    private ResultAdvice() {}
+
+    /** Writes {@code unanswered} and {@code non_members}, the ends of the unproven hops that gave no answer, and {@code advice}. */
+    static void writeFields(JsonGenerator generator, Result result, Directory directory) throws IOException {
+        int[] asns = result.reason == Reason.STALE_LOG ? new int[0] : findMissingEnds(result);
+        writeAsns(generator, "unanswered", Arrays.stream(asns).filter(asn -> hasCommitment(directory, asn)));
+        writeAsns(generator, "non_members", Arrays.stream(asns).filter(asn -> !hasCommitment(directory, asn)));
+        generator.writeStringField("advice", findAdvice(result));
+    }
+
+    private static int[] findMissingEnds(Result result) {
+        IntStream.Builder asns = IntStream.builder();
+        for (int hop = 0; hop < result.hopCount; hop++) {
+            if (result.getHopType(hop) == HopType.UNPROVEN && result.getSenderAnswer(hop) == Answer.NONE) {
+                asns.add(result.asns[hop]);
+            }
+            if (result.getHopType(hop) == HopType.UNPROVEN && result.getReceiverAnswer(hop) == Answer.NONE) {
+                asns.add(result.asns[hop + 1]);
+            }
+        }
+        return asns.build().distinct().toArray();
+    }
+
+    private static boolean hasCommitment(Directory directory, int asn) {
+        int index = directory.findIndex(asn);
+        return index >= 0 && directory.getEpoch(index) > 0;
+    }
+
+    private static void writeAsns(JsonGenerator generator, String name, IntStream asns) throws IOException {
+        long[] values = asns.mapToLong(Asn::toLong).toArray();
+        generator.writeFieldName(name);
+        generator.writeArray(values, 0, values.length);
+    }
+
+    private static @Nullable String findAdvice(Result result) {
+        return switch (result.reason) {
+            case UNREACHABLE, TIMEOUT ->
+                "Check this node's relays. If they are connected, ask the operators of the networks that did not answer"
+                        + " to check their nodes. Watched routes are retried automatically.";
+            case BUDGET_EXCEEDED ->
+                "Routes that carry their link tokens are still decided. Otherwise ask the network that refused to look at"
+                        + " 'hopproof budget show'.";
+            case PEERING_UNCONFIRMED ->
+                result.lacksLinkToken
+                        ? "A peering is proven only for a route that carries its link token. Paste the route with its"
+                                + " large communities, or verify one that a router of this network has received."
+                        : "If the two networks peer, each must list the other in its policy.";
+            case NO_COMMITMENT ->
+                "Only members can prove a hop. Public ASPA records ([aspa] in the node's configuration) can prove a leak"
+                        + " among the others.";
+            case BAD_PROOF -> "Report the networks whose answers are missing to the federation's operator.";
+            case STALE_LOG -> "Check that this node reaches a majority of the log's replicas.";
+            case ROLE_CONFLICT, NEIGHBOR_UNLISTED ->
+                "Compare the policy with the routers' sessions: 'hopproof policy suggest'.";
+            case OVERLOADED -> "Try again shortly.";
+            default -> null;
+        };
+    }
+}

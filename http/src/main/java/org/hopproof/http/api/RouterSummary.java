@@ -1,0 +1,63 @@
+package org.hopproof.http.api;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.hopproof.core.path.Asn;
+import org.hopproof.core.path.Role;
+import org.hopproof.core.policy.Policy;
+import org.hopproof.core.policy.Relation;
+import org.hopproof.node.Host;
+import org.hopproof.prover.Prover;
+import org.hopproof.prover.ProverStatus;
+import org.hopproof.router.session.RouterStatus;
+
+/**
+ * The totals of a host's configured BGP and BMP routers.
+ *
+ * @param lostSessionCount the established sessions that have ended since the host started
+ * @param firstAsMismatchCount the BMP updates since then whose first AS is not their peer
+ * @param unlistedNeighborCount the neighbors that these routers have and their network's policy lacks
+ */
+public record RouterSummary(
+        int establishedCount,
+        int downCount,
+        long lostSessionCount,
+        long firstAsMismatchCount,
+        int unlistedNeighborCount) {
+    static RouterSummary read(Host host, List<RouterStatus> routers) {
+        int establishedCount =
+                (int) routers.stream().filter(RouterStatus::isEstablished).count();
+        Map<Long, List<RouterStatus>> routersByAsn = routers.stream().collect(Collectors.groupingBy(RouterStatus::asn));
+        int unlistedCount = 0;
+        for (Map.Entry<Long, List<RouterStatus>> network : routersByAsn.entrySet()) {
+            Prover prover = requireNonNull(host.findNode(Asn.fromLong(network.getKey())))
+                    .getProver();
+            unlistedCount += findUnlistedNeighbors(prover, network.getValue()).size();
+        }
+        return new RouterSummary(
+                establishedCount,
+                routers.size() - establishedCount,
+                routers.stream().mapToLong(RouterStatus::lostSessionCount).sum(),
+                routers.stream().mapToLong(RouterStatus::firstAsMismatchCount).sum(),
+                unlistedCount);
+    }
+
+    /** A route server is left out, because a transparent one belongs in no list. */
+    static List<Long> findUnlistedNeighbors(Prover prover, List<RouterStatus> routers) {
+        if (routers.isEmpty() || prover.getStatus().state() != ProverStatus.State.READY) {
+            return List.of();
+        }
+        Policy policy = prover.getPolicy();
+        return routers.stream()
+                .flatMap(router -> router.neighbors().stream())
+                .filter(neighbor -> neighbor.role() != Role.ROUTE_SERVER && neighbor.role() != Role.OBSERVER)
+                .map(RouterStatus.Neighbor::asn)
+                .filter(asn -> asn != 0 && policy.getRelation(Asn.fromLong(asn)) == Relation.NONE)
+                .distinct()
+                .sorted()
+                .toList();
+    }
+}

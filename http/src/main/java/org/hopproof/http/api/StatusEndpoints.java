@@ -1,0 +1,134 @@
+package org.hopproof.http.api;
+
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.hopproof.core.Labels;
+import org.hopproof.core.path.Asn;
+import org.hopproof.http.leak.LeakCounts;
+import org.hopproof.node.Host;
+import org.hopproof.node.Node;
+import org.hopproof.prover.Prover;
+import org.hopproof.prover.ProverStatus;
+import org.hopproof.prover.store.Access;
+import org.hopproof.router.session.RouterStatus;
+import org.jspecify.annotations.Nullable;
+
+/** Health, status and metrics. Thread-safe. */
+record StatusEndpoints(Host host, NodeServices services, EventLoopMonitor eventLoops, boolean isTlsOnly) {
+    private static final int MAX_NAMED_NEIGHBOR_COUNT = 10;
+
+    private record Health(boolean ready) {}
+
+    void addTo(Dispatcher dispatcher) {
+        dispatcher.addPublicPath("/health", this::getHealth);
+        dispatcher.addHostPath("/status", Access.ROUTER, request -> getHostStatus());
+        dispatcher.addHostPath("/status/questions", Access.OPERATOR, request -> countQuestions());
+        dispatcher.addHostPath(
+                Dispatcher.METRICS_PATH, Access.ROUTER, request -> Metrics.formatResponse(getHostStatus()));
+        dispatcher.addEndpoint(new Endpoint(HttpMethod.GET, "status", Access.ROUTER, this::getNetworkStatus));
+        dispatcher.addEndpoint(new Endpoint(
+                HttpMethod.GET, "metrics-credential", Access.ROUTER, StatusEndpoints::getMetricsCredential));
+    }
+
+    private static Map<String, String> getMetricsCredential(ApiRequest request) {
+        Prover prover = request.getNode().getProver();
+        String credential = prover.findMetricsCredential();
+        if (credential == null) {
+            throw prover.createUnavailable();
+        }
+        return Map.of("credential", credential);
+    }
+
+    private ApiResponse getHealth() {
+        boolean isReady =
+                HostStatus.findProblems(host, eventLoops.countStalledLoops()).isEmpty();
+        return ApiResponse.ofJson(
+                isReady ? HttpResponseStatus.OK : HttpResponseStatus.SERVICE_UNAVAILABLE, new Health(isReady));
+    }
+
+    private HostStatus getHostStatus() {
+        return HostStatus.read(host, services, eventLoops.countStalledLoops(), isTlsOnly);
+    }
+
+    /** The count of a network does not depend on its answers or on what its budget charged. */
+    private Map<Long, Long> countQuestions() {
+        Map<Long, Long> counts = new LinkedHashMap<>();
+        host.getNodes().forEach(node -> counts.put(Asn.toLong(node.getAsn()), node.getReceivedQuestionCount()));
+        return counts;
+    }
+
+    private @Nullable String findBudgetAction(Node node) {
+        if (host.findBudgets() == null) {
+            return null;
+        }
+        return switch (node.getBudget().createReport().parseStatus()) {
+            case LEDGER_LOST ->
+                "the ledger of the privacy budget was lost or rolled back, so questions without a link token are"
+                        + " refused; run 'hopproof budget reset'";
+            case LEDGER_FAILED ->
+                "the ledger of the privacy budget cannot be written, so questions without a link token are refused;"
+                        + " check the disk of the data directory";
+            default -> null;
+        };
+    }
+
+    /** Only the operator learns what the policy lacks. */
+    private List<String> findRouterWarnings(ApiRequest request, List<RouterStatus> routers) {
+        List<String> warnings = new ArrayList<>();
+        routers.stream()
+                .filter(router -> !router.isEstablished())
+                .forEach(router -> warnings.add("the router at " + router.address() + " has no "
+                        + router.protocol().toUpperCase(Locale.ROOT) + " session"));
+        routers.stream()
+                .filter(router -> router.firstAsMismatchCount() > 0)
+                .forEach(router -> warnings.add(router.firstAsMismatchCount() + " updates from the router at "
+                        + router.address() + " got no verdict, because their first AS is not the peer; see the log"));
+        List<Long> unlisted =
+                RouterSummary.findUnlistedNeighbors(request.getNode().getProver(), routers);
+        if (!unlisted.isEmpty()
+                && request.getAccess() == Access.OPERATOR
+                && host.getProvers().isSecretsVersionConfirmed(request.getNode().getProver())) {
+            String names = unlisted.stream()
+                    .limit(MAX_NAMED_NEIGHBOR_COUNT)
+                    .map(asn -> "AS" + asn)
+                    .collect(Collectors.joining(", "));
+            warnings.add("the policy lacks " + unlisted.size() + " of the routers' neighbors (" + names
+                    + (unlisted.size() > MAX_NAMED_NEIGHBOR_COUNT ? ", ..." : "") + "); run 'hopproof policy suggest'");
+        }
+        return warnings;
+    }
+
+    private NetworkStatus getNetworkStatus(ApiRequest request) {
+        Node node = request.getNode();
+        ProverStatus status = node.getProver().getStatus();
+        LeakCounts leaks = services.leaks().getCounts(node.getAsn());
+        List<RouterStatus> routers = services.getRouters(node.getAsn());
+        return new NetworkStatus(
+                Asn.toLong(node.getAsn()),
+                Labels.format(request.getAccess()),
+                Labels.format(status.state()),
+                status.epoch(),
+                status.operatorAction() != null ? status.operatorAction() : findBudgetAction(node),
+                findRouterWarnings(request, routers),
+                node.getReceivedQuestionCount(),
+                leaks.routeCount(),
+                leaks.unindexedRouteCount(),
+                leaks.openIncidentCount(),
+                node.getProver().getHosts(),
+                node.getProver().isReplicated(),
+                routers.stream()
+                        .map(router -> new NetworkStatus.Router(
+                                router.protocol(),
+                                router.address(),
+                                router.isEstablished(),
+                                router.since().toString(),
+                                router.routeCount()))
+                        .toList());
+    }
+}

@@ -1,0 +1,42 @@
+package org.hopproof.http.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import org.hopproof.core.BadInputException;
+import org.hopproof.core.Labels;
+import org.hopproof.core.path.Asn;
+import org.hopproof.core.path.Role;
+import org.hopproof.core.path.Update;
+import org.hopproof.formats.input.PastedText;
+import org.hopproof.formats.text.UpdateJson;
+import org.hopproof.formats.text.UpdateLine;
+
+/** What a verification request says about all of its updates: the network, a default role, and whether to prove. */
+record UpdateDefaults(int verifierAsn, Role role, boolean withEvidence) {
+    static UpdateDefaults read(int verifierAsn, Query query) {
+        String role = query.findText("role");
+        return new UpdateDefaults(
+                verifierAsn,
+                role == null ? Role.UNSPECIFIED : Labels.parse(Role.class, "role", role),
+                query.getFlag("evidence"));
+    }
+
+    /** Reads a JSON update without decoding it to a string, or else any other form of one route. */
+    Update parseUpdate(byte[] bytes, int offset, int length) {
+        UpdateLine line = new UpdateLine();
+        Update update = line.update;
+        try {
+            UpdateJson.parseLine(bytes, offset, length, line);
+        } catch (BadInputException notAnUpdate) {
+            update = PastedText.parseRoute(new String(bytes, offset, length, UTF_8));
+        }
+        if (line.verifier != 0 && line.verifier != verifierAsn) {
+            throw new BadInputException(
+                    "verifier is " + Asn.format(line.verifier) + ", but the request is to " + Asn.format(verifierAsn));
+        }
+        if (update.role == Role.UNSPECIFIED) {
+            update.role = role;
+        }
+        return update;
+    }
+}

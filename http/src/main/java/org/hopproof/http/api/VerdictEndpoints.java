@@ -1,0 +1,103 @@
+package org.hopproof.http.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.netty.handler.codec.http.HttpMethod;
+import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import org.hopproof.core.BadInputException;
+import org.hopproof.core.path.Role;
+import org.hopproof.core.path.Update;
+import org.hopproof.core.verdict.Result;
+import org.hopproof.formats.input.PastedText;
+import org.hopproof.formats.text.JsonValues;
+import org.hopproof.formats.text.ResultJson;
+import org.hopproof.node.Host;
+import org.hopproof.node.Node;
+import org.hopproof.prover.store.Access;
+
+/** Verifies one path or a batch. These routes are not watched, so they are never listed as leaks. Thread-safe. */
+final class VerdictEndpoints {
+    private final Host host;
+    private final Executor workers;
+    private final StreamLimit batches = new StreamLimit(8, "batches");
+    private final AtomicLong spooledBytes = new AtomicLong();
+
+    VerdictEndpoints(Host host, Executor workers) {
+        this.host = host;
+        this.workers = workers;
+    }
+
+    void addTo(Dispatcher dispatcher) {
+        dispatcher.addEndpoint(new Endpoint(HttpMethod.GET, "verify", Access.ROUTER, this::verifyParameter));
+        dispatcher.addEndpoint(new Endpoint(HttpMethod.POST, "verify", Access.ROUTER, this::verifyBody));
+        dispatcher.addOperation(HttpMethod.POST, "batch", Access.ROUTER, this::openBatch);
+    }
+
+    private CompletableFuture<JsonNode> verifyParameter(ApiRequest request) {
+        request.getQuery().checkNames("path", "role", "evidence");
+        String path = request.getQuery().findText("path");
+        if (path == null) {
+            throw new BadInputException("query parameter path is missing; expected a form such as path=64502,64501");
+        }
+        return verifyText(request, path);
+    }
+
+    private CompletableFuture<JsonNode> verifyBody(ApiRequest request) {
+        request.getQuery().checkNames("role", "evidence", "text");
+        byte[] body = request.getBody();
+        if (body.length > LineSplitter.MAX_LINE_LENGTH) {
+            throw new BadInputException(
+                    "the update is longer than the limit of " + LineSplitter.MAX_LINE_LENGTH + " bytes");
+        }
+        if (request.getQuery().getFlag("text")) {
+            return verifyText(request, new String(body, UTF_8));
+        }
+        UpdateDefaults defaults = UpdateDefaults.read(request.getNode().getAsn(), request.getQuery());
+        return verifyUpdate(request.getNode(), defaults.parseUpdate(body, 0, body.length), defaults.withEvidence());
+    }
+
+    private CompletableFuture<JsonNode> verifyText(ApiRequest request, String text) {
+        UpdateDefaults defaults = UpdateDefaults.read(request.getNode().getAsn(), request.getQuery());
+        Update update = PastedText.parseRoute(text);
+        update.role = update.role == Role.UNSPECIFIED ? defaults.role() : update.role;
+        return verifyUpdate(request.getNode(), update, defaults.withEvidence());
+    }
+
+    private CompletableFuture<JsonNode> verifyUpdate(Node node, Update update, boolean withEvidence) {
+        Result[] results = new Result[1];
+        return Verification.verifyAll(
+                        node.getVerifier().getEventLoop(),
+                        node.getVerifier().createClient("HTTP lookup"),
+                        new Update[] {update},
+                        results,
+                        withEvidence)
+                .thenApplyAsync(ignored -> explainResult(results[0], update.role), workers);
+    }
+
+    private JsonNode explainResult(Result result, Role role) {
+        return JsonValues.buildObject(generator -> {
+            ResultJson.writeFields(generator, result);
+            ResultJson.writeExplanationFields(generator, result, role);
+            generator.writeStringField(
+                    "time",
+                    Instant.ofEpochMilli(host.getClock().getWallMillis()).toString());
+            ResultAdvice.writeFields(
+                    generator, result, host.getMirror().getView().directory());
+        });
+    }
+
+    private Exchange openBatch(Node node, Access access, Query query, HttpConnection connection) throws ApiException {
+        query.checkNames("role", "evidence");
+        BatchPipeline pipeline = new BatchPipeline(
+                node.getVerifier(),
+                node.getVerifier().createClient("HTTP batch"),
+                UpdateDefaults.read(node.getAsn(), query),
+                workers,
+                connection.getChannel().alloc());
+        return new BatchExchange(connection, pipeline, spooledBytes, batches.acquirePermit(node.getAsn()));
+    }
+}

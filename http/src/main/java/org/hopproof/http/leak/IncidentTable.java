@@ -1,0 +1,116 @@
+package org.hopproof.http.leak;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.hopproof.net.Clock;
+
+/** The incidents of all networks of a host, and which of them are not saved yet. Confined to the tracker's thread. */
+final class IncidentTable {
+    /** Past it, the leaks through further links form one incident for each network. */
+    static final int MAX_UNCLOSED_COUNT = 10_000;
+
+    static final int MAX_CLOSED_COUNT = 10_000;
+
+    /** After a restart, routers first have to reconnect and send their tables. */
+    private static final int RESTART_HOLD_DOWN_FACTOR = 5;
+
+    /** The incidents that changed, and those that left the history, since the tracker last saved. */
+    final Set<Incident> changedIncidents = new LinkedHashSet<>();
+
+    final List<Incident> evictedIncidents = new ArrayList<>();
+
+    /** The routes of all incidents. */
+    final RouteRecords records = new RouteRecords();
+
+    private final Clock clock;
+    private final long holdDownNanos;
+    private final boolean hasWebhook;
+    private final Map<Integer, NavigableMap<Long, Incident>> incidentsByNetwork = new HashMap<>();
+    private final Map<Incident.Link, Incident> unclosedIncidents = new HashMap<>();
+    private final Queue<Incident> closedIncidents = new ArrayDeque<>();
+    private long lastId;
+
+    IncidentTable(LeakSettings settings, Clock clock) {
+        this.clock = clock;
+        holdDownNanos = TimeUnit.SECONDS.toNanos(settings.holdDownSeconds());
+        hasWebhook = settings.webhookUrl() != null;
+    }
+
+    /** Adds a stored incident. Must be called in order of id, before any new incident. */
+    void restoreIncident(IncidentStore.Entry entry) {
+        Incident incident = new Incident(entry, records, clock.getWallMillis());
+        incident.closeNanos = clock.getMonotonicNanos() + RESTART_HOLD_DOWN_FACTOR * holdDownNanos;
+        addIncident(incident);
+        if (entry.report().end() == null || incident.isStartNotificationDue || incident.isEndNotificationDue) {
+            changedIncidents.add(incident);
+        }
+    }
+
+    private void addIncident(Incident incident) {
+        lastId = incident.id;
+        getIncidents(incident.link.verifier()).put(incident.id, incident);
+        if (incident.isClosed) {
+            closedIncidents.add(incident);
+        } else {
+            unclosedIncidents.put(incident.link, incident);
+        }
+    }
+
+    /** Returns the incidents of one network by id. */
+    NavigableMap<Long, Incident> getIncidents(int verifier) {
+        return incidentsByNetwork.computeIfAbsent(verifier, ignored -> new TreeMap<>());
+    }
+
+    /** Returns the incident that a route on {@code path} belongs to, which may be a new one. */
+    Incident selectIncident(Incident.Link pathLink, LeakedPath path, Prefix prefix) {
+        Incident.Link link = pathLink;
+        if (unclosedIncidents.size() >= MAX_UNCLOSED_COUNT && !unclosedIncidents.containsKey(link)) {
+            link = new Incident.Link(link.verifier(), 0, 0);
+        }
+        Incident incident = unclosedIncidents.get(link);
+        if (incident == null) {
+            incident = new Incident(lastId + 1, link, path, prefix, records, clock.getWallMillis());
+            incident.isStartNotificationDue = hasWebhook;
+            addIncident(incident);
+        }
+        return incident;
+    }
+
+    long getLastId() {
+        return lastId;
+    }
+
+    void startHoldDown(Incident incident) {
+        incident.closeNanos = clock.getMonotonicNanos() + holdDownNanos;
+    }
+
+    /** Closes the incidents whose hold-down has ended, and evicts the oldest closed ones past the limit. */
+    void closeExpiredIncidents() {
+        long nowNanos = clock.getMonotonicNanos();
+        List<Incident> expired = unclosedIncidents.values().stream()
+                .filter(incident -> !incident.isOpen() && nowNanos - incident.closeNanos >= 0)
+                .toList();
+        for (Incident incident : expired) {
+            unclosedIncidents.remove(incident.link);
+            incident.isClosed = true;
+            incident.isEndNotificationDue = hasWebhook;
+            closedIncidents.add(incident);
+            changedIncidents.add(incident);
+        }
+        while (closedIncidents.size() > MAX_CLOSED_COUNT) {
+            Incident evicted = closedIncidents.remove();
+            getIncidents(evicted.link.verifier()).remove(evicted.id);
+            changedIncidents.remove(evicted);
+            evictedIncidents.add(evicted);
+        }
+    }
+}

@@ -1,0 +1,231 @@
+package org.hopproof.http.leak;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.hopproof.net.Clock;
+import org.hopproof.net.HttpUrls;
+import org.hopproof.node.Host;
+import org.hopproof.node.Node;
+import org.hopproof.verifier.WatchedTable;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the routes that leak now on a host, groups them into incidents, saves those and notifies the webhook.
+ *
+ * <p>A verifier's thread only appends to a queue, and never waits for the tracker or wakes it. One thread of the tracker
+ * owns all other state, polls that queue and runs the queries. Thread-safe.
+ */
+public final class LeakTracker implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(LeakTracker.class);
+    private static final int POLL_MILLIS = 50;
+    private static final int SAVE_MILLIS = 1000;
+
+    /** A query waits for at most this many changes. */
+    private static final int MAX_SLICE_CHANGE_COUNT = 16_384;
+
+    /**
+     * @param maxBytes the memory of the queue and the indexes, past which a new leak is only counted
+     * @param firstRetryDelay the webhook's delay after a failure, which doubles with each further one
+     */
+    record Limits(long maxBytes, Duration firstRetryDelay) {
+        static final Limits DEFAULT = new Limits(Runtime.getRuntime().maxMemory() / 5, Duration.ofSeconds(1));
+    }
+
+    private final ScheduledExecutorService executor =
+            Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("leak-tracker", true));
+    private final AtomicLong usedBytes = new AtomicLong();
+    private final LeakEventLog events = new LeakEventLog();
+    private final Map<Integer, LeakIndex> indexes = new HashMap<>();
+    private final Clock clock;
+    private final ChangeQueue changes;
+    private final IncidentTable incidents;
+    private final @Nullable Webhook webhook;
+    private final long lastRestoredId;
+    private @Nullable IncidentStore store;
+    private boolean isSliceScheduled;
+    private volatile long startedIncidentCount;
+    private volatile @Nullable String historyError;
+
+    /** Starts to follow the networks of {@code host}, which must have no route yet. */
+    public static LeakTracker start(LeakSettings settings, Host host, Path dataDirectory) {
+        List<Integer> asns = host.getNodes().stream().map(Node::getAsn).toList();
+        LeakTracker tracker = new LeakTracker(settings, asns, dataDirectory, host.getClock(), Limits.DEFAULT);
+        host.getNodes().forEach(node -> node.getWatchedTable().addListener(tracker.createListener(node.getAsn())));
+        return tracker;
+    }
+
+    /** An unreadable history does not stop the node; {@link #getStatus} reports it. */
+    LeakTracker(LeakSettings settings, List<Integer> asns, Path dataDirectory, Clock clock, Limits limits) {
+        this.clock = clock;
+        changes = new ChangeQueue(asn -> Objects.requireNonNull(indexes.get(asn)), usedBytes, limits.maxBytes());
+        incidents = new IncidentTable(settings, clock);
+        String url = settings.webhookUrl();
+        webhook = url == null
+                ? null
+                : new Webhook(
+                        HttpUrls.parse("webhook_url", url),
+                        executor,
+                        limits.firstRetryDelay(),
+                        incidents.changedIncidents::add);
+        restoreHistory(dataDirectory);
+        lastRestoredId = incidents.getLastId();
+        asns.forEach(asn -> indexes.put(asn, new LeakIndex(asn, incidents, events, usedBytes)));
+        executor.scheduleWithFixedDelay(
+                () -> runLogged(this::applyChanges), POLL_MILLIS, POLL_MILLIS, TimeUnit.MILLISECONDS);
+        executor.scheduleWithFixedDelay(
+                () -> runLogged(this::saveAndNotify), SAVE_MILLIS, SAVE_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    WatchedTable.Listener createListener(int asn) {
+        return changes.createListener(asn);
+    }
+
+    private void restoreHistory(Path dataDirectory) {
+        try {
+            store = new IncidentStore(dataDirectory);
+            store.loadEntries().forEach(incidents::restoreIncident);
+        } catch (IOException e) {
+            historyError = e.getMessage() + "; move the file away and restart the node to begin a new history";
+            LOG.error("Incidents will not be saved: {}", historyError);
+            closeStore();
+        }
+    }
+
+    /** An exception would cancel a periodic task for good. */
+    private static void runLogged(Runnable task) {
+        try {
+            task.run();
+        } catch (RuntimeException e) {
+            LOG.error("A task of the leak tracker failed", e);
+        }
+    }
+
+    private void applyChanges() {
+        long nowMillis = clock.getWallMillis();
+        Set<LeakIndex> changedIndexes = new HashSet<>();
+        int count = 0;
+        for (LeakIndex index;
+                count < MAX_SLICE_CHANGE_COUNT && (index = changes.applyChange(nowMillis)) != null;
+                count++) {
+            changedIndexes.add(index);
+        }
+        changedIndexes.forEach(LeakIndex::publishCounts);
+        startedIncidentCount = incidents.getLastId() - lastRestoredId;
+        events.notifySubscribers();
+        if (count == MAX_SLICE_CHANGE_COUNT && !isSliceScheduled && !executor.isShutdown()) {
+            isSliceScheduled = true;
+            executor.execute(() -> {
+                isSliceScheduled = false;
+                runLogged(this::applyChanges);
+            });
+        }
+    }
+
+    /** Saves first, so that no restart can notify the start of one incident under two ids. */
+    private void saveAndNotify() {
+        incidents.closeExpiredIncidents();
+        boolean isSaved = saveChanges();
+        if (webhook != null) {
+            incidents.evictedIncidents.forEach(webhook::dropIncident);
+            incidents.changedIncidents.forEach(webhook::enqueueIncident);
+        }
+        incidents.evictedIncidents.clear();
+        if (isSaved) {
+            incidents.changedIncidents.clear();
+        }
+    }
+
+    private boolean saveChanges() {
+        if (store == null || incidents.changedIncidents.isEmpty()) {
+            return true;
+        }
+        List<IncidentStore.Entry> entries =
+                incidents.changedIncidents.stream().map(Incident::createEntry).toList();
+        try {
+            store.applyChanges(
+                    entries,
+                    incidents.evictedIncidents.stream()
+                            .map(incident -> incident.id)
+                            .toList());
+            historyError = null;
+        } catch (IOException e) {
+            historyError = e.getMessage();
+        }
+        return historyError == null;
+    }
+
+    public CompletableFuture<IncidentPage> listIncidents(int asn, LeakQuery query) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    applyChanges();
+                    return IncidentPage.select(incidents.getIncidents(asn), query);
+                },
+                executor);
+    }
+
+    public CompletableFuture<RoutePage> listRoutes(int asn, LeakQuery query) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    applyChanges();
+                    return new RoutePage(asn, incidents.getIncidents(asn), query);
+                },
+                executor);
+    }
+
+    public LeakEventLog getEvents() {
+        return events;
+    }
+
+    public LeakCounts getCounts(int asn) {
+        return Objects.requireNonNull(indexes.get(asn)).getCounts();
+    }
+
+    public LeakStatus getStatus() {
+        return new LeakStatus(
+                indexes.values().stream().map(LeakIndex::getCounts).reduce(LeakCounts.NONE, LeakCounts::add),
+                startedIncidentCount,
+                webhook == null ? 0 : webhook.getFailureCount(),
+                webhook == null ? null : webhook.getLastError(),
+                historyError);
+    }
+
+    /** Saves the incidents. Notifications that are still due are sent after the next start. */
+    @Override
+    public void close() {
+        Runnable saveAndStop = () -> {
+            applyChanges();
+            saveChanges();
+            closeStore();
+            executor.shutdownNow();
+        };
+        if (!executor.isShutdown()) {
+            CompletableFuture.runAsync(saveAndStop, executor).join();
+        }
+    }
+
+    private void closeStore() {
+        try {
+            if (store != null) {
+                store.close();
+            }
+        } catch (IOException e) {
+            LOG.warn("Cannot close the history of incidents", e);
+        }
+        store = null;
+    }
+}

@@ -1,0 +1,149 @@
+package org.hopproof.http.leak;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.hopproof.net.Json;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Posts the due notifications of incidents, one at a time and in order. The body names no relationship and holds no
+ * citation, because its receiver is often another company's service. Confined to the tracker's thread, except for the
+ * getters.
+ */
+final class Webhook {
+    static final int MAX_ATTEMPT_COUNT = 8;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Webhook.class);
+    private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+    private final HttpClient client = HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .connectTimeout(TIMEOUT)
+            .build();
+    private final URI url;
+    private final ScheduledExecutorService executor;
+    private final Duration firstRetryDelay;
+    private final Consumer<Incident> changeListener;
+    private final Set<Incident> queue = new LinkedHashSet<>();
+    private boolean isSending;
+    private volatile long failureCount;
+    private volatile @Nullable String lastError;
+
+    /** @param changeListener receives an incident once one of its notifications is no longer due */
+    Webhook(URI url, ScheduledExecutorService executor, Duration firstRetryDelay, Consumer<Incident> changeListener) {
+        this.url = url;
+        this.executor = executor;
+        this.firstRetryDelay = firstRetryDelay;
+        this.changeListener = changeListener;
+    }
+
+    /** Queues the due notifications of {@code incident}, if it has any and is not queued already. */
+    void enqueueIncident(Incident incident) {
+        if (incident.isStartNotificationDue || incident.isEndNotificationDue) {
+            queue.add(incident);
+            sendNext();
+        }
+    }
+
+    /** Gives up on an incident that has left the history. */
+    @SuppressWarnings("NonAtomicVolatileUpdate")
+    void dropIncident(Incident incident) {
+        if (queue.remove(incident)) {
+            failureCount++;
+        }
+    }
+
+    private void sendNext() {
+        if (!isSending && !queue.isEmpty()) {
+            isSending = true;
+            Incident incident = queue.iterator().next();
+            sendAttempt(incident, incident.isStartNotificationDue, 1);
+        }
+    }
+
+    private void sendAttempt(Incident incident, boolean isStart, int attemptNumber) {
+        ObjectNode body = createBody(incident.createReport(), isStart);
+        HttpRequest request = HttpRequest.newBuilder(url)
+                .timeout(TIMEOUT)
+                .header("Content-Type", "application/json")
+                .header("Idempotency-Key", body.path("key").asText())
+                .POST(HttpRequest.BodyPublishers.ofString(body.toString()))
+                .build();
+        client.sendAsync(request, HttpResponse.BodyHandlers.discarding())
+                .orTimeout(2 * TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .handle(Webhook::describeFailure)
+                .thenAcceptAsync(error -> finishAttempt(incident, isStart, attemptNumber, error), executor);
+    }
+
+    private static @Nullable String describeFailure(HttpResponse<Void> response, @Nullable Throwable failure) {
+        if (failure != null) {
+            return String.valueOf(failure instanceof CompletionException ? failure.getCause() : failure);
+        }
+        return response.statusCode() / 100 == 2 ? null : "HTTP status " + response.statusCode();
+    }
+
+    @SuppressWarnings("NonAtomicVolatileUpdate")
+    private void finishAttempt(Incident incident, boolean isStart, int attemptNumber, @Nullable String error) {
+        lastError = error;
+        if (error != null && attemptNumber < MAX_ATTEMPT_COUNT) {
+            executor.schedule(
+                    () -> sendAttempt(incident, isStart, attemptNumber + 1),
+                    firstRetryDelay.toMillis() << (attemptNumber - 1),
+                    TimeUnit.MILLISECONDS);
+            return;
+        }
+        isSending = false;
+        if (queue.contains(incident)) {
+            if (error != null) {
+                failureCount++;
+                LOG.warn("The webhook failed {} times for incident {}: {}", attemptNumber, incident.id, error);
+            }
+            incident.isStartNotificationDue = false;
+            incident.isEndNotificationDue &= isStart;
+            if (!incident.isEndNotificationDue) {
+                queue.remove(incident);
+            }
+            changeListener.accept(incident);
+        }
+        sendNext();
+    }
+
+    private static ObjectNode createBody(IncidentReport report, boolean isStart) {
+        String event = isStart ? "incident_started" : "incident_ended";
+        String link = report.leaker() == 0 ? "further links" : "AS" + report.leaker() + " to AS" + report.receiver();
+        String text = "Route leak %s at AS%d: %s, %d prefixes (incident %d)"
+                .formatted(
+                        isStart ? "started" : "ended", report.verifier(), link, report.peakPrefixCount(), report.id());
+        ObjectNode incident = Json.MAPPER.valueToTree(report);
+        incident.withObjectProperty("example").retain("route", "is_leaker_certain");
+        ObjectNode body = Json.MAPPER
+                .createObjectNode()
+                .put("version", 1)
+                .put("event", event)
+                .put("key", report.verifier() + "-" + report.id() + "-" + report.start() + "-" + event)
+                .put("text", text);
+        body.set("incident", incident);
+        return body;
+    }
+
+    long getFailureCount() {
+        return failureCount;
+    }
+
+    @Nullable
+    String getLastError() {
+        return lastError;
+    }
+}

@@ -1,0 +1,170 @@
+package org.hopproof.http.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.hopproof.http.api.HttpFixture.LEAKED_PATH;
+import static org.hopproof.http.api.HttpFixture.LEAKER;
+import static org.hopproof.http.api.HttpFixture.VALID_PATH;
+import static org.hopproof.http.api.HttpFixture.VERIFIER;
+import static org.hopproof.http.api.HttpFixture.createRoute;
+import static org.hopproof.net.Polling.waitUntil;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.BufferedReader;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.hopproof.core.path.Role;
+import org.hopproof.core.path.Update;
+import org.hopproof.formats.text.PolicyChange;
+import org.hopproof.formats.text.PolicyList;
+import org.hopproof.http.leak.LeakEventLog;
+import org.hopproof.net.Json;
+import org.hopproof.verifier.VerifierSession;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class HttpLeakTest extends HttpTestBase {
+    private ApiClient client;
+    private Consumer<Consumer<VerifierSession>> router;
+
+    @BeforeEach
+    void connectRouter() {
+        client = fixture.createOperator(VERIFIER);
+        router = fixture.openRouterSession(VERIFIER);
+    }
+
+    private void announceLeaks(int routeCount) {
+        router.accept(session -> IntStream.range(0, routeCount).forEach(id -> {
+            String prefix = "10.%d.%d.%d/32".formatted(id >> 16, id >> 8 & 255, id & 255);
+            session.announce(id, createRoute(prefix, Role.PROVIDER, LEAKED_PATH));
+        }));
+    }
+
+    private void awaitLeakCount(int expectedCount) throws Exception {
+        waitUntil(() -> client.getNetworkStatus().leakCount(), count -> count == expectedCount);
+    }
+
+    @Test
+    void listsTheRoutesThatLeakNowAsOneIncident() throws Exception {
+        router.accept(session -> session.announce(99, createRoute("192.0.2.0/24", Role.PROVIDER, VALID_PATH)));
+        announceLeaks(25);
+        awaitLeakCount(25);
+        router.accept(session -> IntStream.range(0, 25).forEach(session::withdraw));
+        awaitLeakCount(0);
+        announceLeaks(25);
+        awaitLeakCount(25);
+
+        JsonNode routes = client.get("leaks", JsonNode.class).path("routes");
+        assertThat(routes).hasSize(25);
+        assertThat(routes.get(0).toString())
+                .contains("\"prefix\":\"10.0.0.0/32\"", "\"leak_proven\":true", "\"leaker\":64505", "\"incident\":1");
+        JsonNode incidents = client.get("incidents", JsonNode.class).path("incidents");
+        assertThat(incidents).hasSize(1);
+        assertThat(incidents.get(0).toString())
+                .contains("\"leaker\":64505,\"receiver\":64502", "\"end\":null,\"prefix_count\":25", "[64502]");
+        assertThat(incidents.at("/0/example/evidence").findValuesAsText("from")).containsExactly("64501", "64505");
+        assertThat(fixture.getText("/metrics")).contains("hopproof_leaked_routes 25.0", "hopproof_leak_incidents 1.0");
+        assertThat(fixture.createOperator(LEAKER).get("leaks", JsonNode.class).path("routes"))
+                .isEmpty();
+
+        PolicyChange change = new PolicyChange();
+        change.add(PolicyList.PROVIDERS, new int[] {LEAKER});
+        fixture.createOperator(64501).changePolicy(change);
+        awaitLeakCount(0);
+        assertThat(client.get("leaks", JsonNode.class).path("routes")).isEmpty();
+        assertThat(client.get("incidents?state=ended", JsonNode.class)
+                        .at("/incidents/0/peak_prefix_count")
+                        .asInt())
+                .isEqualTo(25);
+    }
+
+    @Test
+    void aLookupIsNoLeak() throws Exception {
+        assertThat(fixture.awaitVerdict(LEAKED_PATH).path("leak_proven").asBoolean())
+                .isTrue();
+        assertThat(client.get("incidents", JsonNode.class).path("incidents")).isEmpty();
+        assertThat(fixture.sendAsOperator("GET", "events?recent=9&follow=false", "")
+                        .body())
+                .isEmpty();
+    }
+
+    @Test
+    void refusesBadFilters() throws Exception {
+        for (String query : List.of(
+                "leaker=x",
+                "leaker=0",
+                "prefix=10.0.0.0",
+                "cursor=zz",
+                "limit=0",
+                "limit=9999",
+                "state=x",
+                "leeker=1")) {
+            for (String path : List.of("leaks?", "incidents?")) {
+                assertThat(fixture.sendAsOperator("GET", path + query, "").statusCode())
+                        .as(path + query)
+                        .isEqualTo(400);
+            }
+        }
+    }
+
+    @Test
+    void streamsEarlierAndNewEventsWithoutCommunitiesOrPrepends() throws Exception {
+        announceLeaks(1);
+        awaitLeakCount(1);
+        try (BufferedReader events = client.openLines("events?recent=5")) {
+            assertThat(events.readLine()).contains("\"type\":\"leak\",\"sequence\":1,", "\"leak_proven\":true");
+            Update route = createRoute("192.0.2.0/24", Role.PROVIDER, LEAKED_PATH + ",64500".repeat(500));
+            route.addCommunity(1, 2, 3);
+            router.accept(session -> session.announce(7, route));
+            assertThat(events.readLine())
+                    .contains("\"sequence\":2,", "192.0.2.0/24", "\"as_path\":[" + LEAKED_PATH + "]")
+                    .doesNotContain("communities");
+            router.accept(session -> session.withdraw(7));
+            assertThat(events.readLine()).contains("\"type\":\"leak_end\",\"sequence\":3,", "192.0.2.0/24");
+        }
+        assertThat(fixture.sendAsOperator("GET", "events?recent=2&follow=false", "")
+                        .body()
+                        .lines())
+                .hasSize(2);
+        try (BufferedReader events = fixture.createOperator(LEAKER).openLines("events?recent=5&follow=false")) {
+            assertThat(events.readLine()).isNull();
+        }
+    }
+
+    @Test
+    void reportsAnAnnouncedMalformedPathAsAnEventAndListsNoLeak() throws Exception {
+        try (BufferedReader events = client.openLines("events")) {
+            Update route = createRoute("192.0.2.0/24", Role.PROVIDER, VALID_PATH);
+            route.neighborAsn = 64999;
+            route.addCommunity(1, 2, 3);
+            router.accept(session -> session.announce(7, route));
+            assertThat(events.readLine())
+                    .contains("\"type\":\"malformed\",\"sequence\":1,", "192.0.2.0/24", "\"neighbor\":64999")
+                    .contains("\"reason\":\"malformed_path\"", "but the neighbor is AS64999")
+                    .doesNotContain("communities", "incident");
+            router.accept(session -> session.announce(7, Update.of(Role.PROVIDER)));
+            assertThat(events.readLine()).contains("\"sequence\":2,", "as_path is empty");
+        }
+        assertThat(client.getNetworkStatus().leakCount()).isZero();
+    }
+
+    @Test
+    void accountsForEveryEventThatASlowSubscriberMissed() throws Exception {
+        int leakCount = LeakEventLog.CAPACITY + 40_000;
+        try (BufferedReader events = client.openLines("events")) {
+            announceLeaks(leakCount);
+            awaitLeakCount(leakCount);
+            long missedCount = 0;
+            for (long nextSequence = 1; nextSequence <= leakCount; ) {
+                JsonNode event = Json.MAPPER.readTree(events.readLine());
+                if (event.has("missed_count")) {
+                    missedCount += event.path("missed_count").asLong();
+                    nextSequence += event.path("missed_count").asLong();
+                } else {
+                    assertThat(event.path("sequence").asLong()).isEqualTo(nextSequence++);
+                }
+            }
+            assertThat(missedCount).isPositive();
+        }
+    }
+}

@@ -1,0 +1,122 @@
+package org.hopproof.http.aspa;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.hopproof.net.Polling.waitUntil;
+
+import com.sun.net.httpserver.HttpServer;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import org.hopproof.core.policy.AspaRecords;
+import org.hopproof.core.verdict.Answer;
+import org.hopproof.http.aspa.AspaStatus.State;
+import org.hopproof.net.Clock;
+import org.hopproof.net.WallClock;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class AspaSourceTest {
+    private static final String RECORDS = "\"aspas\": [{\"customer\": \"AS1\", \"providers\": [\"AS2\"]}]";
+
+    @TempDir
+    private Path directory;
+
+    private final AtomicLong nowSeconds = new AtomicLong(Instant.now().getEpochSecond());
+    private final AtomicReference<AspaRecords> records = new AtomicReference<>(AspaRecords.EMPTY);
+
+    private AspaSource startSource(String source) {
+        Clock clock = new WallClock(() -> 1000 * nowSeconds.get());
+        return new AspaSource(new AspaSettings(source, 1, 3600), directory::resolve, clock, records::set);
+    }
+
+    private void awaitAnswer(int customer, int subject, Answer expected) throws Exception {
+        waitUntil(() -> records.get().getAnswer(customer, subject), answer -> answer == expected);
+    }
+
+    @Test
+    void followsAFileThroughChangesDamageAndRemoval() throws Exception {
+        Path file = directory.resolve("rpki.json");
+        try (AspaSource source = startSource("rpki.json")) {
+            assertThat(source.getStatus().state()).isEqualTo(State.MISSING);
+            assertThat(source.getStatus().error()).contains("no such file", "rpki.json");
+            Files.writeString(file, "{" + RECORDS + "}");
+            awaitAnswer(1, 3, Answer.NOT_PROVIDER);
+
+            Files.writeString(file, "{\"aspas\": [{\"customer\": 1, \"providers\": [3]}, {\"custo");
+            assertThat(waitUntil(source::getStatus, status -> status.error() != null)
+                            .state())
+                    .isEqualTo(State.CURRENT);
+            assertThat(records.get().getAnswer(1, 3)).isEqualTo(Answer.NOT_PROVIDER);
+
+            Files.delete(file);
+            awaitAnswer(1, 3, Answer.NONE);
+            assertThat(source.getStatus().state()).isEqualTo(State.MISSING);
+        }
+    }
+
+    @Test
+    void dropsExpiredRecordsAndThenTheStaleDocument() throws Exception {
+        Files.writeString(directory.resolve("rpki.json"), """
+                {"metadata": {"buildtime": "%s"}, "provider_authorizations": {
+                  "ipv4": [{"customer_asid": 1, "providers": [2]}, {"customer_asid": 5, "providers": [0]}],
+                  "ipv6": [{"customer_asid": 1, "providers": [3], "expires": %d}]}}
+                """.formatted(
+                        Instant.ofEpochSecond(nowSeconds.get() - 3000), nowSeconds.get() + 100));
+        try (AspaSource source = startSource("rpki.json")) {
+            assertThat(source.getStatus()).isEqualTo(new AspaStatus(State.CURRENT, 2, 3000L, null));
+            assertThat(records.get().getAnswer(1, 2)).isEqualTo(Answer.PROVIDER);
+            assertThat(records.get().getAnswer(1, 3)).isEqualTo(Answer.PROVIDER);
+            nowSeconds.addAndGet(100);
+            awaitAnswer(1, 3, Answer.NONE);
+            assertThat(records.get().getAnswer(5, 1)).isEqualTo(Answer.NOT_PROVIDER);
+            nowSeconds.addAndGet(500);
+            awaitAnswer(5, 1, Answer.NONE);
+            assertThat(source.getStatus()).isEqualTo(new AspaStatus(State.STALE, 0, 3600L, null));
+        }
+    }
+
+    @Test
+    void followsAUrlAndKeepsItsRecordsOnlyUntilTheyAreStale() throws Exception {
+        AtomicReference<String> body = new AtomicReference<>("{" + RECORDS + "}");
+        HttpServer validator = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        validator.createContext("/json", exchange -> {
+            byte[] content = body.get().getBytes(UTF_8);
+            exchange.sendResponseHeaders(content.length == 0 ? 503 : 200, 0);
+            exchange.getResponseBody().write(content);
+            exchange.close();
+        });
+        validator.start();
+        try (AspaSource source =
+                startSource("http://127.0.0.1:" + validator.getAddress().getPort() + "/json")) {
+            awaitAnswer(1, 2, Answer.PROVIDER);
+            body.set("");
+            assertThat(waitUntil(source::getStatus, status -> status.error() != null)
+                            .error())
+                    .contains("503");
+            assertThat(records.get().getSize()).isEqualTo(1);
+            nowSeconds.addAndGet(3600);
+            awaitAnswer(1, 2, Answer.NONE);
+            body.set("{\"metadata\": {\"generated\": " + nowSeconds + "}, " + RECORDS.replace("AS2", "AS3") + "}");
+            awaitAnswer(1, 2, Answer.NOT_PROVIDER);
+            assertThat(source.getStatus()).isEqualTo(new AspaStatus(State.CURRENT, 1, 0L, null));
+        } finally {
+            validator.stop(0);
+        }
+    }
+
+    @Test
+    void reportsOutputWithoutAspaRecordsAndRefusesBadSettings() throws Exception {
+        Files.writeString(directory.resolve("rpki.json"), "{\"roas\": []}");
+        try (AspaSource source = startSource("rpki.json")) {
+            assertThat(source.getStatus().error()).contains("--enable-aspa");
+        }
+        assertThatThrownBy(() -> AspaSettings.of("rtr://validator:323")).hasMessageContaining("https://host/path");
+        assertThatThrownBy(() -> new AspaSettings("rpki.json", 60, 60)).hasMessageContaining("max_age_seconds");
+    }
+}

@@ -1,0 +1,329 @@
+package org.hopproof.http.leak;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.hopproof.net.Polling.waitUntil;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.hopproof.core.path.Role;
+import org.hopproof.core.path.Update;
+import org.hopproof.core.verdict.Answer;
+import org.hopproof.core.verdict.HopType;
+import org.hopproof.core.verdict.Reason;
+import org.hopproof.core.verdict.Result;
+import org.hopproof.core.verdict.Verdict;
+import org.hopproof.formats.text.PrefixText;
+import org.hopproof.net.Clock;
+import org.hopproof.net.Json;
+import org.hopproof.verifier.WatchedTable;
+import org.hopproof.verifier.WatchedTable.RouteReport;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(300)
+class LeakTrackerTest {
+    private static final int VERIFIER = 9;
+    private static final LeakQuery ALL = new LeakQuery(0, 0, 0, null, null, null, 1000);
+
+    @TempDir
+    private Path directory;
+
+    private final AtomicLong nowSeconds = new AtomicLong(1_000_000);
+    private final List<JsonNode> requests = new CopyOnWriteArrayList<>();
+    private final AtomicInteger remainingFailureCount = new AtomicInteger();
+    private HttpServer receiver;
+    private LeakTracker tracker;
+    private WatchedTable.Listener listener;
+
+    @BeforeEach
+    void startReceiver() throws IOException {
+        receiver = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        receiver.createContext("/hook", exchange -> {
+            requests.add(Json.MAPPER.readTree(exchange.getRequestBody()));
+            exchange.sendResponseHeaders(remainingFailureCount.getAndDecrement() > 0 ? 500 : 204, -1);
+            exchange.close();
+        });
+        receiver.start();
+    }
+
+    @AfterEach
+    void stopAll() {
+        tracker.close();
+        receiver.stop(0);
+    }
+
+    private void startTracker(boolean hasWebhook, long maxBytes) {
+        Clock clock = new Clock() {
+            @Override
+            public long getMonotonicNanos() {
+                return TimeUnit.SECONDS.toNanos(nowSeconds.get());
+            }
+
+            @Override
+            public long getWallMillis() {
+                return TimeUnit.SECONDS.toMillis(nowSeconds.get());
+            }
+        };
+        String url = hasWebhook ? "http://127.0.0.1:" + receiver.getAddress().getPort() + "/hook" : null;
+        LeakTracker.Limits limits = new LeakTracker.Limits(maxBytes, Duration.ofMillis(2));
+        tracker = new LeakTracker(new LeakSettings(url, 60), List.of(VERIFIER), directory, clock, limits);
+        listener = tracker.createListener(VERIFIER);
+    }
+
+    /** AS1 is a provider of {@code leaker}, which passes its route to another provider, {@code neighbor}. */
+    private static RouteReport createLeak(long sessionId, long routeId, String prefix, int leaker, int neighbor) {
+        Update route = Update.of(Role.PROVIDER, neighbor, leaker, 1);
+        PrefixText.parse(prefix, route);
+        Result result = new Result();
+        result.reset(3);
+        result.asns = new int[] {1, leaker, neighbor, VERIFIER};
+        result.setHop(0, HopType.DOWN, Answer.NOT_PROVIDER, 1, Answer.PROVIDER, 1);
+        result.setHop(1, HopType.UP, Answer.PROVIDER, 1, Answer.NOT_PROVIDER, 1);
+        result.setHop(2, HopType.DOWN, Answer.NONE, 0, Answer.PROVIDER, 1);
+        result.verdict = Verdict.INVALID;
+        result.rampCheck = Verdict.INVALID;
+        result.reason = Reason.ROUTE_LEAK;
+        result.leakProven = true;
+        return new RouteReport(sessionId, "router", routeId, route, result);
+    }
+
+    private static String formatPrefix(int index) {
+        return "10.%d.%d.0/24".formatted(index >> 8, index & 255);
+    }
+
+    private List<IncidentReport> listIncidents() {
+        return tracker.listIncidents(VERIFIER, ALL).join().incidents();
+    }
+
+    private void awaitRouteCount(long expectedCount) throws Exception {
+        waitUntil(() -> tracker.getCounts(VERIFIER).routeCount(), count -> count == expectedCount);
+    }
+
+    private void awaitEvents(String... expectedEvents) throws Exception {
+        waitUntil(requests::size, count -> count >= expectedEvents.length);
+        assertThat(requests)
+                .map(body -> body.path("event").asText() + " " + body.at("/incident/id"))
+                .containsExactly(expectedEvents);
+    }
+
+    private List<String> listPrefixes(int leaker, int neighbor, String prefix) {
+        Prefix filter =
+                prefix == null ? null : Prefix.of(createLeak(0, 0, prefix, 2, 3).route());
+        List<String> prefixes = new ArrayList<>();
+        String cursor = null;
+        do {
+            JsonNode page = Json.MAPPER.valueToTree(
+                    tracker.listRoutes(VERIFIER, new LeakQuery(0, leaker, neighbor, filter, null, cursor, 7))
+                            .join());
+            prefixes.addAll(page.findValuesAsText("prefix"));
+            cursor = page.path("next_cursor").textValue();
+        } while (cursor != null);
+        return prefixes;
+    }
+
+    private static List<String> selectPrefixes(Map<?, RouteReport> leaks, Predicate<Update> filter) {
+        return leaks.values().stream()
+                .map(RouteReport::route)
+                .filter(filter)
+                .map(PrefixText::format)
+                .toList();
+    }
+
+    @Test
+    void pagesAndFiltersMatchAModelAfterRandomChanges() {
+        startTracker(false, Long.MAX_VALUE);
+        Random random = new Random(15);
+        Map<List<Integer>, RouteReport> expected = new HashMap<>();
+        for (int step = 0; step < 5000; step++) {
+            List<Integer> key = List.of(random.nextInt(3), random.nextInt(200));
+            if (random.nextInt(3) > 0) {
+                String prefix = random.nextInt(9) == 0
+                        ? "2001:db8::/" + (32 + random.nextInt(97))
+                        : formatPrefix(random.nextInt(600));
+                expected.put(
+                        key,
+                        createLeak(key.get(0), key.get(1), prefix, 20 + random.nextInt(3), 30 + random.nextInt(2)));
+                listener.onLeakStart(expected.get(key));
+            } else if (expected.remove(key) != null) {
+                listener.onLeakEnd(key.get(0), key.get(1));
+            }
+        }
+        assertThat(listPrefixes(0, 0, null))
+                .containsExactlyInAnyOrderElementsOf(selectPrefixes(expected, route -> true));
+        assertThat(listPrefixes(21, 30, null))
+                .isNotEmpty()
+                .containsExactlyInAnyOrderElementsOf(
+                        selectPrefixes(expected, route -> route.path[1] == 21 && route.path[0] == 30));
+        assertThat(listPrefixes(0, 0, "10.1.0.0/16"))
+                .isNotEmpty()
+                .containsExactlyInAnyOrderElementsOf(selectPrefixes(
+                        expected, route -> PrefixText.format(route).startsWith("10.1.")));
+        assertThat(listPrefixes(0, 0, "2001:db8::/80"))
+                .isNotEmpty()
+                .containsExactlyInAnyOrderElementsOf(selectPrefixes(expected, route -> route.prefixLength >= 80));
+        assertThat(listIncidents()).hasSize(6).allSatisfy(incident -> {
+            List<String> prefixes = selectPrefixes(
+                    expected, route -> route.path[1] == incident.leaker() && route.path[0] == incident.receiver());
+            assertThat(incident.routeCount()).isEqualTo(prefixes.size());
+            assertThat(incident.prefixCount())
+                    .isEqualTo(prefixes.stream().distinct().count());
+        });
+    }
+
+    @Test
+    void listsALargeIncidentInOrderAndEndsOnlyTheClosedSessionsRoutes() throws Exception {
+        startTracker(false, Long.MAX_VALUE);
+        int routeCount = 20_000;
+        for (int id = 0; id < routeCount; id++) {
+            int index = id * 7919 % routeCount;
+            listener.onLeakStart(createLeak(index % 50 == 0 ? 2 : 1, id, formatPrefix(index), 20, 30));
+        }
+        awaitRouteCount(routeCount);
+        assertThat(listPrefixes(0, 0, "10.8.0.0/13"))
+                .isEqualTo(IntStream.range(8 << 8, 16 << 8)
+                        .mapToObj(LeakTrackerTest::formatPrefix)
+                        .toList());
+        listener.onSessionEnd(1);
+        awaitRouteCount(routeCount / 50);
+        assertThat(listPrefixes(0, 0, null))
+                .isEqualTo(IntStream.range(0, routeCount / 50)
+                        .mapToObj(index -> formatPrefix(50 * index))
+                        .toList());
+        assertThat(listIncidents().get(0).prefixCount()).isEqualTo(routeCount / 50);
+    }
+
+    @Test
+    void notifiesOnceForAnIncidentThatFlapsAndOutlastsARestart() throws Exception {
+        startTracker(true, Long.MAX_VALUE);
+        for (int id = 0; id < 100; id++) {
+            listener.onLeakStart(createLeak(1, id, formatPrefix(id), 20, 30));
+        }
+        awaitEvents("incident_started 1");
+        assertThat(requests.get(0).toString())
+                .contains("AS20 to AS30", "100 prefixes")
+                .doesNotContain("citations", "its provider");
+        for (int id = 0; id < 100; id++) {
+            listener.onLeakEnd(1, id);
+        }
+        awaitRouteCount(0);
+        nowSeconds.addAndGet(59);
+        listener.onLeakStart(createLeak(1, 0, formatPrefix(0), 20, 30));
+        listener.onLeakStart(createLeak(1, 1, formatPrefix(1), 21, 30));
+        awaitEvents("incident_started 1", "incident_started 2");
+        listener.onLeakEnd(1, 1);
+        awaitRouteCount(1);
+        nowSeconds.addAndGet(60);
+        awaitEvents("incident_started 1", "incident_started 2", "incident_ended 2");
+        waitUntil(
+                this::readEntries,
+                entries -> entries.get(1).isClosed() && !entries.get(1).isEndNotificationDue());
+
+        List<IncidentReport> before = listIncidents();
+        tracker.close();
+        startTracker(true, Long.MAX_VALUE);
+        assertThat(Json.MAPPER.writeValueAsString(listIncidents().get(0)))
+                .isEqualTo(Json.MAPPER.writeValueAsString(before.get(0)));
+        nowSeconds.addAndGet(200);
+        listener.onLeakStart(createLeak(2, 0, formatPrefix(0), 20, 30));
+        assertThat(listIncidents().get(1))
+                .extracting(IncidentReport::start, IncidentReport::end, IncidentReport::peakPrefixCount)
+                .containsExactly(before.get(1).start(), null, 100);
+        listener.onLeakEnd(2, 0);
+        awaitRouteCount(0);
+        nowSeconds.addAndGet(60);
+        awaitEvents("incident_started 1", "incident_started 2", "incident_ended 2", "incident_ended 1");
+    }
+
+    private List<IncidentStore.Entry> readEntries() throws IOException {
+        try (IncidentStore store = new IncidentStore(directory)) {
+            return store.loadEntries();
+        }
+    }
+
+    @Test
+    void retriesAWebhookABoundedNumberOfTimes() throws Exception {
+        startTracker(true, Long.MAX_VALUE);
+        remainingFailureCount.set(Webhook.MAX_ATTEMPT_COUNT + 2);
+        listener.onLeakStart(createLeak(1, 1, formatPrefix(1), 20, 30));
+        waitUntil(() -> tracker.getStatus().failedNotificationCount(), count -> count == 1);
+        assertThat(requests).hasSize(Webhook.MAX_ATTEMPT_COUNT);
+        assertThat(tracker.getStatus().webhookError()).isEqualTo("HTTP status 500");
+
+        listener.onLeakStart(createLeak(1, 2, formatPrefix(2), 21, 30));
+        waitUntil(() -> tracker.getStatus().webhookError() == null, isCleared -> isCleared);
+        assertThat(requests).hasSize(Webhook.MAX_ATTEMPT_COUNT + 3);
+        assertThat(requests.stream().map(body -> body.path("key")).distinct()).hasSize(2);
+    }
+
+    @Test
+    void countsTheLeaksPastTheMemoryLimitAndRecovers() throws Exception {
+        startTracker(false, 100_000);
+        for (int id = 0; id < 2000; id++) {
+            listener.onLeakStart(createLeak(1, id, formatPrefix(id), 20, 30));
+        }
+        awaitRouteCount(2000);
+        long unindexedCount = tracker.getCounts(VERIFIER).unindexedRouteCount();
+        assertThat(unindexedCount).isGreaterThan(1000);
+        assertThat(listPrefixes(0, 0, null)).hasSize(2000 - (int) unindexedCount);
+        for (int id = 0; id < 2000; id++) {
+            listener.onLeakEnd(1, id);
+        }
+        awaitRouteCount(0);
+        listener.onLeakStart(createLeak(1, 0, formatPrefix(0), 20, 30));
+        assertThat(listPrefixes(0, 0, null)).hasSize(1);
+    }
+
+    @Test
+    void boundsTheOpenAndTheStoredIncidents() throws Exception {
+        startTracker(false, Long.MAX_VALUE);
+        int linkCount = IncidentTable.MAX_UNCLOSED_COUNT + 50;
+        for (int id = 0; id < linkCount; id++) {
+            listener.onLeakStart(createLeak(1, id, formatPrefix(id), 100 + id, 30));
+        }
+        awaitRouteCount(linkCount);
+        assertThat(listIncidents().get(0))
+                .extracting(IncidentReport::leaker, IncidentReport::routeCount)
+                .containsExactly(0L, 50);
+        assertThat(listPrefixes(100 + linkCount - 1, 0, null)).containsExactly(formatPrefix(linkCount - 1));
+        for (int id = 0; id < linkCount; id++) {
+            listener.onLeakEnd(1, id);
+        }
+        awaitRouteCount(0);
+        nowSeconds.addAndGet(60);
+        waitUntil(
+                this::readEntries,
+                entries -> entries.size() == IncidentTable.MAX_CLOSED_COUNT
+                        && entries.get(0).isClosed());
+    }
+
+    @Test
+    void runsWithoutADamagedHistoryAndLeavesItUnchanged() throws Exception {
+        Path file = Files.writeString(directory.resolve(IncidentStore.FILE_NAME), "damaged ".repeat(200));
+        startTracker(false, Long.MAX_VALUE);
+        listener.onLeakStart(createLeak(1, 1, formatPrefix(1), 20, 30));
+        assertThat(listIncidents()).hasSize(1);
+        assertThat(tracker.getStatus().historyError()).contains(IncidentStore.FILE_NAME, "move the file away");
+        tracker.close();
+        assertThat(file).hasContent("damaged ".repeat(200));
+    }
+}

@@ -1,0 +1,138 @@
+package org.hopproof.labcli.lab;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.hopproof.lab.cluster.Lab;
+import org.hopproof.lab.cluster.LabOptions;
+import org.hopproof.lab.deploy.Deployment;
+import org.hopproof.lab.deploy.Machine;
+import org.hopproof.net.Json;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The {@code deploy} commands that write a deployment and start one machine of it. */
+@Command(
+        name = "deploy",
+        description = "Runs a generated federation and its benchmarks on several machines.",
+        subcommands = {DeployBenchCommand.class, DeployMergeCommand.class})
+public final class DeployCommand {
+    @Spec
+    private CommandSpec spec;
+
+    /** The options of every {@code deploy} command. */
+    static final class CommonOptions {
+        @Option(names = "--deployment", required = true, paramLabel = "DIR", description = "The deployment's files.")
+        Path directory;
+
+        @Option(names = "--json", description = "Prints JSON.")
+        boolean isJson;
+    }
+
+    static final class CreateOptions {
+        @Option(
+                names = "--machines",
+                required = true,
+                paramLabel = "FILE",
+                description = "One machine a line: ADDRESS[:PORT] [host] [log] [relay] [site=NAME].")
+        Path machineFile;
+
+        @Option(names = "--networks", required = true, paramLabel = "N", description = "The size of the topology.")
+        int networkCount;
+
+        @Option(names = "--seed", paramLabel = "S", description = "The seed of the topology (default: 1).")
+        long seed = 1;
+
+        @Option(
+                names = "--log-replicas",
+                paramLabel = "R",
+                description = "If no line has the role log, the first R machines also run a replica (default: 3).")
+        int replicaCount = 3;
+
+        @Option(
+                names = "--standbys",
+                paramLabel = "S",
+                description = "Further hosts of each network: 0 to 2 (default: 0).")
+        int standbyCount;
+
+        @Option(
+                names = "--relays",
+                paramLabel = "N",
+                description =
+                        "If no line has the role relay, the last N machines of each site also run one (default: an eighth, at least 2).")
+        @Nullable
+        Integer relayCount;
+
+        @Option(
+                names = "--listen",
+                paramLabel = "IP",
+                description = "The address to bind, such as 0.0.0.0 (default: each machine's listed address).")
+        @Nullable
+        String listenHost;
+    }
+
+    static final class StartOptions {
+        @Option(names = "--machine", required = true, paramLabel = "ADDRESS", description = "As in the machine list.")
+        String machineId;
+
+        @Option(
+                names = "--lab",
+                required = true,
+                paramLabel = "DIR",
+                description = "This machine's data. The 'lab' and client commands work on it.")
+        Path labDirectory;
+
+        @Option(names = "--wait", description = "Returns when every network is committed and all hosts are connected.")
+        boolean isWaiting;
+
+        @Option(names = "--jvm-option", paramLabel = "OPTION", description = "An extra JVM option for each process.")
+        List<String> jvmOptions = new ArrayList<>();
+    }
+
+    @Command(name = "create", description = "Writes the configuration and keys of every machine to a new directory.")
+    void createDeployment(@Mixin CommonOptions common, @Mixin CreateOptions options, @Mixin HostOptions hostOptions)
+            throws IOException {
+        Deployment.Settings settings = new Deployment.Settings();
+        settings.networkCount = options.networkCount;
+        settings.seed = options.seed;
+        settings.standbyCount = options.standbyCount;
+        settings.replicaCount = options.replicaCount;
+        settings.relayCount = options.relayCount;
+        settings.listenHost = options.listenHost;
+        settings.hostConfigurer = hostOptions.createConfigurer();
+        List<Machine> machines = Machine.readList(options.machineFile);
+        spec.commandLine().getErr().println("Creating the keys of " + options.networkCount + " networks");
+        Deployment deployment = Deployment.create(common.directory, machines, settings);
+        PrintWriter output = spec.commandLine().getOut();
+        if (common.isJson) {
+            output.println(Json.MAPPER.writeValueAsString(deployment));
+        } else {
+            output.println("Wrote %d hosts, %d relays and %d log replicas for %d machines to %s"
+                    .formatted(
+                            deployment.roster().hosts().size(),
+                            deployment.roster().relays().size(),
+                            deployment.roster().replicas().size(),
+                            machines.size(),
+                            common.directory));
+        }
+    }
+
+    @Command(name = "start", description = "Starts the stopped processes of this machine. It may be repeated.")
+    void startMachine(@Mixin CommonOptions common, @Mixin StartOptions options) throws IOException {
+        LabOptions labOptions = new LabOptions();
+        labOptions.jvmOptions = options.jvmOptions;
+        labOptions.isDetached = true;
+        Lab lab = Deployment.load(common.directory)
+                .startMachine(common.directory, options.machineId, options.labDirectory, labOptions);
+        if (options.isWaiting) {
+            lab.awaitAllReady(spec.commandLine().getErr()::println);
+        }
+        ProcessTable.print(lab.getProcesses(), common.isJson, spec.commandLine().getOut());
+    }
+}

@@ -1,0 +1,14 @@
+package org.hopproof.node;
+
+import java.nio.file.Path;
+import org.hopproof.net.Identity;
+import org.hopproof.prover.budget.BudgetSettings;
+import org.hopproof.transport.RelaySettings;
+
+/**
+ * What a host needs to start.
+ *
+ * @param threadCount the number of event loops
+ */
+public record HostSettings(
+        Path dataDirectory, Identity identity, RelaySettings relays, int threadCount, BudgetSettings budget) {}

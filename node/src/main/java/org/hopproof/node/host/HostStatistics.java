@@ -1,6 +1,0 @@
-package org.hopproof.node.host;
-
-import org.hopproof.node.verifier.VerifierStatistics;
-
-/** The totals of a host since its start, over all its networks. */
-public record HostStatistics(VerifierStatistics verifier, long receivedQuestions) {}

@@ -1,0 +1,245 @@
+package org.hopproof.prover;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.hopproof.core.commitment.CommitmentTree;
+import org.hopproof.core.commitment.Leaves;
+import org.hopproof.core.commitment.OpeningVerifier;
+import org.hopproof.core.commitment.OwnCommitment;
+import org.hopproof.core.commitment.PeerClaims;
+import org.hopproof.core.crypto.ConstantTime;
+import org.hopproof.core.policy.Policy;
+import org.hopproof.log.directory.NetworkKeys;
+import org.hopproof.prover.store.StoredCommitment;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One epoch of one network: its policy, its tree, and a precomputed entry for each neighbor. Thread-safe; readers
+ * take no lock, and writers copy the entry table.
+ *
+ * <p>An entry is one array: the peer claim and the complete opening. {@link #findEntry} shows by its timing whether the
+ * subject is a neighbor, so it is only for a querier that knows. {@link #computeEntry} does the same work for all.
+ */
+public final class CommittedPolicy implements OwnCommitment {
+    static final int OPENING_OFFSET = PeerClaims.CLAIM_LENGTH;
+
+    /**
+     * All that depends on the agreement keys, replaced in one step for every relation.
+     *
+     * @param peerClaims the claim of each peer in the order of its leaf, followed by one unused claim
+     */
+    private record KeyedClaims(KeyDirectory directory, byte[] peerClaims) {}
+
+    private final int epoch;
+    private final int leafCount;
+    private final CommitmentTree tree;
+    private final byte[] root;
+    private final byte[] decoyKey;
+    private volatile Policy policy;
+    private volatile KeyDirectory directory;
+    private volatile KeyedClaims keyedClaims;
+    private volatile Int2ObjectOpenHashMap<byte[]> entries;
+
+    /**
+     * Builds the tree. Neighbors that are unlisted, or whose index is not below {@code leafCount}, have no leaf.
+     *
+     * @param previous an earlier epoch, whose pair secrets are carried over
+     */
+    CommittedPolicy(
+            Policy policy,
+            int epoch,
+            int leafCount,
+            byte[] seed,
+            KeyDirectory directory,
+            NetworkKeys keys,
+            @Nullable CommittedPolicy previous) {
+        this.policy = policy;
+        this.epoch = epoch;
+        this.leafCount = leafCount;
+        this.directory = directory;
+        int[] indices = findIndices(IntStream.of(policy.getNeighbors()));
+        int openingLength = OpeningVerifier.getOpeningLength(leafCount);
+        byte[] openings = new byte[indices.length * openingLength];
+        tree = CommitmentTree.build(
+                new Leaves(
+                        policy.asn(),
+                        epoch,
+                        leafCount,
+                        seed,
+                        findIndices(IntStream.of(policy.providers())),
+                        findIndices(IntStream.of(policy.peers()))),
+                directory::getAsn,
+                new CommitmentTree.OpeningBuffer(indices, openings, 0, openingLength),
+                directory.getSubtreeHeight());
+        root = tree.getRoot();
+        decoyKey = tree.getDecoyKey();
+        keyedClaims = deriveClaims(directory, keys, previous);
+        Int2ObjectOpenHashMap<byte[]> table = new Int2ObjectOpenHashMap<>(indices.length);
+        for (int i = 0; i < indices.length; i++) {
+            int subject = directory.getAsn(indices[i]);
+            table.put(subject, createEntry(keyedClaims, subject, openings, i * openingLength));
+        }
+        entries = table;
+    }
+
+    private int[] findIndices(IntStream asns) {
+        return asns.map(directory::findIndex)
+                .filter(index -> index >= 0 && index < leafCount)
+                .sorted()
+                .toArray();
+    }
+
+    @Override
+    public Policy policy() {
+        return policy;
+    }
+
+    @Override
+    public int getEpoch() {
+        return epoch;
+    }
+
+    @Override
+    public int getLeafCount() {
+        return leafCount;
+    }
+
+    @Override
+    public boolean hasRoot(byte[] expectedRoot) {
+        return Arrays.equals(root, expectedRoot);
+    }
+
+    @Override
+    public byte[] createOpening(int subjectIndex) {
+        if (subjectIndex >= leafCount) {
+            return new byte[0];
+        }
+        byte[] entry = findEntry(directory.getAsn(subjectIndex));
+        return entry == null
+                ? tree.createOpening(subjectIndex, directory::getAsn)
+                : Arrays.copyOfRange(entry, OPENING_OFFSET, entry.length);
+    }
+
+    @Override
+    public byte @Nullable [] findPeerKey(int subjectIndex) {
+        return tree.findPeerKey(subjectIndex);
+    }
+
+    boolean isProvider(int subject) {
+        return Arrays.binarySearch(policy.providers(), subject) >= 0;
+    }
+
+    /**
+     * Returns whether the tree has a leaf for {@code subject}, and this host knows the subject's key if the querier
+     * has seen an epoch of it. Without that key a peer claim would not open. Reads public data only.
+     */
+    boolean canAnswer(int subject, int subjectEpoch) {
+        KeyDirectory known = directory;
+        int index = known.findIndex(subject);
+        return index >= 0 && index < leafCount && (subjectEpoch == 0 || known.isMember(index));
+    }
+
+    /** Loads what every question about {@code subject} reads, and returns a value that depends on it. */
+    int prefetchTables(int subject) {
+        return policy.providers().length + entries.size() + directory.findIndex(subject);
+    }
+
+    byte @Nullable [] findEntry(int subject) {
+        return entries.get(subject);
+    }
+
+    StoredCommitment toStored() {
+        return new StoredCommitment(policy, epoch, leafCount, tree.getLeaves().seed(), root);
+    }
+
+    /** Recomputes the entry of a subject that has a leaf. */
+    byte[] computeEntry(int subject) {
+        KeyedClaims claims = keyedClaims;
+        KeyDirectory known = claims.directory();
+        return createEntry(claims, subject, tree.createOpening(known.findIndex(subject), known::getAsn), 0);
+    }
+
+    /** Adopts a policy that differs only in its customers. */
+    synchronized void replaceCustomers(Policy newPolicy) {
+        Int2ObjectOpenHashMap<byte[]> table = entries.clone();
+        for (int index : findIndices(IntStream.of(newPolicy.customers()))) {
+            table.computeIfAbsent(directory.getAsn(index), this::computeEntry);
+        }
+        entries = table;
+        policy = newPolicy;
+    }
+
+    /** Derives the secret again for each subject, peer or not, whose pair of agreement keys has changed. */
+    synchronized void refreshKeys(KeyDirectory newDirectory, NetworkKeys newKeys) {
+        if (newDirectory == directory) {
+            return;
+        }
+        KeyDirectory oldDirectory = directory;
+        KeyedClaims claims = deriveClaims(newDirectory, newKeys, this);
+        Int2ObjectOpenHashMap<byte[]> table = entries.clone();
+        table.int2ObjectEntrySet().forEach(row -> {
+            if (!hasSameKeys(row.getIntKey(), oldDirectory, newDirectory)) {
+                row.setValue(createEntry(claims, row.getIntKey(), row.getValue(), OPENING_OFFSET));
+            }
+        });
+        keyedClaims = claims;
+        entries = table;
+        directory = newDirectory;
+    }
+
+    /** Writes the decoy claim, and overwrites it without a branch if the subject is a peer. */
+    private byte[] createEntry(KeyedClaims claims, int subject, byte[] openings, int openingOffset) {
+        int openingLength = OpeningVerifier.getOpeningLength(leafCount);
+        byte[] entry = new byte[OPENING_OFFSET + openingLength];
+        System.arraycopy(openings, openingOffset, entry, OPENING_OFFSET, openingLength);
+        System.arraycopy(deriveDecoySecret(subject, claims.directory()), 0, entry, 0, PeerClaims.SECRET_LENGTH);
+        int[] peerIndices = tree.getLeaves().peerIndices();
+        int index = claims.directory().findIndex(subject);
+        int position = ConstantTime.findLowerBound(peerIndices, index);
+        ConstantTime.copyMasked(
+                ConstantTime.getMatchMask(peerIndices, position, index),
+                claims.peerClaims(),
+                position * PeerClaims.CLAIM_LENGTH,
+                entry,
+                0,
+                PeerClaims.CLAIM_LENGTH);
+        return entry;
+    }
+
+    private KeyedClaims deriveClaims(KeyDirectory keyDirectory, NetworkKeys keys, @Nullable CommittedPolicy previous) {
+        int[] peerIndices = tree.getLeaves().peerIndices();
+        ByteBuffer claims = ByteBuffer.allocate((peerIndices.length + 1) * PeerClaims.CLAIM_LENGTH);
+        for (int index : peerIndices) {
+            int peer = keyDirectory.getAsn(index);
+            byte[] publicKey = keyDirectory.getAgreementKey(peer);
+            byte[] secret = publicKey.length == 0
+                    ? deriveDecoySecret(peer, keyDirectory)
+                    : previous == null ? null : previous.findPairSecret(index, keyDirectory);
+            claims.put(secret == null ? keys.computeSharedSecret(publicKey) : secret);
+            claims.put(Objects.requireNonNull(tree.findPeerKey(index)));
+        }
+        return new KeyedClaims(keyDirectory, claims.array());
+    }
+
+    private byte[] deriveDecoySecret(int subject, KeyDirectory keyDirectory) {
+        return PeerClaims.deriveDecoySecret(
+                decoyKey, keyDirectory.getAgreementKey(policy.asn()), keyDirectory.getAgreementKey(subject));
+    }
+
+    /** Returns this epoch's secret for the peer at {@code index}, if it is valid under {@code keyDirectory}. */
+    private byte @Nullable [] findPairSecret(int index, KeyDirectory keyDirectory) {
+        KeyedClaims claims = keyedClaims;
+        int offset = Arrays.binarySearch(tree.getLeaves().peerIndices(), index) * PeerClaims.CLAIM_LENGTH;
+        return offset >= 0 && hasSameKeys(keyDirectory.getAsn(index), claims.directory(), keyDirectory)
+                ? Arrays.copyOfRange(claims.peerClaims(), offset, offset + PeerClaims.SECRET_LENGTH)
+                : null;
+    }
+
+    private boolean hasSameKeys(int subject, KeyDirectory first, KeyDirectory second) {
+        return Arrays.equals(first.getAgreementKey(subject), second.getAgreementKey(subject))
+                && Arrays.equals(first.getAgreementKey(policy.asn()), second.getAgreementKey(policy.asn()));
+    }
+}

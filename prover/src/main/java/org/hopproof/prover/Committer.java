@@ -1,0 +1,295 @@
+package org.hopproof.prover;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import org.hopproof.log.client.LogMirror;
+import org.hopproof.log.client.LogView;
+import org.hopproof.log.directory.Command;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.log.directory.Outcome;
+import org.hopproof.net.Clock;
+import org.hopproof.net.Fingerprint;
+import org.hopproof.prover.NetworkState.Change;
+import org.hopproof.prover.NetworkState.Step;
+import org.hopproof.prover.store.NodeStore;
+import org.hopproof.prover.store.SecretsRequest;
+import org.hopproof.prover.store.StoredNetwork;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Executes the steps of all networks of a host in rounds: it builds trees in parallel, saves them in one transaction,
+ * and appends in one request. Confined to the group's thread. Its methods block on the disk and the log, but never on
+ * another host, which may be waiting for this one.
+ */
+final class Committer {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Committer.class);
+
+    /** Limit on the trees that one round builds, so that a first start publishes its progress. */
+    private static final int MAX_BATCH_SIZE = 2048;
+
+    /** How often the timers of all networks are checked while the directory does not change. */
+    private static final long SCAN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private record Task(NetworkState network, Step step) {}
+
+    private final Int2ObjectMap<NetworkState> networks = new Int2ObjectLinkedOpenHashMap<>();
+
+    /** The networks that the next round reconciles. */
+    private final Set<NetworkState> active = new LinkedHashSet<>();
+
+    private final NodeStore store;
+    private final LogMirror mirror;
+    private final Fingerprint host;
+    private final Clock clock;
+    private Directory directory;
+    private KeyDirectory keyDirectory;
+    private long dataVersion = -1;
+    private long nextScanNanos;
+    private volatile boolean isReplaced;
+
+    Committer(List<Prover> provers, NodeStore store, LogMirror mirror, Fingerprint host, Clock clock) {
+        this.store = store;
+        this.mirror = mirror;
+        this.host = host;
+        this.clock = clock;
+        provers.forEach(prover -> networks.put(prover.getAsn(), new NetworkState(prover)));
+        directory = Directory.createEmpty(mirror.getClient().getFederation());
+        keyDirectory = new KeyDirectory(directory, provers.size());
+        nextScanNanos = clock.getMonotonicNanos();
+    }
+
+    void addRequest(ChangeRequest request) {
+        NetworkState network = networks.get(request.asn());
+        network.getRequests().add(request, clock.getMonotonicNanos());
+        active.add(network);
+    }
+
+    void failRequests(String cause) {
+        networks.values().forEach(network -> network.getRequests().failAll(cause));
+    }
+
+    /** May be called on any thread. */
+    void markReplaced() {
+        isReplaced = true;
+    }
+
+    /**
+     * Stops all provers if a copy of this host has started since, or while the log denies this host, which then cannot
+     * read the revocation or move behind that.
+     */
+    boolean stopIfExcluded() {
+        boolean isExcluded = isReplaced || mirror.isDenied();
+        if (isExcluded) {
+            ProverStatus.State state = isReplaced ? ProverStatus.State.MOVED : ProverStatus.State.ACCESS_DENIED;
+            networks.values().forEach(network -> network.stopAnswering(state));
+            active.addAll(networks.values());
+        }
+        return isExcluded;
+    }
+
+    /** Rebuilds the stored trees in parallel. The mirror must be synced. */
+    void rebuildTrees() {
+        buildTrees(networks.values(), startRound());
+    }
+
+    private static void buildTrees(Collection<NetworkState> owners, Round round) {
+        Thread thread = Thread.currentThread();
+        List.copyOf(owners).parallelStream()
+                .filter(network -> !thread.isInterrupted())
+                .forEach(network -> network.buildTrees(round));
+    }
+
+    /** Saves what the copies from another host add, and answers from them at once. */
+    void mergeCopies(Fingerprint sender, List<StoredNetwork> copies) throws IOException {
+        Round round = startRound();
+        Map<NetworkState, StoredNetwork> changed = new LinkedHashMap<>();
+        for (StoredNetwork copy : copies) {
+            NetworkState network = networks.get(copy.asn());
+            if (network != null) {
+                StoredNetwork local = network.getProver().getNetwork();
+                StoredNetwork merged = network.mergeCopy(local, copy, sender, round);
+                if (!merged.equals(local)) {
+                    changed.put(network, merged);
+                }
+            }
+        }
+        saveNetworks(changed);
+        changed.keySet().forEach(network -> network.getProver().copyToPartnersExcept(sender));
+        buildTrees(changed.keySet(), round);
+        active.addAll(changed.keySet());
+        if (!stopIfExcluded()) {
+            reconcileNetworks(round);
+        }
+    }
+
+    private void saveNetworks(Map<NetworkState, StoredNetwork> rows) throws IOException {
+        if (!rows.isEmpty()) {
+            store.saveNetworks(List.copyOf(rows.values()));
+            rows.forEach(NetworkState::setSaved);
+        }
+    }
+
+    /**
+     * Returns whether another round should follow at once. After an {@link IOException}, a later round repeats the
+     * steps that failed.
+     */
+    boolean runRound() throws IOException, InterruptedException {
+        Round round = startRound();
+        loadStoreRequests();
+        if (stopIfExcluded()) {
+            return false;
+        }
+        List<Task> tasks = reconcileNetworks(round);
+        List<Command> commands = new ArrayList<>(signCommands(tasks, round));
+        try {
+            savePromotedSecrets();
+            List<NetworkState> changed = saveChanges(tasks, round);
+            commands.addAll(signCommands(
+                    changed.stream()
+                            .map(network -> new Task(network, network.reconcile(round)))
+                            .toList(),
+                    round));
+            finishMoves(tasks);
+        } finally {
+            // A full disk must not hold back roots that are already saved.
+            appendCommands(commands);
+        }
+        return !tasks.isEmpty();
+    }
+
+    private Round startRound() {
+        LogView view = mirror.getView();
+        Directory newest = view.directory();
+        long nowNanos = clock.getMonotonicNanos();
+        if (!newest.sharesNetworks(directory)) {
+            keyDirectory = keyDirectory.update(newest);
+            nextScanNanos = nowNanos;
+        }
+        if (nowNanos - nextScanNanos >= 0) {
+            nextScanNanos = nowNanos + SCAN_INTERVAL_NANOS;
+            active.addAll(networks.values());
+        }
+        directory = newest;
+        return new Round(directory, keyDirectory, host, view.syncSendMonotonicNanos(), nowNanos, clock.getWallMillis());
+    }
+
+    private void loadStoreRequests() throws IOException {
+        long version = store.readDataVersion();
+        if (version != dataVersion) {
+            Map<Integer, List<SecretsRequest.Queued>> requests =
+                    store.loadRequests().stream().collect(groupingBy(SecretsRequest.Queued::asn));
+            Set<Integer> moves = store.loadMoveRequests();
+            networks.forEach((asn, network) ->
+                    network.setStoreRequests(requests.getOrDefault(asn, List.of()), moves.contains(asn)));
+            active.addAll(networks.values());
+            dataVersion = version;
+        }
+    }
+
+    /** Returns the steps that can be executed now. */
+    private List<Task> reconcileNetworks(Round round) {
+        List<Task> tasks = new ArrayList<>();
+        active.removeIf(network -> {
+            Step step = network.reconcile(round);
+            if (step != Step.NONE && step != Step.WAIT) {
+                tasks.add(new Task(network, step));
+            }
+            return step == Step.NONE && !network.isUnsaved();
+        });
+        return tasks;
+    }
+
+    private void savePromotedSecrets() throws IOException {
+        Map<NetworkState, StoredNetwork> rows = new LinkedHashMap<>();
+        active.stream()
+                .filter(NetworkState::isUnsaved)
+                .forEach(network -> rows.put(network, network.getProver().getNetwork()));
+        saveNetworks(rows);
+    }
+
+    /** Returns the networks that have changed. */
+    private List<NetworkState> saveChanges(List<Task> tasks, Round round) throws IOException {
+        List<Change> changes = tasks.stream()
+                .filter(task -> task.step().compareTo(Step.SERVE_REQUEST) >= 0)
+                .limit(MAX_BATCH_SIZE)
+                .toList()
+                .parallelStream()
+                .map(task -> task.network().prepareChange(task.step(), round))
+                .filter(Objects::nonNull)
+                .toList();
+        if (changes.isEmpty()) {
+            return List.of();
+        }
+        try {
+            store.saveNetworks(changes.stream().map(Change::network).toList());
+        } catch (IOException e) {
+            for (Change change : changes) {
+                if (change.request() != null) {
+                    change.request()
+                            .result()
+                            .completeExceptionally(change.owner()
+                                    .getProver()
+                                    .createIndeterminate("the store did not confirm the write: " + e.getMessage()));
+                }
+            }
+            throw e;
+        }
+        changes.forEach(change -> change.owner().applyChange(change, round));
+        return changes.stream().map(Change::owner).toList();
+    }
+
+    private void finishMoves(List<Task> tasks) throws IOException {
+        List<NetworkState> moved = tasks.stream()
+                .filter(task -> task.step() == Step.FINISH_MOVE)
+                .map(Task::network)
+                .toList();
+        if (!moved.isEmpty()) {
+            store.setMoveRequested(
+                    moved.stream().map(network -> network.getProver().getAsn()).toList(), false);
+            moved.forEach(NetworkState::finishMove);
+            LOGGER.info("{} networks moved to this host", moved.size());
+        }
+    }
+
+    private static List<Command> signCommands(List<Task> tasks, Round round) {
+        return tasks.parallelStream()
+                .map(task -> task.network().createCommand(task.step(), round))
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    private void appendCommands(List<Command> commands) throws IOException, InterruptedException {
+        if (commands.isEmpty()) {
+            return;
+        }
+        List<Outcome> outcomes;
+        try {
+            outcomes = mirror.getClient().append(commands).get();
+            mirror.syncNow().get();
+        } catch (ExecutionException e) {
+            throw new IOException(
+                    "the log did not confirm an append: "
+                            + Objects.requireNonNullElse(e.getCause(), e).getMessage(),
+                    e);
+        }
+        for (Outcome outcome : outcomes) {
+            if (!outcome.isAccepted()) {
+                throw new IOException("the log rejected a command: " + outcome.message());
+            }
+        }
+    }
+}

@@ -1,0 +1,63 @@
+package org.hopproof.prover;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import org.hopproof.core.commitment.CommitmentTree;
+import org.hopproof.log.directory.Directory;
+
+/**
+ * The part of the directory that trees and peer claims depend on: the ASN order and the agreement keys. It is replaced
+ * only when that part changes, so the provers of a host share one snapshot. Immutable.
+ */
+final class KeyDirectory {
+    /** A host of more networks stores a ninth as much of each tree, and recomputes nine times as much for an opening. */
+    private static final int MAX_SMALL_SUBTREE_NETWORK_COUNT = 512;
+
+    private final Directory directory;
+    private final int hostedNetworkCount;
+    private final BitSet members = new BitSet();
+
+    KeyDirectory(Directory directory, int hostedNetworkCount) {
+        this.hostedNetworkCount = hostedNetworkCount;
+        this.directory = directory;
+        for (int index = 0; index < directory.getSize(); index++) {
+            members.set(index, directory.isMember(index));
+        }
+    }
+
+    /** Returns this object if {@code newer} has the same ASNs and agreement keys. */
+    KeyDirectory update(Directory newer) {
+        boolean isSame = newer.getSize() == directory.getSize();
+        for (int index = 0; isSame && index < newer.getSize(); index++) {
+            isSame = Arrays.equals(newer.getAgreementKey(index), directory.getAgreementKey(index));
+        }
+        return isSame ? this : new KeyDirectory(newer, hostedNetworkCount);
+    }
+
+    int getSubtreeHeight() {
+        return hostedNetworkCount <= MAX_SMALL_SUBTREE_NETWORK_COUNT
+                ? CommitmentTree.SMALL_SUBTREE_HEIGHT
+                : CommitmentTree.LARGE_SUBTREE_HEIGHT;
+    }
+
+    int getSize() {
+        return directory.getSize();
+    }
+
+    int findIndex(int asn) {
+        return directory.findIndex(asn);
+    }
+
+    int getAsn(int index) {
+        return directory.getAsn(index);
+    }
+
+    boolean isMember(int index) {
+        return members.get(index);
+    }
+
+    /** Returns the public agreement key of a listed ASN, which is empty for a non-member. */
+    byte[] getAgreementKey(int asn) {
+        return directory.getAgreementKey(directory.findIndex(asn));
+    }
+}

@@ -1,0 +1,189 @@
+package org.hopproof.prover;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.log.directory.NetworkKeys;
+import org.hopproof.net.Fingerprint;
+import org.hopproof.prover.store.NetworkSecrets;
+import org.hopproof.prover.store.StoredCommitment;
+import org.hopproof.prover.store.StoredNetwork;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One member's row of the directory, which decides what is current and what is pending in a {@link StoredNetwork}. The
+ * directory must be at least as new as every stored network that it is given.
+ */
+record LoggedNetwork(Directory directory, int index) {
+    /** Returns null unless {@code asn} is a member. */
+    static @Nullable LoggedNetwork find(Directory directory, int asn) {
+        int index = directory.findIndex(asn);
+        return index >= 0 && directory.isMember(index) ? new LoggedNetwork(directory, index) : null;
+    }
+
+    int getLastEpoch() {
+        return directory.getLastEpoch(index);
+    }
+
+    byte[] getRoot() {
+        return directory.getRoot(index);
+    }
+
+    int getFence() {
+        return directory.getCommitterFence(index);
+    }
+
+    long getSequence() {
+        return directory.getSecuritySequence(index);
+    }
+
+    boolean isLogged(NetworkSecrets secrets) {
+        return secrets.version().sequence() == getSequence();
+    }
+
+    boolean isHostedBy(Fingerprint host) {
+        return directory.isHostedBy(index, directory.findHostIndex(host));
+    }
+
+    @Nullable
+    Fingerprint findCommitter() {
+        int hostIndex = directory.getCommitterIndex(index);
+        return hostIndex < 0 ? null : directory.getHostFingerprint(hostIndex);
+    }
+
+    /** Returns a standby in the directory that {@code secrets} do not list. */
+    @Nullable
+    Fingerprint findRemovedStandby(NetworkSecrets secrets) {
+        for (int slot = 0; slot < Directory.SLOT_COUNT; slot++) {
+            int hostIndex = directory.getHostIndex(index, slot);
+            if (hostIndex >= 0
+                    && slot != directory.getCommitterSlot(index)
+                    && secrets.findHostPosition(directory.getHostFingerprint(hostIndex)) < 0) {
+                return directory.getHostFingerprint(hostIndex);
+            }
+        }
+        return null;
+    }
+
+    boolean hasEmptySlot() {
+        for (int slot = 0; slot < Directory.SLOT_COUNT; slot++) {
+            if (directory.getHostIndex(index, slot) < 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    @Nullable
+    NetworkKeys findKeys(StoredNetwork network) {
+        return network.secrets().findKeys(directory.getSigningKey(index));
+    }
+
+    boolean isOutdated(StoredNetwork network) {
+        return network.secrets().version().isOutdated(getSequence());
+    }
+
+    /** Like {@link #isOutdated}, for a network whose pending secrets the committer may not have promoted yet. */
+    boolean isOutdatedAfterPromotion(StoredNetwork network) {
+        return isOutdated(promoteSecrets(network));
+    }
+
+    @Nullable
+    StoredCommitment findCurrentRow(StoredNetwork network) {
+        return network.commitments().stream()
+                .filter(row -> Arrays.equals(row.root(), getRoot()))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Returns the commitment that the log may still accept. */
+    @Nullable
+    StoredCommitment findPendingRow(StoredNetwork network) {
+        List<StoredCommitment> rows = network.commitments();
+        StoredCommitment last = rows.isEmpty() ? null : rows.get(rows.size() - 1);
+        return last != null && last.epoch() == getLastEpoch() + 1 && network.pendingFence() == getFence() ? last : null;
+    }
+
+    /** Returns the secrets that the log may still accept. */
+    @Nullable
+    NetworkSecrets findPendingSecrets(StoredNetwork network) {
+        NetworkSecrets pending = network.pendingSecrets();
+        return pending != null && pending.version().isSuccessorOf(getSequence()) && network.pendingFence() == getFence()
+                ? pending
+                : null;
+    }
+
+    boolean hasPendingChange(StoredNetwork network) {
+        return findPendingRow(network) != null || findPendingSecrets(network) != null;
+    }
+
+    /** Makes the pending secrets current if the log holds them. Otherwise it returns the same object. */
+    StoredNetwork promoteSecrets(StoredNetwork network) {
+        NetworkSecrets pending = network.pendingSecrets();
+        return pending != null && isLogged(pending)
+                ? network.withSecrets(pending.mergeReset(network.secrets()), null)
+                : network;
+    }
+
+    /** Returns {@code network} with the given pending change in place of any other, under the current fence. */
+    StoredNetwork replacePending(
+            StoredNetwork network, @Nullable StoredCommitment row, @Nullable NetworkSecrets secrets) {
+        return network.withCommitments(Stream.of(findNewestLoggedRow(network), row)
+                        .filter(Objects::nonNull)
+                        .toList())
+                .withSecrets(network.secrets(), secrets)
+                .withPendingFence(getFence());
+    }
+
+    /** Returns the current commitment, or else the latest before it, whose policy an operator may want to read. */
+    private @Nullable StoredCommitment findNewestLoggedRow(StoredNetwork network) {
+        return network.commitments().stream()
+                .filter(row -> row.epoch() <= getLastEpoch())
+                .reduce((older, newer) -> Arrays.equals(older.root(), getRoot()) ? older : newer)
+                .orElse(null);
+    }
+
+    /**
+     * Adds to {@code local} what another host's copy has and it lacks, or returns an equal object. The result does not
+     * depend on the order in which copies arrive, so an old copy changes nothing.
+     *
+     * @param isCommitter whether this host is the committer, whose own pending change always stands
+     * @param hasCurrentTree false if a local commitment with the log's root does not rebuild
+     */
+    StoredNetwork mergeCopy(StoredNetwork local, StoredNetwork remote, boolean isCommitter, boolean hasCurrentTree) {
+        StoredNetwork promoted = promoteSecrets(local);
+        StoredNetwork merged = promoted;
+        NetworkSecrets secrets = promoteSecrets(remote).secrets();
+        if (!isLogged(merged.secrets())
+                && (isLogged(secrets)
+                        || secrets.version().sequence()
+                                > merged.secrets().version().sequence())) {
+            merged = merged.withSecrets(secrets.mergeReset(merged.secrets()), null);
+        } else {
+            merged = merged.withSecrets(merged.secrets().mergeReset(secrets), merged.pendingSecrets());
+        }
+        StoredCommitment current = findCurrentRow(remote);
+        if (current != null && !hasCurrentTree) {
+            merged = replacePending(
+                    merged.withCommitments(List.of(current)), findPendingRow(promoted), findPendingSecrets(promoted));
+        }
+        if (hasPendingChange(remote)
+                && !(hasPendingChange(merged) && (isCommitter || hasSamePending(merged, remote)))) {
+            merged = replacePending(merged, findPendingRow(remote), findPendingSecrets(remote));
+        }
+        return merged.withCustomerEdits(merged.customerEdits().merge(remote.customerEdits()));
+    }
+
+    private boolean hasSamePending(StoredNetwork first, StoredNetwork second) {
+        StoredCommitment firstRow = findPendingRow(first);
+        StoredCommitment secondRow = findPendingRow(second);
+        NetworkSecrets firstSecrets = findPendingSecrets(first);
+        NetworkSecrets secondSecrets = findPendingSecrets(second);
+        return (firstRow != null && secondRow != null && Arrays.equals(firstRow.root(), secondRow.root()))
+                || (firstSecrets != null
+                        && secondSecrets != null
+                        && firstSecrets.version().equals(secondSecrets.version()));
+    }
+}

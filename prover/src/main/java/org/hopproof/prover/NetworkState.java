@@ -1,0 +1,416 @@
+package org.hopproof.prover;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.hopproof.core.BadInputException;
+import org.hopproof.core.commitment.Leaves;
+import org.hopproof.core.crypto.Secrets;
+import org.hopproof.core.path.Asn;
+import org.hopproof.core.policy.Policy;
+import org.hopproof.log.directory.Command;
+import org.hopproof.log.directory.Commands;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.log.directory.NetworkKeys;
+import org.hopproof.net.Fingerprint;
+import org.hopproof.prover.ProverStatus.State;
+import org.hopproof.prover.store.NetworkSecrets;
+import org.hopproof.prover.store.SecretsRequest;
+import org.hopproof.prover.store.StoredCommitment;
+import org.hopproof.prover.store.StoredNetwork;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state machine of one network on one host. It compares the store with the directory and names the next step,
+ * which the {@link Committer} executes in a batch. One thread uses it at a time.
+ *
+ * <p>A change of the tree or of the secrets is saved as pending, copied to the other hosts, and then appended. It
+ * becomes current only when the directory shows it, whatever an append returned. The committer appends it again until
+ * the directory shows it or a takeover, and starts no other change before that. So a timeout, a lost reply, a restart
+ * and a takeover are all resolved by the same code.
+ */
+final class NetworkState {
+    /**
+     * The time between a key rotation and the commit that follows it: two of the longest mirror intervals. Peer claims
+     * that were fetched while the two ends knew different keys do not open, and the new epoch replaces them.
+     */
+    static final long KEY_PROPAGATION_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    enum Step {
+        NONE,
+        /** Nothing to do until a timer expires or another host replies. */
+        WAIT,
+        /** Replaces all hosts with this one. */
+        MOVE_NETWORK,
+        ADD_HOST,
+        REMOVE_STANDBY,
+        TAKE_OVER,
+        ROTATE_KEYS,
+        APPEND_CHANGE,
+        FINISH_MOVE,
+        // Each of the remaining steps prepares a change.
+        SERVE_REQUEST,
+        /** Commits the initial policy, or the current one again. */
+        COMMIT_POLICY,
+        APPLY_QUEUED_REQUEST,
+        DROP_HOSTS,
+        FINISH_ROTATION
+    }
+
+    /** A change that is not on disk yet. {@code tree} is null if the epoch stays. */
+    record Change(
+            NetworkState owner,
+            StoredNetwork network,
+            @Nullable CommittedPolicy tree,
+            @Nullable ChangeRequest request) {}
+
+    private final Prover prover;
+    private final NetworkTrees trees;
+    private final RequestQueue requests;
+    private final RecommitTimer recommitTimer = new RecommitTimer();
+    private List<SecretsRequest.Queued> queuedRequests = List.of();
+    private boolean isMoveRequested;
+    private boolean isTakeoverNeeded;
+    private boolean isUnsaved;
+    private @Nullable Long pendingSinceNanos;
+    private @Nullable Long rotationSeenNanos;
+    private int epochAtRotation;
+
+    NetworkState(Prover prover) {
+        this.prover = prover;
+        trees = new NetworkTrees(prover);
+        requests = new RequestQueue(prover);
+    }
+
+    Prover getProver() {
+        return prover;
+    }
+
+    RequestQueue getRequests() {
+        return requests;
+    }
+
+    /** Sets what commands have left in the store. */
+    void setStoreRequests(List<SecretsRequest.Queued> queued, boolean isMove) {
+        queuedRequests = queued;
+        isMoveRequested = isMove;
+    }
+
+    void finishMove() {
+        isMoveRequested = false;
+    }
+
+    /** Returns whether the log has made secrets current that the store still holds as pending. */
+    boolean isUnsaved() {
+        return isUnsaved;
+    }
+
+    /** Adopts {@code network}, which is on disk. */
+    void setSaved(StoredNetwork network) {
+        prover.setNetwork(network);
+        isUnsaved = false;
+    }
+
+    /** Builds the trees of the stored commitments that the log holds or may still accept. */
+    void buildTrees(Round round) {
+        LoggedNetwork logged = LoggedNetwork.find(round.directory(), prover.getAsn());
+        if (logged != null) {
+            promoteSecrets(logged);
+            trees.buildMissing(logged, round);
+        }
+    }
+
+    /** Returns the stored network merged with another host's copy; an equal object if that adds nothing. */
+    StoredNetwork mergeCopy(StoredNetwork local, StoredNetwork copy, Fingerprint sender, Round round) {
+        LoggedNetwork logged = LoggedNetwork.find(round.directory(), prover.getAsn());
+        if (logged == null || (!logged.isHostedBy(sender) && local.secrets().findHostPosition(sender) < 0)) {
+            return local;
+        }
+        return logged.mergeCopy(local, copy, isCommitter(logged, round), trees.hasRoot(logged.getRoot()));
+    }
+
+    private void promoteSecrets(LoggedNetwork logged) {
+        StoredNetwork promoted = logged.promoteSecrets(prover.getNetwork());
+        if (!promoted.equals(prover.getNetwork())) {
+            prover.setNetwork(promoted);
+            isUnsaved = true;
+        }
+    }
+
+    private static boolean isCommitter(LoggedNetwork logged, Round round) {
+        return round.host().equals(logged.findCommitter());
+    }
+
+    /** Publishes what the prover may answer under the round's directory, and returns the next step. */
+    Step reconcile(Round round) {
+        LoggedNetwork logged = LoggedNetwork.find(round.directory(), prover.getAsn());
+        if (logged == null) {
+            return stopAnswering(State.NOT_ADMITTED);
+        }
+        promoteSecrets(logged);
+        StoredNetwork network = prover.getNetwork();
+        NetworkKeys keys = logged.findKeys(network);
+        boolean isOutdated = logged.isOutdated(network);
+        boolean isHosted = logged.isHostedBy(round.host());
+        prover.applyLog(logged.findCommitter(), isOutdated);
+        if (isOutdated && (keys == null || findQueuedRequest(true) == null)) {
+            return stopAnswering(describeOutdated(keys != null, isHosted || isMoveRequested));
+        }
+        if (keys == null) {
+            return stopAnswering(State.KEYS_LOST);
+        }
+        if (!isHosted) {
+            return selectBinding(logged, round);
+        }
+        if (isOutdated) {
+            stopAnswering(State.SECRETS_OUTDATED);
+        } else {
+            trees.publish(logged, round, keys);
+        }
+        return selectStep(logged, round, keys);
+    }
+
+    private State describeOutdated(boolean hasKeys, boolean isHosted) {
+        if (isHosted && prover.hasPartners()) {
+            return State.CATCHING_UP;
+        }
+        if (!hasKeys) {
+            return State.KEYS_LOST;
+        }
+        return isHosted ? State.SECRETS_OUTDATED : State.MOVED;
+    }
+
+    private Step selectBinding(LoggedNetwork logged, Round round) {
+        int position = prover.getNetwork().secrets().findHostPosition(round.host());
+        boolean hasCommitter = logged.findCommitter() != null;
+        if (hasCommitter && position < 0 && !isMoveRequested) {
+            return stopAnswering(State.MOVED);
+        }
+        prover.publish(ProverStatus.of(State.STARTING, 0), null, List.of());
+        if (isMoveRequested) {
+            return Step.MOVE_NETWORK;
+        }
+        // The first host to bind becomes the committer, so the standbys wait for it.
+        return (hasCommitter ? logged.hasEmptySlot() : position <= 0) ? Step.ADD_HOST : Step.NONE;
+    }
+
+    private Step selectStep(LoggedNetwork logged, Round round, NetworkKeys keys) {
+        StoredNetwork network = prover.getNetwork();
+        boolean isCommitter = isCommitter(logged, round);
+        boolean isPending = logged.hasPendingChange(network);
+        pendingSinceNanos = isPending ? Objects.requireNonNullElse(pendingSinceNanos, round.nowNanos()) : null;
+        if (requests.resolveActive(logged, round)) {
+            return Step.WAIT;
+        }
+        if (pendingSinceNanos != null) {
+            long elapsedNanos = round.nowNanos() - pendingSinceNanos;
+            if (isCommitter) {
+                return prover.isWaitingForCopies(elapsedNanos) ? Step.WAIT : Step.APPEND_CHANGE;
+            }
+            if (prover.isWaitingForCommitter(elapsedNanos)) {
+                return requests.isEmpty() && queuedRequests.isEmpty() ? Step.NONE : Step.WAIT;
+            }
+        }
+        isTakeoverNeeded &= !isCommitter && !requests.isEmpty();
+        boolean isOutdated = logged.isOutdated(network);
+        if (findQueuedRequest(isOutdated) != null) {
+            return isCommitter ? Step.APPLY_QUEUED_REQUEST : Step.TAKE_OVER;
+        }
+        Step step = isCommitter ? selectMaintenance(logged, round, keys) : Step.NONE;
+        if (step != Step.NONE && step != Step.WAIT) {
+            return step;
+        }
+        if (!requests.isEmpty()) {
+            if (requests.needsNewerSync(round)) {
+                return Step.WAIT;
+            }
+            return isTakeoverNeeded ? Step.TAKE_OVER : Step.SERVE_REQUEST;
+        }
+        if (recommitTimer.isDue(trees.getCurrent(), round, isCommitter)) {
+            return isCommitter ? Step.COMMIT_POLICY : Step.TAKE_OVER;
+        }
+        if (isMoveRequested) {
+            return Step.FINISH_MOVE;
+        }
+        return step;
+    }
+
+    /** Returns the committer's next step that no operator waits for. */
+    private Step selectMaintenance(LoggedNetwork logged, Round round, NetworkKeys keys) {
+        NetworkSecrets secrets = prover.getNetwork().secrets();
+        if (!secrets.hosts().isEmpty() && secrets.findHostPosition(round.host()) < 0) {
+            return Step.DROP_HOSTS;
+        }
+        if (logged.findRemovedStandby(secrets) != null) {
+            return Step.REMOVE_STANDBY;
+        }
+        if (prover.getStatus().state() == State.STARTING && requests.isEmpty()) {
+            return Step.COMMIT_POLICY;
+        }
+        if (secrets.nextKeys() != keys) {
+            rotationSeenNanos = null;
+            return secrets.nextKeys() == null ? Step.NONE : Step.ROTATE_KEYS;
+        }
+        if (rotationSeenNanos == null || round.nowNanos() - rotationSeenNanos < KEY_PROPAGATION_NANOS) {
+            rotationSeenNanos = Objects.requireNonNullElse(rotationSeenNanos, round.nowNanos());
+            epochAtRotation = logged.getLastEpoch();
+            return Step.WAIT;
+        }
+        CommittedPolicy current = trees.getCurrent();
+        return current != null && current.getEpoch() <= epochAtRotation ? Step.COMMIT_POLICY : Step.FINISH_ROTATION;
+    }
+
+    private SecretsRequest.@Nullable Queued findQueuedRequest(boolean isOutdated) {
+        for (SecretsRequest.Queued queued : queuedRequests) {
+            if (!queued.isIncludedIn(prover.getNetwork().secrets())
+                    && (!isOutdated || queued.request().kind() == SecretsRequest.Kind.REVOKE_ALL)) {
+                return queued;
+            }
+        }
+        return null;
+    }
+
+    Step stopAnswering(State state) {
+        ProverStatus status = ProverStatus.of(state, 0);
+        prover.publish(status, null, List.of());
+        requests.failAll(status.describeCause());
+        return Step.NONE;
+    }
+
+    /** Returns the change of {@code step}, or null if the step makes none or is complete without a write. */
+    @Nullable
+    Change prepareChange(Step step, Round round) {
+        LoggedNetwork logged = getLogged(round);
+        NetworkSecrets secrets = prover.getNetwork().secrets();
+        return switch (step) {
+            case SERVE_REQUEST -> prepareRequest(logged, round);
+            case COMMIT_POLICY -> {
+                CommittedPolicy current = trees.getCurrent();
+                Policy policy =
+                        current != null ? current.policy() : prover.getNetwork().initialPolicy();
+                yield prepareTree(prover.getNetwork(), Objects.requireNonNull(policy), round, null);
+            }
+            case APPLY_QUEUED_REQUEST -> {
+                var queued = Objects.requireNonNull(findQueuedRequest(logged.isOutdated(prover.getNetwork())));
+                yield prepareSecrets(queued.request().applyTo(secrets), queued.timeMillis(), logged, null);
+            }
+            case DROP_HOSTS -> prepareSecrets(secrets.withHosts(List.of()), 0, logged, null);
+            case FINISH_ROTATION ->
+                prepareSecrets(secrets.withKeys(Objects.requireNonNull(secrets.nextKeys()), null), 0, logged, null);
+            default -> null;
+        };
+    }
+
+    private @Nullable Change prepareRequest(LoggedNetwork logged, Round round) {
+        ChangeRequest request = requests.peek();
+        if (request == null) {
+            return null;
+        }
+        try {
+            StoredNetwork network = prover.getNetwork();
+            if (request instanceof ChangeRequest.OfPolicy change) {
+                return preparePolicy(change.policy().get(), logged, round, request);
+            }
+            NetworkSecrets updated =
+                    ((ChangeRequest.OfSecrets) request).update().apply(network.secrets());
+            if (network.secrets().differsOnlyInReset(updated)) {
+                return new Change(this, network.withSecrets(updated, network.pendingSecrets()), null, request);
+            }
+            isTakeoverNeeded = !isCommitter(logged, round);
+            return isTakeoverNeeded ? null : prepareSecrets(updated, 0, logged, request);
+        } catch (RuntimeException e) {
+            request.result().completeExceptionally(e);
+            return null;
+        }
+    }
+
+    /** A change of customers alone needs no takeover, which the log would show. */
+    private @Nullable Change preparePolicy(Policy policy, LoggedNetwork logged, Round round, ChangeRequest request) {
+        if (policy.asn() != prover.getAsn()) {
+            throw new BadInputException(
+                    "the policy is for " + Asn.format(policy.asn()) + ", not " + Asn.format(prover.getAsn()));
+        }
+        StoredNetwork network = prover.getNetwork();
+        CommittedPolicy current = trees.getCurrent();
+        StoredNetwork edited = network.withCustomerEdits(network.customerEdits()
+                .recordChange(current == null ? policy : current.policy(), policy.customers(), round.wallMillis()));
+        if (current != null && current.policy().hasSameCommittedLists(policy)) {
+            return new Change(this, edited, null, request);
+        }
+        isTakeoverNeeded = !isCommitter(logged, round);
+        return isTakeoverNeeded ? null : prepareTree(edited, policy, round, request);
+    }
+
+    private Change prepareTree(StoredNetwork network, Policy policy, Round round, @Nullable ChangeRequest request) {
+        LoggedNetwork logged = getLogged(round);
+        CommittedPolicy tree = trees.buildTree(
+                policy,
+                logged.getLastEpoch() + 1,
+                round.directory().getSize(),
+                Secrets.generateBytes(Leaves.SEED_LENGTH),
+                round,
+                Objects.requireNonNull(logged.findKeys(network)));
+        return new Change(this, logged.replacePending(network, tree.toStored(), null), tree, request);
+    }
+
+    private Change prepareSecrets(
+            NetworkSecrets secrets, long requestMillis, LoggedNetwork logged, @Nullable ChangeRequest request) {
+        NetworkSecrets.Version version = secrets.version().createSuccessor(logged.getSequence(), requestMillis);
+        return new Change(
+                this, logged.replacePending(prover.getNetwork(), null, secrets.withVersion(version)), null, request);
+    }
+
+    /** Applies a change that is now on disk. A new tree is answerable before its root is appended. */
+    void applyChange(Change change, Round round) {
+        NetworkSecrets pending = change.network().pendingSecrets();
+        boolean hasNewPending = !Objects.equals(pending, prover.getNetwork().pendingSecrets());
+        setSaved(change.network());
+        prover.copyToPartners();
+        pendingSinceNanos = null;
+        if (change.tree() != null) {
+            trees.setPending(change.tree());
+            recommitTimer.reset();
+        }
+        if (change.request() != null) {
+            requests.activate(change.request(), change.tree(), hasNewPending ? pending : null, round);
+        }
+    }
+
+    /** Signs the command of {@code step}, or returns null if it has none. */
+    @Nullable
+    Command createCommand(Step step, Round round) {
+        Directory directory = round.directory();
+        LoggedNetwork logged = getLogged(round);
+        StoredNetwork network = prover.getNetwork();
+        NetworkKeys keys = Objects.requireNonNull(logged.findKeys(network));
+        int asn = network.asn();
+        return switch (step) {
+            case MOVE_NETWORK -> Commands.bindHost(directory, asn, keys, round.host(), null);
+            case ADD_HOST -> Commands.addHost(directory, asn, keys, round.host(), null);
+            case REMOVE_STANDBY ->
+                Commands.removeStandby(
+                        directory, asn, keys, Objects.requireNonNull(logged.findRemovedStandby(network.secrets())));
+            case TAKE_OVER -> Commands.takeOver(directory, asn, keys, round.host());
+            case ROTATE_KEYS ->
+                Commands.rotateKeys(
+                        directory,
+                        asn,
+                        keys,
+                        Objects.requireNonNull(network.secrets().nextKeys()));
+            case APPEND_CHANGE -> {
+                StoredCommitment row = logged.findPendingRow(network);
+                if (row != null) {
+                    yield Commands.commit(directory, asn, keys, row.epoch(), row.leafCount(), row.root());
+                }
+                NetworkSecrets.Version version = Objects.requireNonNull(logged.findPendingSecrets(network))
+                        .version();
+                yield Commands.raiseSecuritySequence(directory, asn, keys, logged.getSequence(), version.sequence());
+            }
+            default -> null;
+        };
+    }
+
+    private LoggedNetwork getLogged(Round round) {
+        return Objects.requireNonNull(LoggedNetwork.find(round.directory(), prover.getAsn()));
+    }
+}

@@ -1,0 +1,123 @@
+package org.hopproof.prover;
+
+import org.hopproof.core.commitment.Leaves;
+import org.hopproof.core.policy.Policy;
+import org.hopproof.log.directory.NetworkKeys;
+import org.hopproof.prover.ProverStatus.State;
+import org.hopproof.prover.store.CustomerEdits;
+import org.hopproof.prover.store.StoredCommitment;
+import org.hopproof.prover.store.StoredNetwork;
+import org.jspecify.annotations.Nullable;
+
+/** Builds the trees of one network's stored commitments, and gives its prover those that it may answer from. */
+final class NetworkTrees {
+    private final Prover prover;
+    private final EpochSet epochs = new EpochSet();
+    private @Nullable CommittedPolicy editedTree;
+    private @Nullable CustomerEdits appliedEdits;
+
+    NetworkTrees(Prover prover) {
+        this.prover = prover;
+    }
+
+    @Nullable
+    CommittedPolicy getCurrent() {
+        return epochs.getCurrent();
+    }
+
+    boolean hasRoot(byte[] root) {
+        return epochs.getAll().stream().anyMatch(tree -> tree.hasRoot(root));
+    }
+
+    void setPending(CommittedPolicy tree) {
+        prover.getBudget().setPolicy(tree.policy());
+        epochs.setPending(tree);
+    }
+
+    CommittedPolicy buildTree(Policy policy, int epoch, int leafCount, byte[] seed, Round round, NetworkKeys keys) {
+        return new CommittedPolicy(policy, epoch, leafCount, seed, round.keyDirectory(), keys, epochs.getCurrent());
+    }
+
+    void buildMissing(LoggedNetwork logged, Round round) {
+        followLog(logged, round);
+        StoredNetwork network = prover.getNetwork();
+        CommittedPolicy current =
+                epochs.getCurrent() == null ? rebuildTree(logged.findCurrentRow(network), logged, round) : null;
+        if (current != null) {
+            prover.getBudget().setPolicy(current.policy());
+            epochs.setCurrent(current);
+        }
+        CommittedPolicy pending =
+                epochs.getPending() == null ? rebuildTree(logged.findPendingRow(network), logged, round) : null;
+        if (pending != null) {
+            setPending(pending);
+        }
+    }
+
+    /** Returns null if {@code row} is absent or corrupt. */
+    private @Nullable CommittedPolicy rebuildTree(@Nullable StoredCommitment row, LoggedNetwork logged, Round round) {
+        NetworkKeys keys = logged.findKeys(prover.getNetwork());
+        if (row == null
+                || keys == null
+                || row.leafCount() < 1
+                || row.leafCount() > round.directory().getSize()
+                || row.seed().length != Leaves.SEED_LENGTH) {
+            return null;
+        }
+        Policy policy = prover.getNetwork().customerEdits().applyTo(row.policy());
+        CommittedPolicy tree = buildTree(policy, row.epoch(), row.leafCount(), row.seed(), round, keys);
+        return tree.hasRoot(row.root()) ? tree : null;
+    }
+
+    private void followLog(LoggedNetwork logged, Round round) {
+        epochs.followLog(logged.getLastEpoch(), logged.getRoot(), round.nowNanos());
+        CommittedPolicy pending = epochs.getPending();
+        if (pending != null) {
+            StoredCommitment row = logged.findPendingRow(prover.getNetwork());
+            if (row == null || !pending.hasRoot(row.root())) {
+                epochs.setPending(null);
+            }
+        }
+    }
+
+    void publish(LoggedNetwork logged, Round round, NetworkKeys keys) {
+        followLog(logged, round);
+        epochs.getAll().forEach(tree -> tree.refreshKeys(round.keyDirectory(), keys));
+        CommittedPolicy current = epochs.getCurrent();
+        if (current == null) {
+            prover.publish(ProverStatus.of(describeMissingTree(logged), 0), null, epochs.getAll());
+            return;
+        }
+        // The customers of a pending commitment take effect with its root.
+        if (epochs.getPending() == null) {
+            applyCustomerEdits(current);
+        }
+        prover.publish(ProverStatus.of(State.READY, current.getEpoch()), current, epochs.getAll());
+    }
+
+    private void applyCustomerEdits(CommittedPolicy current) {
+        CustomerEdits edits = prover.getNetwork().customerEdits();
+        if (current != editedTree || !edits.equals(appliedEdits)) {
+            Policy policy = edits.applyTo(current.policy());
+            prover.getBudget().setPolicy(policy);
+            if (!policy.equals(current.policy())) {
+                current.replaceCustomers(policy);
+            }
+            editedTree = current;
+            appliedEdits = edits;
+        }
+    }
+
+    private State describeMissingTree(LoggedNetwork logged) {
+        if (epochs.getPending() != null) {
+            return State.STARTING;
+        }
+        if (logged.getRoot().length > 0) {
+            return prover.hasPartners() ? State.CATCHING_UP : State.COMMITMENT_LOST;
+        }
+        // A network that has committed before may have changed its policy since it was provisioned.
+        return prover.getNetwork().initialPolicy() == null || logged.getLastEpoch() > 0
+                ? State.NO_POLICY
+                : State.STARTING;
+    }
+}

@@ -1,0 +1,308 @@
+package org.hopproof.prover;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.hopproof.core.path.Asn;
+import org.hopproof.core.policy.Policy;
+import org.hopproof.core.policy.Relation;
+import org.hopproof.net.Fingerprint;
+import org.hopproof.prover.budget.Budget;
+import org.hopproof.prover.budget.BudgetState;
+import org.hopproof.prover.replication.Partner;
+import org.hopproof.prover.replication.PartnerTable;
+import org.hopproof.prover.store.Access;
+import org.hopproof.prover.store.NetworkSecrets;
+import org.hopproof.prover.store.StoredNetwork;
+import org.jspecify.annotations.Nullable;
+
+/** One network's commitments, as its verifier, its operator and the event loops see them. Thread-safe; never blocks. */
+public final class Prover {
+    private static final int CHANGE_TIMEOUT_SECONDS = 20;
+    private static final int MAX_QUEUED_CHANGE_COUNT = 256;
+
+    final LongAdder receivedQuestionCount = new LongAdder();
+    private final int asn;
+    private final Consumer<ChangeRequest> committer;
+    private final PartnerTable partnerTable;
+    private final AtomicLong credentialVersion;
+    private final Semaphore queueSlots = new Semaphore(MAX_QUEUED_CHANGE_COUNT);
+    private volatile StoredNetwork network;
+    private volatile @Nullable Budget budget;
+    private volatile ProverStatus status = ProverStatus.of(ProverStatus.State.STARTING, 0);
+    private volatile @Nullable CommittedPolicy current;
+    private volatile List<CommittedPolicy> answerable = List.of();
+    private volatile boolean isOutdated;
+    private volatile @Nullable Fingerprint committerHost;
+    private volatile List<Partner> partners;
+    private volatile boolean isLastChangeReplicated;
+    private @Nullable NetworkSecrets appliedSecrets;
+
+    Prover(
+            StoredNetwork network,
+            Consumer<ChangeRequest> committer,
+            PartnerTable partnerTable,
+            AtomicLong credentialVersion) {
+        this.network = network;
+        this.committer = committer;
+        this.partnerTable = partnerTable;
+        this.credentialVersion = credentialVersion;
+        asn = network.asn();
+        partners = partnerTable.assignHosts(asn, network.secrets().hosts());
+    }
+
+    public int getAsn() {
+        return asn;
+    }
+
+    /** Returns the number of hop questions put to this network since the host started. */
+    public long getReceivedQuestionCount() {
+        return receivedQuestionCount.sum();
+    }
+
+    public ProverStatus getStatus() {
+        return status;
+    }
+
+    /** Returns what {@code credential} permits; null if it is not one of this network, or may have been replaced. */
+    public @Nullable Access authenticate(String credential) {
+        return isOutdated ? null : network.secrets().authenticate(credential);
+    }
+
+    /** Returns the credential that opens only the host's metrics; null if it may have been replaced. */
+    public @Nullable String findMetricsCredential() {
+        return isOutdated ? null : network.secrets().deriveMetricsCredential();
+    }
+
+    /** Raises {@link ProverUnavailableException} if the prover accepts no credential because its store is outdated. */
+    public void checkCredentialsCurrent() {
+        if (isOutdated) {
+            throw createUnavailable();
+        }
+    }
+
+    /** Returns all hosts of the network; none if it has no standby. */
+    public List<NetworkHost> getHosts() {
+        List<Partner> known = partners;
+        return network.secrets().hosts().stream()
+                .map(host -> {
+                    Optional<Partner> partner = known.stream()
+                            .filter(candidate -> candidate.getHost().equals(host))
+                            .findFirst();
+                    return new NetworkHost(
+                            host.address(),
+                            host.fingerprint(),
+                            partner.isEmpty(),
+                            host.fingerprint().equals(committerHost),
+                            partner.map(Partner::isUp).orElse(true),
+                            partner.map(other -> other.hasCopy(asn)).orElse(status.epoch() > 0));
+                })
+                .toList();
+    }
+
+    /** Returns whether every other host of the network has confirmed the last acknowledged change. */
+    public boolean isReplicated() {
+        return isLastChangeReplicated || hasAllCopies();
+    }
+
+    boolean hasAllCopies() {
+        return partners.stream().allMatch(partner -> partner.hasCopy(asn));
+    }
+
+    /** Raises {@link ProverUnavailableException} before the first log sync, which the ledger's recovery needs. */
+    public Budget getBudget() {
+        Budget opened = budget;
+        if (opened == null) {
+            throw createUnavailable();
+        }
+        return opened;
+    }
+
+    /**
+     * Returns the current commitment, one superseded in the last 60 s, or one that is on disk and is being appended.
+     * Only the log says which is current.
+     */
+    public @Nullable CommittedPolicy findCommitted(int epoch) {
+        CommittedPolicy committed = current;
+        if (committed != null && committed.getEpoch() == epoch) {
+            return committed;
+        }
+        List<CommittedPolicy> candidates = answerable;
+        for (int i = candidates.size() - 1; i >= 0; i--) {
+            if (candidates.get(i).getEpoch() == epoch) {
+                return candidates.get(i);
+            }
+        }
+        return null;
+    }
+
+    @Nullable
+    CommittedPolicy findCurrent() {
+        return current;
+    }
+
+    @Nullable
+    Budget findBudget() {
+        return budget;
+    }
+
+    /** Returns the commitment that the log holds, or raises {@link ProverUnavailableException}. */
+    public CommittedPolicy getCurrent() {
+        CommittedPolicy committed = current;
+        if (committed == null) {
+            throw createUnavailable();
+        }
+        return committed;
+    }
+
+    /** Returns whether the latest saved policy names {@code neighborAsn}. It needs no sync with the log. */
+    public boolean isNeighborListed(int neighborAsn) {
+        Policy saved = network.findLatestPolicy();
+        return saved != null && saved.getRelation(neighborAsn) != Relation.NONE;
+    }
+
+    /** Returns the policy that the log's root commits to, or raises {@link ProverUnavailableException}. */
+    public Policy getPolicy() {
+        return getCurrent().policy();
+    }
+
+    /**
+     * Commits {@code policy} and returns its epoch once a majority of the log's replicas have it. If only customers
+     * differ, the epoch stays and the log is not written. On a standby, any other change is a takeover. The future fails with a {@code BadInputException} or a {@link
+     * ProverUnavailableException}; after a timeout the change may still take effect.
+     */
+    public CompletableFuture<Integer> setPolicy(Policy policy) {
+        return submitChange(result -> new ChangeRequest.OfPolicy(asn, () -> policy, result));
+    }
+
+    /** Like {@link #setPolicy}, with the result of {@code update} on the policy that earlier changes leave. */
+    public CompletableFuture<Integer> updatePolicy(UnaryOperator<Policy> update) {
+        return submitChange(result -> new ChangeRequest.OfPolicy(asn, () -> update.apply(getPolicy()), result));
+    }
+
+    /** Records a change of the secrets in the log, and completes once it is in effect. It fails like {@link #setPolicy}. */
+    CompletableFuture<Integer> updateSecrets(UnaryOperator<NetworkSecrets> update) {
+        return submitChange(result -> new ChangeRequest.OfSecrets(asn, update, result));
+    }
+
+    private CompletableFuture<Integer> submitChange(Function<CompletableFuture<Integer>, ChangeRequest> request) {
+        if (!queueSlots.tryAcquire()) {
+            return CompletableFuture.failedFuture(createFailure(
+                    "the limit of " + MAX_QUEUED_CHANGE_COUNT + " unacknowledged changes is reached; try again"));
+        }
+        CompletableFuture<Integer> result = new CompletableFuture<>();
+        committer.accept(request.apply(result));
+        return result.orTimeout(CHANGE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .whenComplete((epoch, failure) -> queueSlots.release())
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                        failure.getCause() instanceof TimeoutException
+                                ? createIndeterminate(
+                                        "the log did not acknowledge the change in " + CHANGE_TIMEOUT_SECONDS + " s")
+                                : failure));
+    }
+
+    /** Returns an exception that names the operator's remedy, or else the wait for the log. */
+    public ProverUnavailableException createUnavailable() {
+        return createFailure(status.describeCause());
+    }
+
+    ProverUnavailableException createIndeterminate(String cause) {
+        return createFailure(cause
+                + "; the change may still take effect, so check with 'hopproof policy show' or 'hopproof budget show'");
+    }
+
+    ProverUnavailableException createFailure(String message) {
+        return new ProverUnavailableException(Asn.format(asn) + ": " + message);
+    }
+
+    StoredNetwork getNetwork() {
+        return network;
+    }
+
+    void setNetwork(StoredNetwork newNetwork) {
+        NetworkSecrets previous = network.secrets();
+        network = newNetwork;
+        if (!previous.hosts().equals(newNetwork.secrets().hosts())) {
+            partners = partnerTable.assignHosts(asn, newNetwork.secrets().hosts());
+        }
+        if (!previous.hasSameCredentials(newNetwork.secrets())) {
+            credentialVersion.incrementAndGet();
+        }
+    }
+
+    /** Puts the stored secrets into effect, unless the log shows them to be outdated. For the committer's thread. */
+    void applyLog(@Nullable Fingerprint loggedCommitter, boolean isBehindLog) {
+        committerHost = loggedCommitter;
+        NetworkSecrets secrets = network.secrets();
+        if (!isBehindLog && !secrets.equals(appliedSecrets)) {
+            getBudget().setState(BudgetState.decode(secrets.budgetState()));
+            getBudget()
+                    .setShare(
+                            Math.max(0, secrets.findHostPosition(partnerTable.getLocalFingerprint())),
+                            Math.max(1, secrets.hosts().size()));
+            appliedSecrets = secrets;
+        }
+        if (isOutdated != isBehindLog) {
+            isOutdated = isBehindLog;
+            credentialVersion.incrementAndGet();
+        }
+    }
+
+    boolean isOutdated() {
+        return isOutdated;
+    }
+
+    boolean hasPartners() {
+        return !partners.isEmpty();
+    }
+
+    /** Returns whether some other host has not failed its last call. */
+    boolean hasLivePartner() {
+        return partners.stream().anyMatch(partner -> !partner.isDown());
+    }
+
+    void copyToPartners() {
+        partners.forEach(partner -> partner.markChanged(asn));
+    }
+
+    void copyToPartnersExcept(Fingerprint source) {
+        partners.stream()
+                .filter(partner -> !partner.getHost().fingerprint().equals(source))
+                .forEach(partner -> partner.markChanged(asn));
+    }
+
+    /** Returns whether a change that began {@code elapsedNanos} ago still waits for a host to confirm its copy. */
+    boolean isWaitingForCopies(long elapsedNanos) {
+        return partners.stream().anyMatch(partner -> !partner.hasCopy(asn) && partner.isAwaited(elapsedNanos));
+    }
+
+    /** Returns whether the committer still has time to finish a change that it began {@code elapsedNanos} ago. */
+    boolean isWaitingForCommitter(long elapsedNanos) {
+        return partners.stream()
+                .anyMatch(partner ->
+                        partner.getHost().fingerprint().equals(committerHost) && partner.isAwaited(elapsedNanos));
+    }
+
+    void recordReplication() {
+        isLastChangeReplicated = hasAllCopies();
+    }
+
+    void setBudget(Budget budget) {
+        this.budget = budget;
+    }
+
+    /** {@code newAnswerable} includes {@code newCurrent}, so a reader between the two writes finds either epoch. */
+    void publish(ProverStatus newStatus, @Nullable CommittedPolicy newCurrent, List<CommittedPolicy> newAnswerable) {
+        answerable = newAnswerable;
+        current = newCurrent;
+        status = newStatus;
+    }
+}

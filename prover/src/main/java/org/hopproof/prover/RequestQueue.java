@@ -1,0 +1,99 @@
+package org.hopproof.prover;
+
+import java.util.ArrayDeque;
+import org.hopproof.prover.store.NetworkSecrets;
+import org.hopproof.prover.store.StoredNetwork;
+import org.jspecify.annotations.Nullable;
+
+/** The operator's changes of one network: those that wait, and the one that is saved but not acknowledged. */
+final class RequestQueue {
+    private record Waiting(ChangeRequest request, long arrivalNanos) {}
+
+    /** Both {@code tree} and {@code secrets} are null for a change of customers and for a budget reset. */
+    private record Active(
+            ChangeRequest request,
+            @Nullable CommittedPolicy tree,
+            @Nullable NetworkSecrets secrets,
+            long startNanos) {}
+
+    private final Prover prover;
+    private final ArrayDeque<Waiting> waiting = new ArrayDeque<>(0);
+    private @Nullable Active active;
+    private boolean isInEffect;
+
+    RequestQueue(Prover prover) {
+        this.prover = prover;
+    }
+
+    void add(ChangeRequest request, long nowNanos) {
+        waiting.add(new Waiting(request, nowNanos));
+    }
+
+    @Nullable
+    ChangeRequest peek() {
+        while (!waiting.isEmpty() && waiting.getFirst().request().result().isDone()) {
+            waiting.removeFirst();
+        }
+        return waiting.isEmpty() ? null : waiting.getFirst().request();
+    }
+
+    boolean isEmpty() {
+        return peek() == null;
+    }
+
+    /** Returns whether another host may have changed the network between the round's sync and the oldest request. */
+    boolean needsNewerSync(Round round) {
+        return prover.hasPartners() && round.syncNanos() - waiting.getFirst().arrivalNanos() < 0;
+    }
+
+    /** Starts to track {@code request}, whose change is on disk. */
+    void activate(
+            ChangeRequest request, @Nullable CommittedPolicy tree, @Nullable NetworkSecrets secrets, Round round) {
+        waiting.removeIf(entry -> entry.request().equals(request));
+        active = new Active(request, tree, secrets, round.nowNanos());
+        isInEffect = tree == null && secrets == null;
+    }
+
+    /**
+     * Acknowledges the active request once it is in effect here and on the hosts that reply, or fails it if the log took
+     * another host's change. Returns whether it still waits for a host.
+     */
+    boolean resolveActive(LoggedNetwork logged, Round round) {
+        StoredNetwork network = prover.getNetwork();
+        if (active == null) {
+            return false;
+        }
+        if (!isInEffect) {
+            isInEffect = (active.tree() != null && active.tree().hasRoot(logged.getRoot()))
+                    || (active.secrets() != null && logged.isLogged(active.secrets()));
+            if (!isInEffect) {
+                if (!logged.hasPendingChange(network) || !round.host().equals(logged.findCommitter())) {
+                    failActive("another host of the network took over during the change");
+                }
+                return false;
+            }
+            // The copy carries the log's height, which makes the other hosts apply the change at once.
+            prover.copyToPartners();
+        }
+        if (prover.isWaitingForCopies(round.nowNanos() - active.startNanos())) {
+            return true;
+        }
+        prover.recordReplication();
+        active.request().result().complete(prover.getStatus().epoch());
+        active = null;
+        return false;
+    }
+
+    private void failActive(String cause) {
+        if (active != null) {
+            active.request().result().completeExceptionally(prover.createIndeterminate(cause));
+            active = null;
+        }
+    }
+
+    void failAll(String cause) {
+        failActive(cause);
+        waiting.forEach(entry -> entry.request().result().completeExceptionally(prover.createFailure(cause)));
+        waiting.clear();
+    }
+}

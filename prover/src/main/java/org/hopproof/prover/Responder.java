@@ -1,0 +1,233 @@
+package org.hopproof.prover;
+
+import io.netty.util.concurrent.FastThreadLocal;
+import java.util.concurrent.CompletableFuture;
+import org.hopproof.core.commitment.OpeningVerifier;
+import org.hopproof.core.commitment.PeerClaims;
+import org.hopproof.core.commitment.PeerClaims.Release;
+import org.hopproof.prover.budget.Admission;
+import org.hopproof.prover.budget.Budget;
+import org.hopproof.transport.AnswerWriter;
+import org.hopproof.transport.Question;
+import org.hopproof.transport.Refusal;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The answer path, which runs on all event loops at once. A question with a link token, or about a provider, is answered
+ * from a stored entry with no lock. Every other entry is recomputed in the {@link OpeningQueue}, also
+ * if it is stored, so that the reply's latency does not distinguish a neighbor from any other network.
+ */
+final class Responder {
+    private static final int CACHE_LINE_LENGTH = 64;
+    private static final byte[] PROVIDER_FIELDS = new byte[PeerClaims.FIELDS_LENGTH];
+
+    private static final class ThreadState {
+        final Admission admission = new Admission();
+        final OpeningQueue queue = new OpeningQueue();
+        final PeerClaims claims = new PeerClaims();
+        final byte[] fields = new byte[PeerClaims.FIELDS_LENGTH];
+
+        @SuppressWarnings("unused") // Written so that the compiler keeps the loads.
+        long prefetchSink;
+    }
+
+    private final FastThreadLocal<ThreadState> threadStates = new FastThreadLocal<>() {
+        @Override
+        protected ThreadState initialValue() {
+            return new ThreadState();
+        }
+    };
+
+    /**
+     * Answers the first {@code provers.length} questions, and refuses those whose prover is null. A host of many networks
+     * misses the cache at every step, so each pass takes one step for all questions.
+     */
+    void answerQuestions(@Nullable Prover[] provers, Question[] questions, AnswerWriter writer) {
+        ThreadState state = threadStates.get();
+        int count = provers.length;
+        @Nullable CommittedPolicy[] commitments = new CommittedPolicy[count];
+        Release[] releases = new Release[count];
+        long[] answerTokens = new long[count];
+        state.prefetchSink = prefetchProvers(provers, questions, commitments);
+        for (int index = 0; index < count; index++) {
+            Prover prover = provers[index];
+            if (prover == null) {
+                writer.writeRefusal(questions[index].id, Refusal.UNAVAILABLE);
+                continue;
+            }
+            prover.receivedQuestionCount.increment();
+            commitments[index] = admitQuestion(state, prover, questions[index], writer);
+            releases[index] = state.admission.release;
+            answerTokens[index] = state.admission.answerToken;
+        }
+        byte[] @Nullable [] entries = new byte[count][];
+        for (int index = 0; index < count; index++) {
+            CommittedPolicy committed = commitments[index];
+            entries[index] = committed == null ? null : committed.findEntry(questions[index].subject);
+        }
+        state.prefetchSink += prefetchEntries(entries);
+        for (int index = 0; index < count; index++) {
+            CommittedPolicy committed = commitments[index];
+            if (committed != null) {
+                completeQuestion(
+                        state,
+                        committed,
+                        questions[index],
+                        entries[index],
+                        releases[index],
+                        answerTokens[index],
+                        writer);
+            }
+        }
+    }
+
+    /**
+     * Loads what admission reads. Of a subject it reads only the public directory, because the time would otherwise tell
+     * a neighbor from any other network, also to a querier that is then refused.
+     */
+    private static long prefetchProvers(
+            @Nullable Prover[] provers, Question[] questions, @Nullable CommittedPolicy[] commitments) {
+        long sum = 0;
+        @Nullable Budget[] budgets = new Budget[provers.length];
+        for (int index = 0; index < provers.length; index++) {
+            Prover prover = provers[index];
+            if (prover != null) {
+                commitments[index] = prover.findCurrent();
+                budgets[index] = prover.findBudget();
+            }
+        }
+        for (int index = 1; index < provers.length; index++) {
+            Prover prover = provers[index];
+            // A host of one network would only take its counter's cache lines from the other event loops.
+            if (prover != null && questions[index].prover != questions[index - 1].prover) {
+                sum += prover.receivedQuestionCount.sum();
+            }
+        }
+        for (int index = 0; index < provers.length; index++) {
+            CommittedPolicy committed = commitments[index];
+            Budget budget = budgets[index];
+            if (committed != null && budget != null) {
+                sum += committed.prefetchTables(questions[index].subject) + budget.prefetchState();
+            }
+        }
+        return sum;
+    }
+
+    private static long prefetchEntries(byte[] @Nullable [] entries) {
+        long sum = 0;
+        for (byte[] entry : entries) {
+            sum += entry == null ? 0 : entry.length;
+        }
+        for (byte[] entry : entries) {
+            for (int offset = CACHE_LINE_LENGTH; entry != null && offset < entry.length; offset += CACHE_LINE_LENGTH) {
+                sum += entry[offset];
+            }
+        }
+        return sum;
+    }
+
+    /** Returns the commitment whose stored entry may answer, or null if the question was refused or queued. */
+    private @Nullable CommittedPolicy admitQuestion(
+            ThreadState state, Prover prover, Question question, AnswerWriter writer) {
+        CommittedPolicy committed = prover.findCommitted(question.proverEpoch);
+        if (committed == null || !committed.canAnswer(question.subject, question.subjectEpoch)) {
+            writer.writeRefusal(question.id, Refusal.UNAVAILABLE);
+            return null;
+        }
+        Admission admission = state.admission;
+        boolean isQueueFull = state.queue.isFull(question.querier);
+        prover.getBudget().admit(question, committed.policy(), isQueueFull, admission);
+        if (admission.refusal != null) {
+            writer.writeRefusal(question.id, admission.refusal);
+        } else if (admission.checkpoint == null
+                && (admission.release == Release.SEED || committed.isProvider(question.subject))) {
+            return committed;
+        } else if (isQueueFull) {
+            writer.writeRefusal(question.id, Refusal.OVERLOADED);
+        } else {
+            enqueueQuestion(state, prover, committed, question.copy(), writer);
+        }
+        return null;
+    }
+
+    /** A valid token may name a former neighbor, which has no stored {@code entry}. */
+    private static void completeQuestion(
+            ThreadState state,
+            CommittedPolicy committed,
+            Question question,
+            byte @Nullable [] entry,
+            Release release,
+            long answerToken,
+            AnswerWriter writer) {
+        if (entry != null) {
+            writeAnswer(state, question, entry, release, answerToken, writer);
+        } else if (state.queue.isFull(question.querier)) {
+            writer.writeRefusal(question.id, Refusal.OVERLOADED);
+        } else {
+            Question copy = question.copy();
+            state.queue.submitTask(
+                    writer.getEventLoop(),
+                    copy.querier,
+                    null,
+                    () -> writeAnswer(state, copy, committed.computeEntry(copy.subject), release, answerToken, writer));
+        }
+    }
+
+    private void enqueueQuestion(
+            ThreadState state, Prover prover, CommittedPolicy committed, Question question, AnswerWriter writer) {
+        CompletableFuture<?> checkpoint = state.admission.checkpoint;
+        boolean isPostponed = state.admission.isPostponed;
+        Release release = state.admission.release;
+        long answerToken = state.admission.answerToken;
+        state.queue.submitTask(writer.getEventLoop(), question.querier, checkpoint, () -> {
+            if (checkpoint != null && checkpoint.isCompletedExceptionally()) {
+                writer.writeRefusal(question.id, Refusal.UNAVAILABLE);
+            } else if (isPostponed) {
+                CommittedPolicy admitted = admitQuestion(state, prover, question, writer);
+                if (admitted != null) {
+                    byte[] entry = admitted.findEntry(question.subject);
+                    completeQuestion(
+                            state,
+                            admitted,
+                            question,
+                            entry,
+                            state.admission.release,
+                            state.admission.answerToken,
+                            writer);
+                }
+            } else {
+                writeAnswer(state, question, committed.computeEntry(question.subject), release, answerToken, writer);
+            }
+        });
+    }
+
+    private static void writeAnswer(
+            ThreadState state,
+            Question question,
+            byte[] entry,
+            Release release,
+            long answerToken,
+            AnswerWriter writer) {
+        byte[] fields = PROVIDER_FIELDS;
+        if (!OpeningVerifier.isProvider(entry, CommittedPolicy.OPENING_OFFSET)) {
+            fields = state.fields;
+            state.claims.writePeerFields(
+                    entry,
+                    0,
+                    question.querier,
+                    question.prover,
+                    question.proverEpoch,
+                    question.subject,
+                    question.subjectEpoch,
+                    release,
+                    fields);
+        }
+        writer.writeAnswer(
+                question.id,
+                answerToken,
+                fields,
+                entry,
+                CommittedPolicy.OPENING_OFFSET,
+                entry.length - CommittedPolicy.OPENING_OFFSET);
+    }
+}

@@ -1,0 +1,115 @@
+package org.hopproof.prover.budget;
+
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Arrays;
+import java.util.List;
+import org.hopproof.prover.budget.LedgerEntry.EntryType;
+
+/**
+ * One network's part of the ledger in memory: exactly what its entries say. The owning {@link Limiter}'s lock guards
+ * it, except that the sets may be read without.
+ */
+final class Account {
+    /** The key of the bucket that all queriers share. */
+    static final int ALL_QUERIERS = 0;
+
+    static final long WINDOW_MILLIS = BudgetSettings.WINDOW.toMillis();
+
+    final int asn;
+
+    /** Subjects that were paid for or were neighbors. None is ever removed, because a querier would see the change. */
+    final AsnSet freeSubjects = new AsnSet();
+
+    final AsnSet publicSubjects = new AsnSet();
+    final AsnSet disclosedSubjects = new AsnSet();
+
+    /** The blocks of a version 1 ledger, until they are in the {@link BudgetState}. */
+    final AsnSet unmigratedBlocks = new AsnSet();
+
+    /** The charged guesses of the last window, by subject. */
+    final Int2ObjectMap<LedgerEntry> guesses = new Int2ObjectOpenHashMap<>(0);
+
+    /** For each token bucket, the time at which it is completely refilled. */
+    final Int2LongMap refillEndMillis = new Int2LongOpenHashMap(0);
+
+    private final Int2LongMap publicSinceMillis = new Int2LongOpenHashMap(0);
+
+    /** The wall time of the last reset. */
+    long resetMillis;
+
+    /** The wall time at which the ledger was found to be lost. */
+    long lostMillis;
+
+    boolean isLost;
+
+    Account(int asn) {
+        this.asn = asn;
+    }
+
+    void apply(LedgerEntry entry) {
+        switch (entry.type()) {
+            case RESET -> {
+                resetMillis = entry.timeMillis();
+                isLost = false;
+                refillEndMillis.clear();
+                guesses.clear();
+                publicSinceMillis.clear();
+                publicSubjects.setElements();
+                disclosedSubjects.setElements();
+            }
+            case LOST -> {
+                isLost = true;
+                lostMillis = entry.timeMillis();
+            }
+            case RESTORED -> {
+                resetMillis = entry.timeMillis();
+                isLost = false;
+            }
+            case BUCKET -> refillEndMillis.put(entry.querier(), entry.timeMillis());
+            case GUESS -> {
+                guesses.put(entry.subject(), entry);
+                freeSubjects.add(entry.subject());
+            }
+            case FREE_SUBJECT -> freeSubjects.add(entry.subject());
+            case PUBLIC -> {
+                publicSinceMillis.put(entry.subject(), entry.timeMillis());
+                publicSubjects.add(entry.subject());
+            }
+            case DISCLOSURE -> disclosedSubjects.add(entry.subject());
+            case BLOCK -> unmigratedBlocks.add(entry.querier());
+            case UNBLOCK -> unmigratedBlocks.removeIf(querier -> querier == entry.querier());
+        }
+    }
+
+    /** Forgets what has outlived its window, whatever the subject's relation. */
+    void removeExpired(long nowMillis) {
+        refillEndMillis.values().removeIf((long endMillis) -> endMillis <= nowMillis);
+        guesses.values().removeIf(guess -> nowMillis - guess.timeMillis() >= WINDOW_MILLIS);
+        if (publicSinceMillis.values().removeIf((long sinceMillis) -> nowMillis - sinceMillis >= WINDOW_MILLIS)) {
+            publicSubjects.setElements(publicSinceMillis.keySet().toIntArray());
+        }
+    }
+
+    /** Adds the entries that rebuild this account. */
+    void addSnapshotEntries(List<LedgerEntry> entries) {
+        entries.add(new LedgerEntry(EntryType.RESET, asn, 0, 0, resetMillis));
+        if (isLost) {
+            entries.add(new LedgerEntry(EntryType.LOST, asn, 0, 0, lostMillis));
+        }
+        refillEndMillis.forEach(
+                (querier, endMillis) -> entries.add(new LedgerEntry(EntryType.BUCKET, asn, 0, querier, endMillis)));
+        entries.addAll(guesses.values());
+        Arrays.stream(freeSubjects.toArray())
+                .filter(subject -> !guesses.containsKey(subject))
+                .forEach(subject -> entries.add(new LedgerEntry(EntryType.FREE_SUBJECT, asn, subject, 0, 0)));
+        publicSinceMillis.forEach(
+                (subject, sinceMillis) -> entries.add(new LedgerEntry(EntryType.PUBLIC, asn, subject, 0, sinceMillis)));
+        Arrays.stream(disclosedSubjects.toArray())
+                .forEach(subject -> entries.add(new LedgerEntry(EntryType.DISCLOSURE, asn, subject, 0, 0)));
+        Arrays.stream(unmigratedBlocks.toArray())
+                .forEach(querier -> entries.add(new LedgerEntry(EntryType.BLOCK, asn, 0, querier, 0)));
+    }
+}

@@ -1,0 +1,34 @@
+package org.hopproof.prover.budget;
+
+import java.util.concurrent.CompletableFuture;
+import org.hopproof.core.commitment.PeerClaims.Release;
+import org.hopproof.transport.Refusal;
+import org.jspecify.annotations.Nullable;
+
+/** What {@link Budget#admit} decided about one question. Each thread reuses one instance; not thread-safe. */
+public final class Admission {
+    /** Why the question is refused, or null. */
+    public @Nullable Refusal refusal;
+
+    /** If not null, no reply may be sent before it completes; if it fails, the reply is {@code UNAVAILABLE}. */
+    public @Nullable CompletableFuture<?> checkpoint;
+
+    /** Whether the question is undecided, and must be submitted again after {@link #checkpoint}. */
+    public boolean isPostponed;
+
+    public Release release = Release.NONE;
+    public long answerToken;
+
+    final Tokens tokens = new Tokens();
+    final KeyedHash hash = new KeyedHash();
+
+    void clear() {
+        refusal = null;
+        checkpoint = null;
+        isPostponed = false;
+    }
+
+    boolean isAdmitted() {
+        return refusal == null && !isPostponed;
+    }
+}

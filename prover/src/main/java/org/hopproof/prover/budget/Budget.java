@@ -1,0 +1,260 @@
+package org.hopproof.prover.budget;
+
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.UnaryOperator;
+import org.hopproof.core.BadInputException;
+import org.hopproof.core.commitment.PeerClaims.Release;
+import org.hopproof.core.policy.Policy;
+import org.hopproof.prover.budget.LedgerEntry.EntryType;
+import org.hopproof.transport.Question;
+import org.hopproof.transport.Refusal;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One network's privacy budget on one of its hosts, shared by all queriers. Thread-safe; no method blocks on I/O, and
+ * each future completes once its change is durable.
+ *
+ * <p>Whether a question is refused depends on its querier, its tokens, the public subjects and what is spent, and never
+ * on the subject's relation. Whether it is charged can be observed, but three quarters of the non-neighbors are as free
+ * as a neighbor, so a free question raises the odds of a link by at most 4/3 at each of its ends.
+ */
+public final class Budget {
+    public static final Duration DEFAULT_OVERLAP = Duration.ofDays(7);
+    public static final Duration MAX_OVERLAP = Duration.ofDays(365);
+
+    private static final int MAX_BLOCKED_COUNT = 100_000;
+
+    private final int asn;
+    private final BudgetGroup group;
+    private final Limiter limiter;
+    private final BudgetSettings configuredSettings;
+    private final LongAdder refusedCount = new LongAdder();
+
+    /** The stored state, with the blocks that are not yet migrated. */
+    private volatile BudgetState state;
+
+    private volatile BudgetSettings settings;
+    private CompletableFuture<?> blockMigration = CompletableFuture.completedFuture(null);
+
+    Budget(BudgetSpec spec, Limiter limiter, BudgetGroup group) {
+        this.group = group;
+        this.limiter = limiter;
+        asn = spec.asn();
+        configuredSettings = spec.settings();
+        settings = configuredSettings;
+        state = spec.state();
+        setState(spec.state());
+    }
+
+    /**
+     * Decides a question into {@code admission}. It takes no lock unless the question lacks a token or a {@code
+     * disclosure_limit} is set.
+     *
+     * @param policy the policy of the commitment that will answer
+     * @param isOverloaded whether to refuse, before any charge, a question without a link token
+     */
+    public void admit(Question question, Policy policy, boolean isOverloaded, Admission admission) {
+        admission.clear();
+        decideQuestion(question, policy, isOverloaded, admission);
+        if (admission.refusal != null) {
+            refusedCount.increment();
+        }
+    }
+
+    /** Loads what {@link #admit} reads for every question, and returns a value that depends on it. */
+    public int prefetchState() {
+        BudgetState current = state;
+        return current.blockedQueriers.length + current.tokenKey[KeyedHash.KEY_LENGTH - 1];
+    }
+
+    private void decideQuestion(Question question, Policy policy, boolean isOverloaded, Admission admission) {
+        BudgetState state = this.state;
+        BudgetSettings settings = this.settings;
+        if (Arrays.binarySearch(state.blockedQueriers, question.querier) >= 0) {
+            admission.refusal = Refusal.BUDGET_EXCEEDED;
+            return;
+        }
+        Tokens tokens = admission.tokens;
+        long nowMillis = group.getCoarseWallMillis();
+        boolean hasLinkToken = hasLinkToken(tokens, state, question);
+        boolean usesAnswerToken = !hasLinkToken && hasAnswerToken(tokens, state, question, nowMillis);
+        boolean provesLink = hasLinkToken || (usesAnswerToken && Tokens.inheritsLinkToken(question.answerToken));
+        if (!provesLink) {
+            if (settings.guessLimit() == 0 || (question.requiresToken && !usesAnswerToken)) {
+                admission.refusal = Refusal.BUDGET_EXCEEDED;
+            } else if (isOverloaded) {
+                admission.refusal = Refusal.OVERLOADED;
+            } else if (!usesAnswerToken && !(settings.publicThreshold() > 0 && limiter.isPublic(question.subject))) {
+                chargeQuestion(question, policy, state, settings.publicThreshold(), admission);
+            }
+        }
+        Integer disclosureLimit = settings.disclosureLimit();
+        if (disclosureLimit != null && admission.isAdmitted()) {
+            boolean isDisclosure =
+                    isListed(policy.providers(), question) || (provesLink && isListed(policy.peers(), question));
+            limiter.countDisclosure(question.subject, isDisclosure, disclosureLimit, admission);
+        }
+        if (admission.isAdmitted()) {
+            admission.release = provesLink ? Release.SEED : settings.openPeerings() ? Release.SHARE : Release.NONE;
+            // Renewing a token for neighbors alone would identify them, and renewing it for all would extend a guess
+            // forever. So only a provider's token renews itself; that answer identifies the subject anyway.
+            admission.answerToken = usesAnswerToken && !isListed(policy.providers(), question)
+                    ? question.answerToken
+                    : tokens.createAnswerToken(state.tokenKey, question, provesLink, nowMillis);
+        }
+    }
+
+    private static boolean isListed(int[] sortedAsns, Question question) {
+        return Arrays.binarySearch(sortedAsns, question.subject) >= 0;
+    }
+
+    private void chargeQuestion(
+            Question question, Policy policy, BudgetState state, int publicThreshold, Admission admission) {
+        long subjectHash = state.hashSubject(admission.hash, question.subject);
+        limiter.chargeQuestion(question.querier, question.subject, subjectHash, admission);
+        // A coalition that completes a count learns how many others had asked, and they ask only about real links. So
+        // only providers are counted, whose answer shows the link anyway.
+        if (publicThreshold > 0
+                && admission.isAdmitted()
+                && isListed(policy.providers(), question)
+                && admission.checkpoint == null
+                && group.getQuerierCounters()
+                        .addQuerier(subjectHash ^ state.resetMillis, question.querier, publicThreshold)) {
+            limiter.recordEntry(
+                    EntryType.PUBLIC, question.subject, 0, group.getLedger().getTimeMillis());
+        }
+    }
+
+    private boolean hasLinkToken(Tokens tokens, BudgetState state, Question question) {
+        return question.linkTokens[0] != 0
+                && (tokens.hasLinkToken(state.tokenKey, question)
+                        || (isInOverlap(state) && tokens.hasLinkToken(state.previousTokenKey, question)));
+    }
+
+    private boolean hasAnswerToken(Tokens tokens, BudgetState state, Question question, long nowMillis) {
+        return question.answerToken != 0
+                && (tokens.hasAnswerToken(state.tokenKey, question, nowMillis)
+                        || (isInOverlap(state) && tokens.hasAnswerToken(state.previousTokenKey, question, nowMillis)));
+    }
+
+    private boolean isInOverlap(BudgetState state) {
+        return state.overlapEndMillis != 0 && group.getWallMillis() < state.overlapEndMillis;
+    }
+
+    /** Sets the neighbors. One that {@code policy} no longer lists stays free for good. */
+    public void setPolicy(Policy policy) {
+        if (limiter.setNeighbors(policy.getNeighbors())) {
+            group.getLedger().commit();
+        }
+    }
+
+    /** Makes this host pay out the share of slot {@code hostSlot} among {@code hostCount} hosts of the network. */
+    public void setShare(int hostSlot, int hostCount) {
+        if (hostSlot < 0 || hostSlot >= hostCount) {
+            throw new IllegalArgumentException("hostSlot " + hostSlot + " is outside hostCount " + hostCount);
+        }
+        if (limiter.setShare(hostSlot, hostCount)) {
+            group.getLedger().commit();
+        }
+    }
+
+    /** Adopts a state that is durable in the network's store. */
+    public synchronized void setState(BudgetState newState) {
+        settings = newState.settingsOverride == null ? configuredSettings : newState.settingsOverride;
+        int[] unmigratedBlocks = limiter.getUnmigratedBlocks();
+        state = unmigratedBlocks.length == 0 ? newState : newState.withBlocks(true, unmigratedBlocks);
+        limiter.configure(settings, newState.resetMillis);
+    }
+
+    public BudgetState getState() {
+        return state;
+    }
+
+    public BudgetReport createReport() {
+        return limiter.createReport(state, refusedCount.sum());
+    }
+
+    /** Returns the current link token for {@code neighbor}, or 0 if the policy does not list it. */
+    public long findLinkToken(int neighbor) {
+        return Arrays.binarySearch(limiter.getNeighbors(), neighbor) < 0
+                ? 0
+                : state.createLinkTokens(asn, new int[] {neighbor})[0];
+    }
+
+    /** Returns the current link token of each neighbor. */
+    public LinkTokenList exportLinkTokens() {
+        BudgetState state = this.state;
+        int[] neighbors = limiter.getNeighbors();
+        return LinkTokenList.of(
+                asn,
+                neighbors,
+                state.createLinkTokens(asn, neighbors),
+                isInOverlap(state) ? state.overlapEndMillis : 0);
+    }
+
+    /** Refills the limits on every host, and forgets disclosures and public subjects. Free subjects and blocks stay. */
+    public CompletableFuture<?> reset() {
+        return updateState(stored -> stored.withReset(Math.max(group.getWallMillis(), limiter.getMinResetMillis())))
+                .thenCompose(ignored -> group.getLedger().commit());
+    }
+
+    /** Refuses every question of {@code querier}, with or without a token, or ends that. */
+    public CompletableFuture<?> setBlocked(int querier, boolean isBlocked) {
+        if (querier == 0) {
+            throw new BadInputException("querier AS0 is not a network");
+        }
+        if (isBlocked && state.blockedQueriers.length >= MAX_BLOCKED_COUNT) {
+            throw new BadInputException("the limit of " + MAX_BLOCKED_COUNT + " blocked queriers is reached");
+        }
+        return migrateBlocks().thenCompose(ignored -> updateState(stored -> stored.withBlocks(isBlocked, querier)));
+    }
+
+    /** Moves the blocks of a version 1 ledger into the state, where every host of the network gets them. */
+    synchronized CompletableFuture<?> migrateBlocks() {
+        int[] queriers = limiter.getUnmigratedBlocks();
+        if (queriers.length > 0 && blockMigration.isDone()) {
+            blockMigration = updateState(stored -> stored.withBlocks(true, queriers))
+                    .thenCompose(ignored -> {
+                        Arrays.stream(queriers)
+                                .forEach(querier -> limiter.recordEntry(EntryType.UNBLOCK, 0, querier, 0));
+                        return group.getLedger().commit();
+                    });
+        }
+        return queriers.length > 0 || !blockMigration.isDone()
+                ? blockMigration
+                : CompletableFuture.completedFuture(null);
+    }
+
+    /** Adopts a current snapshot if the account is lost, and then any reset that the snapshot has not seen. */
+    synchronized void restoreAccount(List<LedgerEntry> snapshot) {
+        limiter.restoreAccount(snapshot);
+        setState(state);
+    }
+
+    /** Overrides the configured settings; null returns to them. */
+    public CompletableFuture<?> setSettings(@Nullable BudgetSettings settings) {
+        return updateState(stored -> stored.withSettings(settings));
+    }
+
+    /** Draws a new token key. Tokens under the key it replaces work for {@code overlap}; older ones end now. */
+    public CompletableFuture<?> rotateTokenKey(Duration overlap) {
+        if (overlap.isNegative() || overlap.compareTo(MAX_OVERLAP) > 0) {
+            throw new BadInputException("overlap of " + overlap.toSeconds() + " s is outside the range 0 to "
+                    + MAX_OVERLAP.toDays() + " days");
+        }
+        return updateState(
+                stored -> stored.rotateTokenKey(overlap.isZero() ? 0 : group.getWallMillis() + overlap.toMillis()));
+    }
+
+    private CompletableFuture<?> updateState(UnaryOperator<BudgetState> update) {
+        return group.getStore().updateState(asn, update);
+    }
+
+    Limiter getLimiter() {
+        return limiter;
+    }
+}

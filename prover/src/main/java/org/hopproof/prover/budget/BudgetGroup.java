@@ -1,0 +1,260 @@
+package org.hopproof.prover.budget;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.function.LongFunction;
+import java.util.stream.Collectors;
+import org.hopproof.core.path.Asn;
+import org.hopproof.log.client.LogMirror;
+import org.hopproof.log.directory.Commands;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.log.directory.NetworkKeys;
+import org.hopproof.net.Clock;
+import org.hopproof.net.Fingerprint;
+import org.hopproof.prover.budget.BudgetReport.Status;
+import org.hopproof.prover.budget.LedgerEntry.EntryType;
+import org.hopproof.prover.budget.LedgerFiles.Content;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The budgets of one host. They share the ledger's files and its group commit, and nothing else. Thread-safe. */
+public final class BudgetGroup implements Closeable {
+    /** How often refills and expiry take effect, and a status change is logged. */
+    private static final long REFRESH_INTERVAL_SECONDS = 5;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(BudgetGroup.class);
+
+    /** A network that is bound to this host, and so may sign its checkpoints. */
+    public record Signer(int asn, NetworkKeys keys) {}
+
+    private final Clock clock;
+    private final BudgetStateStore store;
+    private final Ledger ledger;
+    private final Int2ObjectMap<Budget> budgets = new Int2ObjectOpenHashMap<>();
+    private final ScheduledExecutorService maintenance =
+            Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("budget-maintenance", true));
+    private final LedgerCheckpointer checkpointer;
+    private final QuerierCounters querierCounters;
+
+    /** The checkpoint that the log held for this host when the ledger was opened. */
+    private final long loggedCheckpoint;
+
+    private long countersClearedMillis;
+    private volatile long coarseWallMillis;
+
+    private BudgetGroup(
+            LedgerFiles files,
+            Clock clock,
+            Content content,
+            long loggedCheckpoint,
+            int networkCount,
+            BudgetStateStore store) {
+        this.clock = clock;
+        this.store = store;
+        this.loggedCheckpoint = loggedCheckpoint;
+        long checkpoint = Math.max(content.checkpoint(), loggedCheckpoint);
+        ledger = new Ledger(files, clock, content.timeMillis(), checkpoint, () -> createSnapshotEntries(asn -> true));
+        checkpointer = new LedgerCheckpointer(ledger, maintenance);
+        querierCounters = new QuerierCounters(networkCount);
+        countersClearedMillis = content.timeMillis();
+        coarseWallMillis = clock.getWallMillis();
+    }
+
+    /**
+     * Recovers or creates the ledger in {@code directory}. Call it before the first commitment of any of the networks.
+     * Entries of networks that {@code specs} omits are dropped.
+     *
+     * @param loggedCheckpoint this host's last checkpoint in the log, or 0; a ledger behind it was rolled back
+     */
+    public static BudgetGroup open(
+            Path directory, Clock clock, List<BudgetSpec> specs, long loggedCheckpoint, BudgetStateStore store)
+            throws IOException {
+        Content content = LedgerFiles.recoverContent(directory);
+        if (content == null) {
+            content = new Content(clock.getWallMillis(), 0, List.of());
+        }
+        BudgetGroup group =
+                new BudgetGroup(new LedgerFiles(directory), clock, content, loggedCheckpoint, specs.size(), store);
+        try {
+            group.createBudgets(specs, content, content.checkpoint() < loggedCheckpoint);
+            group.ledger.start();
+        } catch (IOException | RuntimeException e) {
+            group.close();
+            throw e;
+        }
+        group.maintenance.scheduleWithFixedDelay(
+                group::refreshLimits, REFRESH_INTERVAL_SECONDS, REFRESH_INTERVAL_SECONDS, TimeUnit.SECONDS);
+        if (content.checkpoint() > loggedCheckpoint) {
+            // The host stopped before the log had its last charge.
+            group.checkpointer.requestCheckpoint();
+        }
+        return group;
+    }
+
+    private void createBudgets(List<BudgetSpec> specs, Content content, boolean isRolledBack) {
+        Int2ObjectMap<Account> accounts = new Int2ObjectOpenHashMap<>();
+        for (LedgerEntry entry : content.entries()) {
+            accounts.computeIfAbsent(entry.network(), Account::new).apply(entry);
+        }
+        int lostCount = 0;
+        for (BudgetSpec spec : specs) {
+            boolean isIncomplete = isRolledBack || !accounts.containsKey(spec.asn());
+            Account account = accounts.computeIfAbsent(spec.asn(), Account::new);
+            if (isIncomplete && spec.hasCommitment()) {
+                account.apply(new LedgerEntry(EntryType.LOST, spec.asn(), 0, 0, clock.getWallMillis()));
+            }
+            lostCount += account.isLost ? 1 : 0;
+            budgets.put(
+                    spec.asn(), new Budget(spec, new Limiter(account, ledger, checkpointer, spec.settings()), this));
+        }
+        if (lostCount > 0) {
+            LOGGER.warn(
+                    "The budget ledger of {} of {} networks is missing, corrupt or rolled back. Each refuses questions"
+                            + " without a token until another of its hosts restores it, or its operator runs 'hopproof budget reset'",
+                    lostCount,
+                    specs.size());
+        }
+    }
+
+    /** Keeps the checkpoint of {@code host} in the log current until this group is closed. */
+    public void startCheckpoints(
+            LogMirror mirror, Fingerprint host, Function<Directory, Optional<Signer>> signerSource) {
+        startCheckpoints(checkpoint -> {
+            Directory directory = mirror.getView().directory();
+            Signer signer = signerSource
+                    .apply(directory)
+                    .orElseThrow(() -> new IllegalStateException("no network is bound to host " + host));
+            return mirror.getClient()
+                    .appendAll(List.of(
+                            Commands.checkpointLedger(directory, signer.asn(), signer.keys(), host, checkpoint)));
+        });
+    }
+
+    void startCheckpoints(LongFunction<CompletableFuture<?>> logAppender) {
+        checkpointer.start(logAppender);
+    }
+
+    /** Returns a number that changes whenever {@link #exportLedger} would, apart from the passing of time. */
+    public long getLedgerVersion() {
+        return ledger.getVersion();
+    }
+
+    /** Returns a copy of the accounts of the selected networks. It is secret: it lists former neighbors. */
+    public byte[] exportLedger(IntPredicate isSelected) {
+        // Read first, so that the entries include all that the checkpoint covers.
+        long checkpoint = ledger.getDurableCheckpoint();
+        return LedgerExport.encode(new Content(ledger.getTimeMillis(), checkpoint, createSnapshotEntries(isSelected)));
+    }
+
+    /** Adds the free subjects in the export of another host of the same networks, or in a backup. */
+    public CompletableFuture<?> mergeFreeSubjects(byte[] export) {
+        return importAccounts(
+                LedgerExport.decode(export, ledger.getTimeMillis()),
+                (budget, snapshot) -> budget.getLimiter().mergeFreeSubjects(snapshot));
+    }
+
+    /**
+     * Replaces each lost account with its copy in {@code export}, so that the host resumes with what it had spent. An
+     * export that is behind the checkpoint that the log held for this host is ignored.
+     */
+    public CompletableFuture<?> restoreLedger(byte[] export) {
+        Content content = LedgerExport.decode(export, ledger.getTimeMillis());
+        return content.checkpoint() < loggedCheckpoint
+                ? CompletableFuture.completedFuture(null)
+                : importAccounts(content, Budget::restoreAccount);
+    }
+
+    private CompletableFuture<?> importAccounts(Content content, BiConsumer<Budget, List<LedgerEntry>> importer) {
+        content.entries().stream()
+                .filter(entry -> budgets.containsKey(entry.network()))
+                .collect(Collectors.groupingBy(LedgerEntry::network))
+                .forEach((asn, snapshot) -> importer.accept(getBudget(asn), snapshot));
+        return ledger.commit();
+    }
+
+    public Budget getBudget(int asn) {
+        Budget budget = budgets.get(asn);
+        if (budget == null) {
+            throw new IllegalArgumentException("this host has no budget for " + Asn.format(asn));
+        }
+        return budget;
+    }
+
+    /** Returns the number of networks in each status, for metrics. */
+    public Map<Status, Integer> countByStatus() {
+        Map<Status, Integer> counts = new EnumMap<>(Status.class);
+        for (Status status : Status.values()) {
+            counts.put(status, 0);
+        }
+        for (Budget budget : budgets.values()) {
+            counts.merge(budget.getLimiter().getStatus(), 1, Integer::sum);
+        }
+        return counts;
+    }
+
+    Ledger getLedger() {
+        return ledger;
+    }
+
+    BudgetStateStore getStore() {
+        return store;
+    }
+
+    QuerierCounters getQuerierCounters() {
+        return querierCounters;
+    }
+
+    long getWallMillis() {
+        return clock.getWallMillis();
+    }
+
+    /** Returns the wall time of the last refresh, which is precise enough for the day of an answer token. */
+    long getCoarseWallMillis() {
+        return coarseWallMillis;
+    }
+
+    synchronized void refreshLimits() {
+        coarseWallMillis = clock.getWallMillis();
+        if (ledger.getTimeMillis() - countersClearedMillis >= Account.WINDOW_MILLIS) {
+            countersClearedMillis = ledger.getTimeMillis();
+            querierCounters.clear();
+        }
+        querierCounters.evictIfFull();
+        for (Budget budget : budgets.values()) {
+            budget.getLimiter().refreshLimits();
+            budget.migrateBlocks();
+        }
+    }
+
+    private List<LedgerEntry> createSnapshotEntries(IntPredicate isSelected) {
+        List<LedgerEntry> entries = new ArrayList<>();
+        budgets.forEach((asn, budget) -> {
+            if (isSelected.test(asn)) {
+                budget.getLimiter().addSnapshotEntries(entries);
+            }
+        });
+        return entries;
+    }
+
+    @Override
+    public void close() throws IOException {
+        maintenance.shutdown();
+        ledger.close();
+    }
+}

@@ -1,0 +1,47 @@
+package org.hopproof.prover.budget;
+
+import java.util.List;
+import org.hopproof.core.Labels;
+
+/**
+ * A budget's state, for its operator only: the counts distinguish customers from other networks. ASNs are unsigned.
+ *
+ * @param spentGuessCount this host's charges that are not yet refilled, times the guesses that a charge stands for
+ * @param effectiveGuessLimit this host's share of {@code guess_limit}, rounded to whole charges
+ * @param hasSettingsOverride whether {@code settings} were set at run time and replace the configured ones
+ * @param refusedCount questions refused by this budget since the host started
+ */
+public record BudgetReport(
+        long asn,
+        String status,
+        BudgetSettings settings,
+        boolean hasSettingsOverride,
+        int spentGuessCount,
+        int effectiveGuessLimit,
+        int disclosedCount,
+        int publicSubjectCount,
+        long refusedCount,
+        List<Querier> queriers,
+        List<Long> blockedQueriers) {
+    /** What a budget does with a question that has no token and no public subject. */
+    public enum Status {
+        OPEN,
+        /** Open, with at least three quarters of a limit spent. */
+        NEAR_LIMIT,
+        EXHAUSTED,
+        TOKENS_ONLY,
+        /** The ledger was lost or rolled back; refusing until it is restored or the operator resets it. */
+        LEDGER_LOST,
+        /** The ledger cannot be written; refusing until it can. */
+        LEDGER_FAILED,
+        /** The log has not acknowledged a charge; refusing until it has. */
+        CHECKPOINT_OVERDUE
+    }
+
+    /** The subjects for which one querier was charged within the window. */
+    public record Querier(long asn, boolean isExhausted, List<Long> subjects) {}
+
+    public Status parseStatus() {
+        return Labels.parse(Status.class, "status", status);
+    }
+}

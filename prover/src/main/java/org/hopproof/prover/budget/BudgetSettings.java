@@ -1,0 +1,93 @@
+package org.hopproof.prover.budget;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.time.Duration;
+import java.util.Objects;
+import org.hopproof.core.BadInputException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The limits of one network's privacy budget; see docs/privacy-budget.md.
+ *
+ * @param guessLimit the expected number of distinct non-neighbors that all queriers together may ask about without a
+ *     token; 0 refuses every question without a link token
+ * @param querierGuessLimit the same for one querier
+ * @param publicThreshold distinct queriers after which a provider is exempt from both limits; 0 exempts none
+ * @param disclosureLimit cap on the distinct providers and peers ever disclosed, or null. It bounds what even the
+ *     receivers of routes learn. Off by default because honest routes use most provider links, so a cap refuses them
+ *     too; set it if a leak of the list costs more than Unknown verdicts (journal/collusion.md)
+ * @param openPeerings proves a peering without a link token if the peer sets it too. Off by default because anyone who
+ *     suspects that peering can then confirm it; set it if the peerings are public and the routers cannot attach tokens
+ *     (journal/peer-claims.md)
+ */
+public record BudgetSettings(
+        int guessLimit,
+        int querierGuessLimit,
+        int publicThreshold,
+        @Nullable Integer disclosureLimit,
+        boolean openPeerings) {
+    /** The time in which a spent limit refills, and for which a subject stays public. */
+    public static final Duration WINDOW = Duration.ofDays(30);
+
+    /** One in this many non-neighbors is charged. */
+    public static final int GUESSES_PER_CHARGE = 4;
+
+    public static final int MAX_LIMIT = 1_000_000;
+    public static final int MAX_PUBLIC_THRESHOLD = 100_000;
+    public static final BudgetSettings DEFAULT = new BudgetSettings(32, 16, 1000, null);
+
+    /** One more than the subjects that a route makes a verifier ask one network about. */
+    static final int MIN_CHARGE_LIMIT = 3;
+
+    public BudgetSettings {
+        checkRange("guess_limit", guessLimit, 0, MAX_LIMIT);
+        checkRange("querier_guess_limit", querierGuessLimit, 1, MAX_LIMIT);
+        checkRange("public_threshold", publicThreshold, 0, MAX_PUBLIC_THRESHOLD);
+        if (disclosureLimit != null) {
+            checkRange("disclosure_limit", disclosureLimit, 0, MAX_LIMIT);
+            if (openPeerings) {
+                throw new BadInputException(
+                        "open_peerings cannot be combined with disclosure_limit " + disclosureLimit);
+            }
+        }
+    }
+
+    /** Creates settings without {@code open_peerings}. */
+    public BudgetSettings(
+            int guessLimit, int querierGuessLimit, int publicThreshold, @Nullable Integer disclosureLimit) {
+        this(guessLimit, querierGuessLimit, publicThreshold, disclosureLimit, false);
+    }
+
+    /** Replaces each null with its default. */
+    @JsonCreator
+    public static BudgetSettings of(
+            @JsonProperty("guess_limit") @Nullable Integer guessLimit,
+            @JsonProperty("querier_guess_limit") @Nullable Integer querierGuessLimit,
+            @JsonProperty("public_threshold") @Nullable Integer publicThreshold,
+            @JsonProperty("disclosure_limit") @Nullable Integer disclosureLimit,
+            @JsonProperty("open_peerings") @Nullable Boolean openPeerings) {
+        return new BudgetSettings(
+                Objects.requireNonNullElse(guessLimit, DEFAULT.guessLimit),
+                Objects.requireNonNullElse(querierGuessLimit, DEFAULT.querierGuessLimit),
+                Objects.requireNonNullElse(publicThreshold, DEFAULT.publicThreshold),
+                disclosureLimit,
+                Objects.requireNonNullElse(openPeerings, DEFAULT.openPeerings));
+    }
+
+    /** Returns the charges that all hosts of a network pay out together. */
+    public int computeChargeLimit() {
+        return -Math.floorDiv(-guessLimit, GUESSES_PER_CHARGE);
+    }
+
+    /** Returns the charges that one host pays out to one querier. */
+    public int computeQuerierChargeLimit() {
+        return Math.max(MIN_CHARGE_LIMIT, -Math.floorDiv(-querierGuessLimit, GUESSES_PER_CHARGE));
+    }
+
+    private static void checkRange(String name, int value, int minimum, int maximum) {
+        if (value < minimum || value > maximum) {
+            throw new BadInputException(name + " " + value + " is outside the range " + minimum + " to " + maximum);
+        }
+    }
+}

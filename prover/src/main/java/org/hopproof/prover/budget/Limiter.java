@@ -1,0 +1,379 @@
+package org.hopproof.prover.budget;
+
+import static org.hopproof.prover.budget.Account.ALL_QUERIERS;
+import static org.hopproof.prover.budget.Account.WINDOW_MILLIS;
+
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.hopproof.core.Labels;
+import org.hopproof.core.crypto.ConstantTime;
+import org.hopproof.core.path.Asn;
+import org.hopproof.prover.budget.BudgetReport.Status;
+import org.hopproof.prover.budget.LedgerEntry.EntryType;
+import org.hopproof.transport.Refusal;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Applies this host's share of one network's limits to its {@link Account}. Thread-safe. Every change happens under this
+ * object's lock, so check and charge are one step; a refusal reads only volatile fields.
+ *
+ * <p>A charge is pending until the log holds a checkpoint that covers it. Its answer waits for that, and so do all other
+ * questions without a token once an eighth of the share, or one charge, is pending. That is the most that a restart on
+ * an older copy of the ledger can refill.
+ */
+final class Limiter {
+    private static final long CHECKPOINT_TIMEOUT_MILLIS = 1000;
+    private static final int PENDING_SHARE_DIVISOR = 8;
+    private static final int[] NO_SUBJECTS = {};
+    private static final Logger LOGGER = LoggerFactory.getLogger(Limiter.class);
+
+    private final Account account;
+    private final Ledger ledger;
+    private final LedgerCheckpointer checkpointer;
+    private final AsnSet exhaustedQueriers = new AsnSet();
+    private final IntSet pendingSubjects = new IntOpenHashSet(0);
+    private BudgetSettings settings;
+    private int hostSlot;
+    private int hostCount = 1;
+    private Status loggedStatus = Status.OPEN;
+    private volatile int[] neighbors = NO_SUBJECTS;
+
+    /** Neighbors and the account's free subjects, sorted, without the pending ones. */
+    private int[] freeSubjects = NO_SUBJECTS;
+
+    /** The refusal of every question without a token, or null. */
+    private volatile @Nullable Refusal sharedRefusal;
+
+    private volatile boolean isAtPendingLimit;
+
+    /** The newest requested checkpoint. It fails when it is overdue, and is replaced once nothing is pending. */
+    private volatile CompletableFuture<?> checkpoint = CompletableFuture.completedFuture(null);
+
+    private int pendingEntryCount;
+
+    Limiter(Account account, Ledger ledger, LedgerCheckpointer checkpointer, BudgetSettings settings) {
+        this.account = account;
+        this.ledger = ledger;
+        this.checkpointer = checkpointer;
+        this.settings = settings;
+        publishFreeSubjects();
+    }
+
+    /** Returns the neighbors, sorted. */
+    int[] getNeighbors() {
+        return neighbors;
+    }
+
+    boolean isPublic(int subject) {
+        return account.publicSubjects.contains(subject);
+    }
+
+    int[] getUnmigratedBlocks() {
+        return account.unmigratedBlocks.toArray();
+    }
+
+    /** Refuses, postpones or charges a question without a token, or leaves {@code admission} as it is if it is free. */
+    void chargeQuestion(int querier, int subject, long subjectHash, Admission admission) {
+        if (!checkOpen(querier, admission)) {
+            return;
+        }
+        // Free questions take the lock too. Otherwise each event loop would answer its own run of them beside a charge.
+        synchronized (this) {
+            // One branch on the combined masks: a neighbor and a free non-neighbor run the same instructions.
+            int chargeMask =
+                    BudgetState.getChargeableMask(subjectHash) & ~ConstantTime.getContainsMask(freeSubjects, subject);
+            if (checkOpen(querier, admission) && chargeMask != 0) {
+                chargeGuess(querier, subject, admission);
+            }
+        }
+    }
+
+    /** Returns whether {@code querier} may ask without a token now. The subject plays no part. */
+    private boolean checkOpen(int querier, Admission admission) {
+        Refusal refusal = exhaustedQueriers.contains(querier) ? Refusal.BUDGET_EXCEEDED : sharedRefusal;
+        CompletableFuture<?> newestCheckpoint = checkpoint;
+        if (refusal != null) {
+            admission.refusal = refusal;
+        } else if (!ledger.isWritable() || newestCheckpoint.isCompletedExceptionally()) {
+            admission.refusal = Refusal.UNAVAILABLE;
+        } else if (isAtPendingLimit) {
+            admission.checkpoint = newestCheckpoint;
+            admission.isPostponed = true;
+        }
+        return admission.isAdmitted();
+    }
+
+    private void chargeGuess(int querier, int subject, Admission admission) {
+        if (!account.freeSubjects.contains(subject)) {
+            long nowMillis = ledger.getTimeMillis();
+            // The buckets come first, so that a torn commit cannot leave a subject free but uncharged.
+            for (int bucket : new int[] {ALL_QUERIERS, querier}) {
+                long startMillis = Math.max(nowMillis, account.refillEndMillis.get(bucket));
+                recordEntry(EntryType.BUCKET, 0, bucket, startMillis + getRefillIntervalMillis(bucket));
+            }
+            recordEntry(EntryType.GUESS, subject, querier, nowMillis);
+            pendingSubjects.add(subject);
+            requestCheckpoint(subject);
+            refreshBuckets();
+        }
+        admission.checkpoint = checkpoint;
+    }
+
+    /**
+     * Applies the {@code disclosure_limit} to an admitted question. At the limit, only disclosures that were made before
+     * are answered, so that a question without a link token cannot distinguish a disclosed peer from any other network.
+     */
+    synchronized void countDisclosure(int subject, boolean isDisclosure, int disclosureLimit, Admission admission) {
+        boolean isRepeated = isDisclosure && account.disclosedSubjects.contains(subject);
+        if (!isRepeated && (account.isLost || account.disclosedSubjects.getSize() >= computeShare(disclosureLimit))) {
+            admission.refusal = Refusal.BUDGET_EXCEEDED;
+        } else if (isDisclosure) {
+            if (!isRepeated) {
+                recordEntry(EntryType.DISCLOSURE, subject, 0, 0);
+                requestCheckpoint(0);
+            }
+            admission.checkpoint = pendingEntryCount > 0 ? checkpoint : null;
+        }
+    }
+
+    private void requestCheckpoint(int chargedSubject) {
+        pendingEntryCount++;
+        CompletableFuture<?> overdueOrNewest = checkpoint;
+        CompletableFuture<?> requested = checkpointer
+                .requestCheckpoint()
+                .thenRun(() -> finishCheckpoint(chargedSubject))
+                .copy()
+                .orTimeout(CHECKPOINT_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+        checkpoint = overdueOrNewest.isCompletedExceptionally() && pendingEntryCount > 1 ? overdueOrNewest : requested;
+    }
+
+    private synchronized void finishCheckpoint(int chargedSubject) {
+        if (--pendingEntryCount == 0) {
+            checkpoint = CompletableFuture.completedFuture(null);
+        }
+        if (pendingSubjects.remove(chargedSubject)) {
+            publishFreeSubjects();
+            refreshBuckets();
+        }
+    }
+
+    private void publishFreeSubjects() {
+        freeSubjects = account.freeSubjects.getSize() == 0
+                ? neighbors
+                : IntStream.concat(
+                                IntStream.of(neighbors),
+                                IntStream.of(account.freeSubjects.toArray())
+                                        .filter(subject -> !pendingSubjects.contains(subject)))
+                        .sorted()
+                        .toArray();
+    }
+
+    /** Divides {@code total} among the network's hosts; the first slots get the remainder. */
+    private int computeShare(int total) {
+        return (total + hostCount - 1 - hostSlot) / hostCount;
+    }
+
+    private int getChargeLimit(int bucket) {
+        return bucket == ALL_QUERIERS
+                ? computeShare(settings.computeChargeLimit())
+                : settings.computeQuerierChargeLimit();
+    }
+
+    /** A bucket holds a fraction of the window, so a change of the limit, or a smaller share, keeps the spent fraction. */
+    private long getRefillIntervalMillis(int bucket) {
+        return WINDOW_MILLIS / Math.max(1, getChargeLimit(bucket));
+    }
+
+    private int getSpentCount(int bucket) {
+        long remainingMillis = Math.max(0, account.refillEndMillis.get(bucket) - ledger.getTimeMillis());
+        return (int)
+                Math.min(getChargeLimit(bucket), -Math.floorDiv(-remainingMillis, getRefillIntervalMillis(bucket)));
+    }
+
+    private boolean isBucketEmpty(int bucket) {
+        return getSpentCount(bucket) >= getChargeLimit(bucket);
+    }
+
+    /** Applies a change and queues it for the ledger. */
+    synchronized void recordEntry(EntryType type, int subject, int querier, long timeMillis) {
+        LedgerEntry entry = new LedgerEntry(type, account.asn, subject, querier, timeMillis);
+        account.apply(entry);
+        ledger.append(entry);
+    }
+
+    private void refreshBuckets() {
+        for (int bucket : account.refillEndMillis.keySet()) {
+            if (bucket != ALL_QUERIERS && isBucketEmpty(bucket)) {
+                exhaustedQueriers.add(bucket);
+            }
+        }
+        exhaustedQueriers.removeIf(querier -> !isBucketEmpty(querier));
+        if ((account.isLost && hostCount > 1 && settings.guessLimit() > 0) || isSmallShareSpent()) {
+            sharedRefusal = Refusal.UNAVAILABLE;
+        } else {
+            sharedRefusal = account.isLost || isBucketEmpty(ALL_QUERIERS) ? Refusal.BUDGET_EXCEEDED : null;
+        }
+        isAtPendingLimit = pendingSubjects.size() >= Math.max(1, getChargeLimit(ALL_QUERIERS) / PENDING_SHARE_DIVISOR);
+    }
+
+    /** One route can spend such a share, so its host then sends the queriers to one with a larger share. */
+    private boolean isSmallShareSpent() {
+        return getChargeLimit(ALL_QUERIERS) < BudgetSettings.MIN_CHARGE_LIMIT
+                && -Math.floorDiv(-settings.computeChargeLimit(), hostCount) >= BudgetSettings.MIN_CHARGE_LIMIT
+                && isBucketEmpty(ALL_QUERIERS);
+    }
+
+    /** Brings the limits up to the ledger's clock. */
+    synchronized void refreshLimits() {
+        account.removeExpired(ledger.getTimeMillis());
+        refreshBuckets();
+        Status status = getStatus();
+        if (status != loggedStatus && (status == Status.NEAR_LIMIT || status == Status.EXHAUSTED)) {
+            LOGGER.warn(
+                    "The privacy budget of {} is now {}; 'hopproof budget show' lists the queriers",
+                    Asn.format(account.asn),
+                    Labels.format(status));
+        }
+        loggedStatus = status;
+    }
+
+    /** Returns the earliest reset time that takes effect. A reset from before a ledger was lost says nothing of it. */
+    synchronized long getMinResetMillis() {
+        return Math.max(account.resetMillis, account.isLost ? account.lostMillis : 0) + 1;
+    }
+
+    synchronized void configure(BudgetSettings newSettings, long resetMillis) {
+        settings = newSettings;
+        if (resetMillis >= getMinResetMillis()) {
+            recordEntry(EntryType.RESET, 0, 0, resetMillis);
+        }
+        refreshLimits();
+    }
+
+    /** What the share gains counts as spent, since the host that had it may have paid it out. Returns whether it grew. */
+    synchronized boolean setShare(int newHostSlot, int newHostCount) {
+        int previousLimit = getChargeLimit(ALL_QUERIERS);
+        int unspentCount = previousLimit - getSpentCount(ALL_QUERIERS);
+        hostSlot = newHostSlot;
+        hostCount = newHostCount;
+        int limit = getChargeLimit(ALL_QUERIERS);
+        if (limit > previousLimit) {
+            long refillMillis = (limit - unspentCount) * getRefillIntervalMillis(ALL_QUERIERS);
+            recordEntry(EntryType.BUCKET, 0, ALL_QUERIERS, ledger.getTimeMillis() + refillMillis);
+        }
+        refreshBuckets();
+        return limit > previousLimit;
+    }
+
+    /** {@code sortedAsns} become the neighbors. Returns whether a former neighbor was added to the free subjects. */
+    synchronized boolean setNeighbors(int[] sortedAsns) {
+        int previousFreeCount = account.freeSubjects.getSize();
+        for (int neighbor : neighbors) {
+            if (Arrays.binarySearch(sortedAsns, neighbor) < 0 && !account.freeSubjects.contains(neighbor)) {
+                recordEntry(EntryType.FREE_SUBJECT, neighbor, 0, 0);
+            }
+        }
+        neighbors = sortedAsns;
+        publishFreeSubjects();
+        return account.freeSubjects.getSize() > previousFreeCount;
+    }
+
+    /** Adopts the free subjects of another ledger's snapshot of this account, with their queriers for the report. */
+    synchronized void mergeFreeSubjects(List<LedgerEntry> snapshot) {
+        int previousFreeCount = account.freeSubjects.getSize();
+        for (LedgerEntry entry : snapshot) {
+            boolean isFree = entry.type() == EntryType.GUESS || entry.type() == EntryType.FREE_SUBJECT;
+            if (isFree && !account.freeSubjects.contains(entry.subject())) {
+                recordEntry(entry.type(), entry.subject(), entry.querier(), entry.timeMillis());
+            }
+        }
+        if (account.freeSubjects.getSize() > previousFreeCount) {
+            publishFreeSubjects();
+        }
+    }
+
+    /** Replaces a lost account with a current snapshot of it, unless that is lost too. */
+    synchronized void restoreAccount(List<LedgerEntry> snapshot) {
+        if (!account.isLost || snapshot.stream().anyMatch(entry -> entry.type() == EntryType.LOST)) {
+            return;
+        }
+        // RESTORED comes last, so that a torn commit leaves the account lost.
+        long resetMillis = 0;
+        for (LedgerEntry entry : snapshot) {
+            if (entry.type() == EntryType.RESET) {
+                resetMillis = entry.timeMillis();
+            } else {
+                recordEntry(entry.type(), entry.subject(), entry.querier(), entry.timeMillis());
+            }
+        }
+        recordEntry(EntryType.RESTORED, 0, 0, resetMillis);
+        publishFreeSubjects();
+    }
+
+    synchronized void addSnapshotEntries(List<LedgerEntry> entries) {
+        account.addSnapshotEntries(entries);
+    }
+
+    synchronized Status getStatus() {
+        Integer disclosureLimit = settings.disclosureLimit();
+        int disclosureShare = disclosureLimit == null ? Integer.MAX_VALUE : computeShare(disclosureLimit);
+        int disclosedCount = account.disclosedSubjects.getSize();
+        if (!ledger.isWritable()) {
+            return Status.LEDGER_FAILED;
+        } else if (account.isLost) {
+            return Status.LEDGER_LOST;
+        } else if (checkpoint.isCompletedExceptionally()) {
+            return Status.CHECKPOINT_OVERDUE;
+        } else if (disclosedCount >= disclosureShare || (settings.guessLimit() > 0 && isBucketEmpty(ALL_QUERIERS))) {
+            return Status.EXHAUSTED;
+        } else if (isNearLimit(disclosedCount, disclosureShare)) {
+            return Status.NEAR_LIMIT;
+        } else if (settings.guessLimit() == 0) {
+            return Status.TOKENS_ONLY;
+        }
+        return isNearLimit(getSpentCount(ALL_QUERIERS), getChargeLimit(ALL_QUERIERS)) ? Status.NEAR_LIMIT : Status.OPEN;
+    }
+
+    private static boolean isNearLimit(long count, long limit) {
+        return 4 * count >= 3 * limit;
+    }
+
+    synchronized BudgetReport createReport(BudgetState state, long refusedCount) {
+        refreshLimits();
+        Map<Long, List<Long>> subjectsByQuerier = account.guesses.values().stream()
+                .collect(Collectors.groupingBy(
+                        entry -> Asn.toLong(entry.querier()),
+                        TreeMap::new,
+                        Collectors.mapping(entry -> Asn.toLong(entry.subject()), Collectors.toList())));
+        return new BudgetReport(
+                Asn.toLong(account.asn),
+                Labels.format(getStatus()),
+                settings,
+                state.settingsOverride != null,
+                getSpentCount(ALL_QUERIERS) * BudgetSettings.GUESSES_PER_CHARGE,
+                getChargeLimit(ALL_QUERIERS) * BudgetSettings.GUESSES_PER_CHARGE,
+                account.disclosedSubjects.getSize(),
+                account.publicSubjects.getSize(),
+                refusedCount,
+                subjectsByQuerier.entrySet().stream()
+                        .map(querier -> new BudgetReport.Querier(
+                                querier.getKey(),
+                                exhaustedQueriers.contains(querier.getKey().intValue()),
+                                querier.getValue().stream().sorted().toList()))
+                        .toList(),
+                Arrays.stream(state.blockedQueriers)
+                        .mapToObj(Asn::toLong)
+                        .sorted()
+                        .toList());
+    }
+}

@@ -1,0 +1,45 @@
+package org.hopproof.prover.budget;
+
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.hopproof.core.path.Asn;
+import org.hopproof.core.path.LinkTokens;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A network's link tokens as large communities ({@code a:b:c}). Secret: it lists every neighbor.
+ *
+ * @param overlapEnd when the tokens of the previous key stop working (RFC 3339), or null if none works
+ */
+public record LinkTokenList(long asn, @Nullable String overlapEnd, List<Link> links) {
+    /** The communities to attach to routes received from, and sent to, one neighbor. */
+    public record Link(long neighbor, String importCommunity, String exportCommunity) {}
+
+    static LinkTokenList of(int asn, int[] neighbors, long[] tokens, long overlapEndMillis) {
+        return new LinkTokenList(
+                Asn.toLong(asn),
+                overlapEndMillis == 0
+                        ? null
+                        : Instant.ofEpochSecond(overlapEndMillis / 1000).toString(),
+                IntStream.range(0, neighbors.length)
+                        .mapToObj(index -> new Link(
+                                Asn.toLong(neighbors[index]),
+                                formatCommunity(asn, LinkTokens.IMPORT_MARKER, tokens[index]),
+                                formatCommunity(asn, LinkTokens.EXPORT_MARKER, tokens[index])))
+                        .sorted(Comparator.comparingLong(Link::neighbor))
+                        .toList());
+    }
+
+    private static String formatCommunity(int asn, int marker, long token) {
+        return Integer.toUnsignedString(asn) + ":" + Integer.toUnsignedString(LinkTokens.getLocalData1(marker, token))
+                + ":" + Integer.toUnsignedString(LinkTokens.getLocalData2(token));
+    }
+
+    /** Omits the links, so that they cannot reach a log file by accident. */
+    @Override
+    public String toString() {
+        return "LinkTokenList[AS" + asn + "]";
+    }
+}

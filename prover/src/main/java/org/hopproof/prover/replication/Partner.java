@@ -1,0 +1,95 @@
+package org.hopproof.prover.replication;
+
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import org.hopproof.log.directory.HostRecord;
+
+/** Another host of some of this host's networks, and which of them it has yet to confirm. Thread-safe. */
+public final class Partner {
+    /** How long a change waits for a host whose last call failed, in case it has just returned. */
+    private static final long DOWN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** How long a change waits for a host that is working. A silent one counts as down after 1.5 s. */
+    private static final long BUSY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    enum Health {
+        UNKNOWN,
+        UP,
+        DOWN
+    }
+
+    final Set<Integer> sharedAsns = ConcurrentHashMap.newKeySet();
+
+    private final HostRecord host;
+    private final Runnable changeListener;
+    private final AtomicLong changeCount = new AtomicLong();
+
+    /** The number of the latest unconfirmed change of each network. */
+    private final Map<Integer, Long> unconfirmed = new ConcurrentHashMap<>();
+
+    private volatile Health health = Health.UNKNOWN;
+
+    Partner(HostRecord host, Runnable changeListener) {
+        this.host = host;
+        this.changeListener = changeListener;
+    }
+
+    public HostRecord getHost() {
+        return host;
+    }
+
+    /** Returns whether the last call succeeded. */
+    public boolean isUp() {
+        return health == Health.UP;
+    }
+
+    /** Returns whether the last call failed. */
+    public boolean isDown() {
+        return health == Health.DOWN;
+    }
+
+    /** Returns whether a change that began {@code elapsedNanos} ago should still wait for this host. */
+    public boolean isAwaited(long elapsedNanos) {
+        return elapsedNanos < (isDown() ? DOWN_TIMEOUT_NANOS : BUSY_TIMEOUT_NANOS);
+    }
+
+    /** Returns whether the host has saved the network as it was at the last {@link #markChanged}. */
+    public boolean hasCopy(int asn) {
+        return !unconfirmed.containsKey(asn);
+    }
+
+    /** Has the network copied to the host. Call it after the change is visible to the replicator. */
+    public void markChanged(int asn) {
+        unconfirmed.put(asn, changeCount.incrementAndGet());
+        changeListener.run();
+    }
+
+    void removeNetwork(int asn) {
+        sharedAsns.remove(asn);
+        unconfirmed.remove(asn);
+    }
+
+    /** Returns some unconfirmed networks with their change numbers, for {@link #confirmChanges}. */
+    Map<Integer, Long> selectChanges(int maxCount) {
+        return unconfirmed.entrySet().stream()
+                .limit(maxCount)
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+    }
+
+    /** A network that has changed again since {@link #selectChanges} stays unconfirmed. */
+    void confirmChanges(Map<Integer, Long> changes) {
+        changes.forEach(unconfirmed::remove);
+    }
+
+    Health getHealth() {
+        return health;
+    }
+
+    void setHealth(Health newHealth) {
+        health = newHealth;
+    }
+}

@@ -1,0 +1,137 @@
+package org.hopproof.prover.replication;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.hopproof.log.directory.Binary;
+import org.hopproof.log.wire.Method;
+import org.hopproof.log.wire.RpcClient;
+import org.hopproof.log.wire.RpcException;
+import org.hopproof.prover.budget.BudgetGroup;
+import org.hopproof.prover.replication.Messages.Request;
+import org.hopproof.prover.replication.Messages.Response;
+import org.hopproof.prover.replication.Partner.Health;
+import org.hopproof.prover.store.StoredNetwork;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The calls to one partner, one at a time. Confined to the replicator's thread. */
+final class PartnerLink implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(PartnerLink.class);
+    private static final long HEARTBEAT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+    private static final int MAX_BATCH_SIZE = 1024;
+    private static final long NOT_SENT = -1;
+
+    private final Partner partner;
+    private final RpcClient client;
+    private final Replicator.Local local;
+    private final Executor thread;
+    private final Runnable idleListener;
+    private @Nullable Long partnerProcessId;
+    private long sentLedgerVersion = NOT_SENT;
+    private long nextHeartbeatNanos = System.nanoTime();
+    private boolean needsLedgers = true;
+    private boolean isCalling;
+
+    PartnerLink(Partner partner, RpcClient client, Replicator.Local local, Executor thread, Runnable idleListener) {
+        this.partner = partner;
+        this.client = client;
+        this.local = local;
+        this.thread = thread;
+        this.idleListener = idleListener;
+    }
+
+    /** A partner that has restarted may have an old disk, so it gets everything again. */
+    void observeProcess(long processId) {
+        if (partnerProcessId != null && partnerProcessId != processId) {
+            partner.sharedAsns.forEach(partner::markChanged);
+            sentLedgerVersion = NOT_SENT;
+        }
+        if (partnerProcessId == null || partnerProcessId != processId) {
+            nextHeartbeatNanos = System.nanoTime();
+        }
+        partnerProcessId = processId;
+    }
+
+    /** Calls the partner if it lacks something or a heartbeat is due. Until a call succeeds, only heartbeats are sent. */
+    void callIfDue(long processId, LongSupplier height, BudgetGroup budgets) {
+        if (isCalling) {
+            return;
+        }
+        Map<Integer, Long> changes = partner.isUp() ? partner.selectChanges(MAX_BATCH_SIZE) : Map.of();
+        long ledgerVersion = budgets.getLedgerVersion();
+        // The partner's copy of this host's ledger is replaced only after this host has read it.
+        boolean sendsLedger = partner.isUp() && !needsLedgers && ledgerVersion != sentLedgerVersion;
+        if (changes.isEmpty() && !sendsLedger && System.nanoTime() - nextHeartbeatNanos < 0) {
+            return;
+        }
+        List<StoredNetwork> networks =
+                changes.keySet().stream().map(local::getNetwork).toList();
+        // Read after the networks, so that it is at least the height at which they were made.
+        long currentHeight = height.getAsLong();
+        Request request = new Request(
+                processId,
+                currentHeight,
+                needsLedgers,
+                sendsLedger ? budgets.exportLedger(partner.sharedAsns::contains) : null,
+                networks);
+        isCalling = true;
+        client.call(Method.REPLICATE, Binary.encode(request::writeTo), Response::readFrom)
+                .thenComposeAsync(
+                        response -> {
+                            partner.confirmChanges(changes);
+                            sentLedgerVersion = sendsLedger ? ledgerVersion : sentLedgerVersion;
+                            observeProcess(response.processId());
+                            return restoreLedger(response, budgets);
+                        },
+                        thread)
+                .whenCompleteAsync((unused, failure) -> finishCall(failure, !changes.isEmpty()), thread);
+    }
+
+    /** A host that has never checkpointed starts with its partner's spent fraction, so a new standby refills nothing. */
+    private CompletableFuture<?> restoreLedger(Response response, BudgetGroup budgets) {
+        byte[] own = response.requesterLedger();
+        byte[] partners = response.responderLedger();
+        if (partners == null) {
+            return CompletableFuture.completedFuture(null);
+        }
+        CompletableFuture<?> restored = CompletableFuture.completedFuture(null);
+        if (own != null) {
+            restored = budgets.restoreLedger(own);
+        }
+        if (!local.hasLoggedLedger()) {
+            restored = restored.thenCompose(unused -> budgets.restoreLedger(partners));
+        }
+        return restored.thenCompose(unused -> budgets.mergeFreeSubjects(partners))
+                .thenRunAsync(() -> needsLedgers = false, thread);
+    }
+
+    private void finishCall(@Nullable Throwable failure, boolean hasChanges) {
+        isCalling = false;
+        nextHeartbeatNanos = System.nanoTime() + HEARTBEAT_INTERVAL_NANOS;
+        Health previous = partner.getHealth();
+        partner.setHealth(failure == null ? Health.UP : Health.DOWN);
+        if (failure != null && previous != Health.DOWN) {
+            LOGGER.warn(
+                    "changes are not replicated to the host at {}: {}",
+                    partner.getHost().address(),
+                    RpcException.from(failure).getMessage());
+        } else if (failure == null && previous == Health.DOWN) {
+            LOGGER.info(
+                    "replication to the host at {} resumed", partner.getHost().address());
+        }
+        if (hasChanges || previous != partner.getHealth()) {
+            local.handleProgress();
+        }
+        idleListener.run();
+    }
+
+    @Override
+    public void close() {
+        client.close();
+    }
+}

@@ -1,0 +1,176 @@
+package org.hopproof.prover.store;
+
+import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.util.Arrays;
+import java.util.List;
+import org.hopproof.core.crypto.Secrets;
+import org.hopproof.log.directory.Binary;
+import org.hopproof.log.directory.HostRecord;
+import org.hopproof.log.directory.NetworkKeys;
+import org.hopproof.net.Fingerprint;
+import org.hopproof.prover.budget.BudgetState;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of a network that grants access. The log records each change of it, so that a host can distinguish an outdated
+ * copy from the current one. The exception is a reset of the budget: a copy that lacks one grants less. Immutable.
+ *
+ * @param nextKeys the keys of a rotation that is not finished
+ * @param budgetState the encoded {@link BudgetState}
+ * @param hosts the replication address and the key of each host; empty if the network has no standby
+ */
+public record NetworkSecrets(
+        Version version,
+        NetworkKeys keys,
+        @Nullable NetworkKeys nextKeys,
+        byte[] routerCredentialHash,
+        byte[] operatorCredentialHash,
+        byte[] budgetState,
+        List<HostRecord> hosts) {
+
+    /**
+     * The position of the secrets in the network's history.
+     *
+     * @param sequence the security sequence number in the log; 0 for a network's first secrets. Its high half counts
+     *     the changes, and its low half is random, which distinguishes two changes with one count
+     * @param requestMillis the time of the latest {@link SecretsRequest} that the secrets include
+     */
+    public record Version(long sequence, long requestMillis) {
+        static final Version INITIAL = new Version(0, 0);
+
+        private static long getCount(long sequence) {
+            return sequence >>> Integer.SIZE;
+        }
+
+        /** Returns the version of a change that follows {@code loggedSequence}. */
+        public Version createSuccessor(long loggedSequence, long newRequestMillis) {
+            int random = ByteBuffer.wrap(Secrets.generateBytes(Integer.BYTES)).getInt();
+            return new Version(
+                    (getCount(loggedSequence) + 1) << Integer.SIZE | Integer.toUnsignedLong(random),
+                    Math.max(requestMillis, newRequestMillis));
+        }
+
+        public boolean isSuccessorOf(long loggedSequence) {
+            return getCount(sequence) == getCount(loggedSequence) + 1;
+        }
+
+        /** Returns whether the log holds a change that this version lacks. */
+        public boolean isOutdated(long loggedSequence) {
+            return sequence != loggedSequence && getCount(sequence) <= getCount(loggedSequence);
+        }
+    }
+
+    /** Returns what {@code credential} permits, or null if it is not one of this network. */
+    public @Nullable Access authenticate(String credential) {
+        byte[] hash = Credentials.hash(credential);
+        if (MessageDigest.isEqual(hash, operatorCredentialHash)) {
+            return Access.OPERATOR;
+        }
+        return MessageDigest.isEqual(hash, routerCredentialHash) ? Access.ROUTER : null;
+    }
+
+    public String deriveMetricsCredential() {
+        return Credentials.deriveMetricsCredential(routerCredentialHash);
+    }
+
+    public boolean hasSameCredentials(NetworkSecrets other) {
+        return Arrays.equals(routerCredentialHash, other.routerCredentialHash)
+                && Arrays.equals(operatorCredentialHash, other.operatorCredentialHash);
+    }
+
+    /** Returns the current or next keys whose public signing key is {@code signingKey}. */
+    public @Nullable NetworkKeys findKeys(byte[] signingKey) {
+        if (Arrays.equals(signingKey, keys.getSigningKey())) {
+            return keys;
+        }
+        return nextKeys != null && Arrays.equals(signingKey, nextKeys.getSigningKey()) ? nextKeys : null;
+    }
+
+    /** Returns the index of {@code fingerprint} in {@link #hosts}, or -1. */
+    public int findHostPosition(Fingerprint fingerprint) {
+        for (int position = 0; position < hosts.size(); position++) {
+            if (hosts.get(position).fingerprint().equals(fingerprint)) {
+                return position;
+            }
+        }
+        return -1;
+    }
+
+    public NetworkSecrets withVersion(Version newVersion) {
+        return new NetworkSecrets(
+                newVersion, keys, nextKeys, routerCredentialHash, operatorCredentialHash, budgetState, hosts);
+    }
+
+    public NetworkSecrets withKeys(NetworkKeys newKeys, @Nullable NetworkKeys newNextKeys) {
+        return new NetworkSecrets(
+                version, newKeys, newNextKeys, routerCredentialHash, operatorCredentialHash, budgetState, hosts);
+    }
+
+    NetworkSecrets withCredentialHashes(byte[] routerHash, byte[] operatorHash) {
+        return new NetworkSecrets(version, keys, nextKeys, routerHash, operatorHash, budgetState, hosts);
+    }
+
+    public NetworkSecrets withBudgetState(BudgetState state) {
+        return new NetworkSecrets(
+                version, keys, nextKeys, routerCredentialHash, operatorCredentialHash, state.encode(), hosts);
+    }
+
+    /** Returns these secrets with the later budget reset of the two; the same object if they have it already. */
+    public NetworkSecrets mergeReset(NetworkSecrets other) {
+        if (Arrays.equals(budgetState, other.budgetState)) {
+            return this;
+        }
+        BudgetState state = BudgetState.decode(budgetState);
+        BudgetState merged = state.mergeReset(BudgetState.decode(other.budgetState));
+        return merged.equals(state) ? this : withBudgetState(merged);
+    }
+
+    /** Returns whether {@code updated} has a later budget reset and no other change. */
+    public boolean differsOnlyInReset(NetworkSecrets updated) {
+        NetworkSecrets merged = mergeReset(updated);
+        return !merged.equals(this) && Arrays.equals(Binary.encode(merged::writeTo), Binary.encode(updated::writeTo));
+    }
+
+    /** A list of one host becomes the empty list. */
+    public NetworkSecrets withHosts(List<HostRecord> newHosts) {
+        return new NetworkSecrets(
+                version,
+                keys,
+                nextKeys,
+                routerCredentialHash,
+                operatorCredentialHash,
+                budgetState,
+                newHosts.size() > 1 ? List.copyOf(newHosts) : List.of());
+    }
+
+    void writeTo(ByteBuf output) {
+        output.writeLong(version.sequence()).writeLong(version.requestMillis());
+        writeKeys(keys, output);
+        Binary.writeOptional(output, nextKeys, NetworkSecrets::writeKeys);
+        Binary.writeBytes(output, routerCredentialHash);
+        Binary.writeBytes(output, operatorCredentialHash);
+        Binary.writeBytes(output, budgetState);
+        Binary.writeList(output, hosts, HostRecord::writeTo);
+    }
+
+    static NetworkSecrets readFrom(ByteBuf input) {
+        return new NetworkSecrets(
+                new Version(input.readLong(), input.readLong()),
+                readKeys(input),
+                Binary.readOptional(input, NetworkSecrets::readKeys),
+                Binary.readBytes(input),
+                Binary.readBytes(input),
+                Binary.readBytes(input),
+                Binary.readList(input, HostRecord::readFrom));
+    }
+
+    private static void writeKeys(NetworkKeys keys, ByteBuf output) {
+        output.writeBytes(keys.toBytes());
+    }
+
+    private static NetworkKeys readKeys(ByteBuf input) {
+        return NetworkKeys.fromBytes(Binary.readFixed(input, NetworkKeys.LENGTH));
+    }
+}

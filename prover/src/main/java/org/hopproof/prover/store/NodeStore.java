@@ -1,0 +1,235 @@
+package org.hopproof.prover.store;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import org.hopproof.core.BadInputException;
+import org.hopproof.core.path.Asn;
+import org.hopproof.log.directory.Binary;
+import org.hopproof.net.DurableFiles;
+import org.hopproof.net.Fingerprint;
+
+/**
+ * The secrets of one host's networks, in one SQLite file with mode 0600. A write is durable when its method returns;
+ * after an {@link IOException} it may or may not be on disk. Thread-safe, and operator commands may use the file while
+ * the node runs. Methods block, so event loops must not call them.
+ */
+public final class NodeStore implements Closeable {
+    public static final String FILE_NAME = "node.db";
+
+    private static final int FORMAT_VERSION = 2;
+    private static final String RESTORE_ACTION = "; stop the node and run 'hopproof restore --replace' with a backup";
+    private static final List<String> SCHEMA = List.of(
+            "CREATE TABLE network_states (asn INTEGER PRIMARY KEY, state BLOB NOT NULL) STRICT",
+            "CREATE TABLE move_requests (asn INTEGER PRIMARY KEY) STRICT",
+            """
+            CREATE TABLE secrets_requests (
+                asn INTEGER NOT NULL, time_millis INTEGER NOT NULL, kind TEXT NOT NULL, value BLOB NOT NULL,
+                PRIMARY KEY (asn, time_millis)) STRICT
+            """,
+            "CREATE TABLE ledger_copies (host TEXT PRIMARY KEY, ledger BLOB NOT NULL) STRICT",
+            "PRAGMA user_version = " + FORMAT_VERSION);
+
+    private final Path file;
+    private final Database database;
+
+    private NodeStore(Path file, Database database) {
+        this.file = file;
+        this.database = database;
+    }
+
+    /** Creates a store with {@code networks} in {@code dataDirectory}, which must not hold one. A crash leaves none. */
+    public static void create(Path dataDirectory, List<StoredNetwork> networks) throws IOException {
+        Path file = dataDirectory.resolve(FILE_NAME);
+        if (Files.exists(file)) {
+            throw new BadInputException(file + " already exists and holds private keys; choose another directory");
+        }
+        DurableFiles.createSecretDirectory(dataDirectory);
+        Path temporaryFile = dataDirectory.resolve(FILE_NAME + ".new");
+        DurableFiles.writeSecret(temporaryFile, new byte[0]);
+        try (NodeStore store = new NodeStore(temporaryFile, new Database(temporaryFile))) {
+            store.database.runTransaction(() -> {
+                store.createTables();
+                store.writeNetworks(networks);
+            });
+        }
+        Files.deleteIfExists(dataDirectory.resolve(FILE_NAME + ".new-journal"));
+        Files.deleteIfExists(dataDirectory.resolve(FILE_NAME + "-journal"));
+        Files.move(temporaryFile, file);
+        DurableFiles.syncPath(dataDirectory);
+    }
+
+    private void createTables() throws IOException {
+        for (String statement : SCHEMA) {
+            database.executeStatement(statement);
+        }
+    }
+
+    private void migrateVersion1() throws IOException {
+        // Another process may have migrated the store before this transaction began.
+        if (database.readPragma("user_version") == 1) {
+            createTables();
+            writeNetworks(Version1Format.readTables(database).convertNetworks());
+            database.executeStatement("INSERT INTO move_requests SELECT asn FROM networks WHERE is_move_requested");
+            database.executeStatement("DROP TABLE networks");
+            database.executeStatement("DROP TABLE commitments");
+        }
+    }
+
+    /** Opens the store in {@code dataDirectory}, migrating version 1. The message of a failure says what the operator must do. */
+    public static NodeStore open(Path dataDirectory) throws IOException {
+        Path file = dataDirectory.resolve(FILE_NAME);
+        if (!Files.exists(file)) {
+            throw new BadInputException(
+                    file + " does not exist" + RESTORE_ACTION + ", or 'hopproof init' for a new member");
+        }
+        Database database = null;
+        try {
+            database = new Database(file);
+            long version = database.readPragma("user_version");
+            NodeStore store = new NodeStore(file, database);
+            if (version == 1) {
+                if (DataDirectoryLock.isHeld(dataDirectory)) {
+                    throw new BadInputException("an earlier version of hopproof is running on " + dataDirectory
+                            + ", and could not read the store after its migration; restart that node first");
+                }
+                database.runTransaction(store::migrateVersion1);
+            } else if (version != FORMAT_VERSION) {
+                throw new IOException(file + " has format version " + version + ", not " + FORMAT_VERSION);
+            }
+            return store;
+        } catch (IOException | BadInputException e) {
+            if (database != null) {
+                database.close();
+            }
+            if (e instanceof BadInputException badInput) {
+                throw badInput;
+            }
+            throw new IOException(e.getMessage() + RESTORE_ACTION, e);
+        }
+    }
+
+    /** Moves the files of a closed store, which may be missing or corrupt, to {@code targetDirectory}. */
+    public static void moveFiles(Path dataDirectory, Path targetDirectory) throws IOException {
+        for (String name : List.of(FILE_NAME + "-journal", FILE_NAME)) {
+            if (Files.exists(dataDirectory.resolve(name))) {
+                Files.move(dataDirectory.resolve(name), targetDirectory.resolve(name));
+            }
+        }
+    }
+
+    /** Returns a number that changes whenever another connection writes to the store. */
+    public long readDataVersion() throws IOException {
+        return database.readPragma("data_version");
+    }
+
+    /** Returns the networks in ascending order of ASN. */
+    public List<StoredNetwork> loadNetworks() throws IOException {
+        return loadRows("SELECT state FROM network_states ORDER BY asn", NodeStore::readNetwork);
+    }
+
+    public StoredNetwork loadNetwork(int asn) throws IOException {
+        return loadRows("SELECT state FROM network_states WHERE asn = " + Asn.toLong(asn), NodeStore::readNetwork)
+                .stream()
+                .findFirst()
+                .orElseThrow(() -> new BadInputException(file + " does not hold " + Asn.format(asn)));
+    }
+
+    private static StoredNetwork readNetwork(ResultSet row) throws SQLException {
+        return Binary.decode(row.getBytes("state"), StoredNetwork::readFrom);
+    }
+
+    private <T> List<T> loadRows(String sql, Database.RowReader<T> reader) throws IOException {
+        try {
+            return database.queryRows(sql, reader);
+        } catch (IOException e) {
+            throw new IOException(e.getMessage() + RESTORE_ACTION, e);
+        }
+    }
+
+    /**
+     * Adds or replaces {@code networks} in one transaction, and deletes the requests that their secrets include. While
+     * a node runs, only that node may call it.
+     */
+    public void saveNetworks(List<StoredNetwork> networks) throws IOException {
+        database.runTransaction(() -> writeNetworks(networks));
+    }
+
+    private void writeNetworks(List<StoredNetwork> networks) throws IOException {
+        database.updateRows(
+                "INSERT OR REPLACE INTO network_states VALUES (?, ?)",
+                networks.stream()
+                        .map(network -> new Object[] {Asn.toLong(network.asn()), Binary.encode(network::writeTo)})
+                        .toList());
+        database.updateRows(
+                "DELETE FROM secrets_requests WHERE asn = ? AND time_millis <= ?",
+                networks.stream()
+                        .map(network -> new Object[] {
+                            Asn.toLong(network.asn()),
+                            network.secrets().version().requestMillis()
+                        })
+                        .toList());
+    }
+
+    /** Queues {@code request} behind the network's earlier ones. The node executes it once it runs and reaches the log. */
+    public SecretsRequest.Queued addRequest(int asn, SecretsRequest request) throws IOException {
+        AtomicLong timeMillis = new AtomicLong(System.currentTimeMillis());
+        database.runTransaction(() -> {
+            timeMillis.accumulateAndGet(loadNetwork(asn).secrets().version().requestMillis() + 1, Math::max);
+            loadRequests().forEach(queued -> timeMillis.accumulateAndGet(queued.timeMillis() + 1, Math::max));
+            database.updateRow(
+                    "INSERT INTO secrets_requests VALUES (?, ?, ?, ?)",
+                    Asn.toLong(asn),
+                    timeMillis.get(),
+                    request.kind().name(),
+                    request.value());
+        });
+        return new SecretsRequest.Queued(asn, timeMillis.get(), request);
+    }
+
+    /** Returns the queued requests, oldest first. */
+    public List<SecretsRequest.Queued> loadRequests() throws IOException {
+        return loadRows(
+                "SELECT * FROM secrets_requests ORDER BY time_millis",
+                row -> new SecretsRequest.Queued(
+                        (int) row.getLong("asn"),
+                        row.getLong("time_millis"),
+                        new SecretsRequest(SecretsRequest.Kind.valueOf(row.getString("kind")), row.getBytes("value"))));
+    }
+
+    /** Sets whether the node takes the networks over from the host that the directory names. */
+    public void setMoveRequested(List<Integer> asns, boolean isMoveRequested) throws IOException {
+        database.runTransaction(() -> database.updateRows(
+                isMoveRequested
+                        ? "INSERT OR IGNORE INTO move_requests VALUES (?)"
+                        : "DELETE FROM move_requests WHERE asn = ?",
+                asns.stream().map(asn -> new Object[] {Asn.toLong(asn)}).toList()));
+    }
+
+    public Set<Integer> loadMoveRequests() throws IOException {
+        return Set.copyOf(loadRows("SELECT asn FROM move_requests", row -> (int) row.getLong("asn")));
+    }
+
+    /** Keeps the budget ledger of another host, which gets it back if it loses its disk. */
+    public void saveLedgerCopy(Fingerprint host, byte[] ledger) throws IOException {
+        database.updateRow("INSERT OR REPLACE INTO ledger_copies VALUES (?, ?)", host.hex(), ledger);
+    }
+
+    public Optional<byte[]> loadLedgerCopy(Fingerprint host) throws IOException {
+        return loadRows("SELECT ledger FROM ledger_copies WHERE host = '" + host.hex() + "'", row -> row.getBytes(1))
+                .stream()
+                .findFirst();
+    }
+
+    @Override
+    public void close() throws IOException {
+        database.close();
+    }
+}

@@ -1,0 +1,97 @@
+package org.hopproof.prover.store;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.hopproof.core.crypto.Sha256;
+import org.hopproof.log.directory.Binary;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.log.directory.HostRecord;
+import org.hopproof.log.directory.NetworkKeys;
+import org.hopproof.net.Fingerprint;
+import org.hopproof.prover.budget.BudgetState;
+
+/** A change of a network's secrets that a command leaves in the store, and that the node records in the log. */
+public record SecretsRequest(Kind kind, byte[] value) {
+    /** Names are stored values. */
+    public enum Kind {
+        ROUTER_CREDENTIAL,
+        OPERATOR_CREDENTIAL,
+        KEY_ROTATION,
+        ADD_HOSTS,
+        REMOVE_HOST,
+        /** The only request that outdated secrets accept. */
+        REVOKE_ALL
+    }
+
+    /** A request in the store. It applies once: to secrets whose latest request is older than {@code timeMillis}. */
+    public record Queued(int asn, long timeMillis, SecretsRequest request) {
+        public boolean isIncludedIn(NetworkSecrets secrets) {
+            return timeMillis <= secrets.version().requestMillis();
+        }
+    }
+
+    public static SecretsRequest replaceCredential(Access access, String credential) {
+        return new SecretsRequest(
+                access == Access.ROUTER ? Kind.ROUTER_CREDENTIAL : Kind.OPERATOR_CREDENTIAL,
+                Credentials.hash(credential));
+    }
+
+    /** An unfinished rotation keeps its keys, which the log may hold. */
+    public static SecretsRequest rotateKeys(NetworkKeys nextKeys) {
+        return new SecretsRequest(Kind.KEY_ROTATION, nextKeys.toBytes());
+    }
+
+    /** Adds hosts, or gives listed ones a new address. It has no effect if the network would have too many. */
+    public static SecretsRequest addHosts(List<HostRecord> hosts) {
+        return new SecretsRequest(
+                Kind.ADD_HOSTS, Binary.encode(output -> Binary.writeList(output, hosts, HostRecord::writeTo)));
+    }
+
+    public static SecretsRequest removeHost(Fingerprint host) {
+        return new SecretsRequest(Kind.REMOVE_HOST, host.toBytes());
+    }
+
+    /** Ends all access that a lost change may have ended: credentials, tokens, standbys and questions without a token. */
+    public static SecretsRequest revokeAll(String routerCredential, String operatorCredential) {
+        return new SecretsRequest(
+                Kind.REVOKE_ALL,
+                Binary.encode(output -> output.writeBytes(Credentials.hash(routerCredential))
+                        .writeBytes(Credentials.hash(operatorCredential))));
+    }
+
+    public NetworkSecrets applyTo(NetworkSecrets secrets) {
+        return switch (kind) {
+            case ROUTER_CREDENTIAL -> secrets.withCredentialHashes(value, secrets.operatorCredentialHash());
+            case OPERATOR_CREDENTIAL -> secrets.withCredentialHashes(secrets.routerCredentialHash(), value);
+            case KEY_ROTATION ->
+                secrets.nextKeys() != null ? secrets : secrets.withKeys(secrets.keys(), NetworkKeys.fromBytes(value));
+            case ADD_HOSTS ->
+                putHosts(secrets, Binary.decode(value, input -> Binary.readList(input, HostRecord::readFrom)));
+            case REMOVE_HOST ->
+                secrets.withHosts(secrets.hosts().stream()
+                        .filter(host -> !host.fingerprint().equals(Fingerprint.fromBytes(value)))
+                        .toList());
+            case REVOKE_ALL ->
+                secrets.withCredentialHashes(
+                                Arrays.copyOf(value, Sha256.LENGTH),
+                                Arrays.copyOfRange(value, Sha256.LENGTH, value.length))
+                        .withBudgetState(
+                                BudgetState.decode(secrets.budgetState()).closeAll())
+                        .withHosts(List.of());
+        };
+    }
+
+    private static NetworkSecrets putHosts(NetworkSecrets secrets, List<HostRecord> added) {
+        List<HostRecord> hosts = new ArrayList<>(secrets.hosts());
+        for (HostRecord host : added) {
+            int position = secrets.findHostPosition(host.fingerprint());
+            if (position < 0) {
+                hosts.add(host);
+            } else {
+                hosts.set(position, host);
+            }
+        }
+        return hosts.size() > Directory.SLOT_COUNT ? secrets : secrets.withHosts(hosts);
+    }
+}

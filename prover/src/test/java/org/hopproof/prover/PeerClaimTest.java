@@ -1,0 +1,231 @@
+package org.hopproof.prover;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.hopproof.net.Polling.waitUntil;
+import static org.hopproof.prover.ProverFixture.NONE;
+import static org.hopproof.prover.ProverFixture.QUERIER;
+import static org.hopproof.prover.ProverFixture.asns;
+import static org.hopproof.prover.ProverFixture.withPeers;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Arrays;
+import org.hopproof.core.commitment.PeerClaimOpener;
+import org.hopproof.core.commitment.PeerClaims;
+import org.hopproof.core.policy.Policy;
+import org.hopproof.log.directory.NetworkKeys;
+import org.hopproof.prover.ProverFixture.Reply;
+import org.hopproof.prover.ProverFixture.TestHost;
+import org.hopproof.prover.ProverStatus.State;
+import org.hopproof.prover.budget.BudgetSettings;
+import org.hopproof.prover.budget.BudgetState;
+import org.hopproof.prover.store.NodeStore;
+import org.hopproof.prover.store.SecretsRequest;
+import org.hopproof.transport.Question;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PeerClaimTest extends ProverTestBase {
+    private static final int BOTH_ARE_PEERS = PeerClaimOpener.FIRST_IS_PEER | PeerClaimOpener.SECOND_IS_PEER;
+
+    private static byte[] copyClaim(Reply reply) {
+        byte[] claim = new byte[PeerClaimOpener.CLAIM_LENGTH];
+        PeerClaimOpener.copyClaim(
+                ByteBuffer.allocate(reply.peerFields().length + reply.opening().length)
+                        .put(reply.peerFields())
+                        .put(reply.opening())
+                        .array(),
+                0,
+                claim);
+        return claim;
+    }
+
+    private static int openClaims(Reply first, Reply second) {
+        return new PeerClaimOpener()
+                .openClaims(first.question().prover, copyClaim(first), second.question().prover, copyClaim(second));
+    }
+
+    private static long getLinkToken(TestHost host, int prover, int subject) {
+        return BudgetState.decode(host.getProver(prover).getNetwork().budgetState())
+                .createLinkTokens(prover, asns(subject))[0];
+    }
+
+    /** Repeats the question of {@code reply} with the given candidate link tokens. */
+    private static Reply repeatWithTokens(TestHost host, Reply reply, long... linkTokens) {
+        Question question = reply.question().copy();
+        System.arraycopy(linkTokens, 0, question.linkTokens, 0, linkTokens.length);
+        return host.sendQuestion(question);
+    }
+
+    private static Reply repeatWithLinkToken(TestHost host, Reply reply) {
+        return repeatWithTokens(host, reply, getLinkToken(host, reply.question().prover, reply.question().subject));
+    }
+
+    private static Reply repeatWithAnswerToken(TestHost host, Reply reply, long answerToken) {
+        Question question = reply.question().copy();
+        question.setLinkToken(0);
+        question.answerToken = answerToken;
+        return host.sendQuestion(question);
+    }
+
+    private void assertPeeringOpens(TestHost host, int first, int second) {
+        Reply firstReply = host.sendQuestion(first, second);
+        Reply secondReply = host.sendQuestion(second, first);
+        assertThat(fixture.verifyReply(firstReply)).isFalse();
+        assertThat(fixture.verifyReply(secondReply)).isFalse();
+        assertThat(openClaims(repeatWithLinkToken(host, firstReply), secondReply))
+                .isEqualTo(BOTH_ARE_PEERS);
+        assertThat(openClaims(firstReply, repeatWithLinkToken(host, secondReply)))
+                .isEqualTo(BOTH_ARE_PEERS);
+    }
+
+    @Test
+    void opensWithALinkTokenOfEitherEndInEveryEpoch() throws IOException {
+        TestHost host = fixture.startHost(withPeers(1, -2), withPeers(-2, 1));
+        assertPeeringOpens(host, 1, -2);
+        host.getProver(1).setPolicy(withPeers(1, -2, 5)).join();
+        assertPeeringOpens(host, 1, -2);
+    }
+
+    @Test
+    void withholdsPadsUnlessACandidateIsTheLinkToken() throws IOException {
+        TestHost host = fixture.startHost(withPeers(1, 2, 3), withPeers(2, 1));
+        Reply first = host.sendQuestion(1, 2);
+        Reply second = host.sendQuestion(2, 1);
+        long token = getLinkToken(host, 1, 2);
+        assertThat(openClaims(first, second)).isEqualTo(PeerClaimOpener.WITHHELD);
+        assertThat(Arrays.copyOfRange(first.peerFields(), PeerClaims.RELEASED_VALUE_OFFSET, PeerClaims.FIELDS_LENGTH))
+                .containsOnly(0);
+        assertThat(openClaims(repeatWithTokens(host, first, token + 1, getLinkToken(host, 1, 3)), second))
+                .isEqualTo(PeerClaimOpener.WITHHELD);
+        assertThat(openClaims(repeatWithTokens(host, first, token, 7), second)).isEqualTo(BOTH_ARE_PEERS);
+        assertThat(openClaims(repeatWithTokens(host, first, 5, 6, 7, token), second))
+                .isEqualTo(BOTH_ARE_PEERS);
+    }
+
+    @Test
+    void opensWithoutATokenOnlyIfBothEndsSetOpenPeerings() throws IOException {
+        TestHost host = fixture.startHost(withPeers(1, 2), withPeers(2, 1));
+        BudgetSettings open = BudgetSettings.of(null, null, null, null, true);
+        host.getProver(1).getBudget().setSettings(open).join();
+        Reply share = host.sendQuestion(1, 2);
+        Reply withheld = host.sendQuestion(2, 1);
+        assertThat(openClaims(share, withheld)).isEqualTo(PeerClaimOpener.WITHHELD);
+        share.peerFields()[0] = (byte) PeerClaims.Release.SEED.ordinal();
+        assertThat(openClaims(share, withheld)).isZero();
+        assertThat(openClaims(host.sendQuestion(1, 2), repeatWithLinkToken(host, withheld)))
+                .isEqualTo(BOTH_ARE_PEERS);
+
+        host.getProver(2).getBudget().setSettings(open).join();
+        assertThat(openClaims(host.sendQuestion(1, 2), host.sendQuestion(2, 1))).isEqualTo(BOTH_ARE_PEERS);
+    }
+
+    @Test
+    void answerTokenReleasesPadsOnlyIfItInheritsALinkToken() throws IOException {
+        TestHost host = fixture.startHost(withPeers(1, 2), withPeers(2, 1));
+        Reply first = host.sendQuestion(1, 2);
+        Reply second = host.sendQuestion(2, 1);
+        long inheritingToken = repeatWithLinkToken(host, first).answerToken();
+        assertThat(openClaims(repeatWithAnswerToken(host, first, inheritingToken), second))
+                .isEqualTo(BOTH_ARE_PEERS);
+        for (long token : new long[] {first.answerToken(), first.answerToken() | Long.MIN_VALUE}) {
+            assertThat(openClaims(repeatWithAnswerToken(host, first, token), second))
+                    .isEqualTo(PeerClaimOpener.WITHHELD);
+        }
+    }
+
+    @Test
+    void padsDoNotOpenTheAnswerToAnotherQuerierOrEpoch() throws IOException {
+        TestHost host = fixture.startHost(withPeers(1, 2), withPeers(2, 1));
+        Reply released = repeatWithLinkToken(host, host.sendQuestion(1, 2));
+        assertThat(openClaims(released, host.sendQuestion(QUERIER - 1, 2, 1, 1, 1)))
+                .isEqualTo(PeerClaimOpener.FIRST_IS_PEER);
+        assertThat(openClaims(released, host.sendQuestion(QUERIER, 2, 1, 1, 2)))
+                .isEqualTo(PeerClaimOpener.FIRST_IS_PEER);
+    }
+
+    @Test
+    void oneSidedClaimOpensOnlyWithTheClaimantsToken() throws IOException {
+        TestHost host = fixture.startHost(withPeers(1, 2), new Policy(2, NONE, NONE, asns(1)));
+        Reply customerClaim = repeatWithLinkToken(host, host.sendQuestion(2, 1));
+        assertThat(openClaims(customerClaim, host.sendQuestion(1, 2))).isZero();
+        assertThat(openClaims(customerClaim, repeatWithLinkToken(host, host.sendQuestion(1, 2))))
+                .isEqualTo(PeerClaimOpener.SECOND_IS_PEER);
+    }
+
+    /** AS2 is a peer, AS3 a customer and AS4 no neighbor. */
+    private TestHost startHostWithEachRelation() throws IOException {
+        return fixture.startHost(new Policy(1, NONE, asns(2), asns(3)), withPeers(2, 1), withPeers(3), withPeers(4));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 4})
+    void hasFieldsThatDependOnTheSameInputsForEveryRelation(int subject) throws IOException {
+        TestHost host = startHostWithEachRelation();
+        byte[] fields = host.sendQuestion(1, subject).peerFields();
+        assertThat(host.sendQuestion(1, subject).peerFields()).isEqualTo(fields);
+        assertMaskedKeysDiffer(
+                fields, host.sendQuestion(QUERIER - 1, 1, 1, subject, 1).peerFields());
+        assertMaskedKeysDiffer(
+                fields, host.sendQuestion(QUERIER, 1, 1, subject, 2).peerFields());
+
+        host.restartFrom(host.readStoreFile());
+        assertThat(host.sendQuestion(1, subject).peerFields()).isEqualTo(fields);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 4})
+    void changesItsFieldsForEveryRelationWhenEitherEndRotatesKeys(int subject) throws IOException {
+        TestHost host = startHostWithEachRelation();
+        for (int rotating : asns(subject, 1)) {
+            byte[] fields = host.sendQuestion(QUERIER, 1, 1, subject, 1).peerFields();
+            requestRotation(host, rotating);
+            waitUntil(() ->
+                    !Arrays.equals(host.sendQuestion(QUERIER, 1, 1, subject, 1).peerFields(), fields));
+        }
+    }
+
+    private static void assertMaskedKeysDiffer(byte[] first, byte[] second) {
+        assertThat(first).isNotEqualTo(second);
+    }
+
+    private static NetworkKeys requestRotation(TestHost host, int asn) throws IOException {
+        NetworkKeys keys = NetworkKeys.generate();
+        try (NodeStore store = NodeStore.open(host.dataDirectory)) {
+            store.addRequest(asn, SecretsRequest.rotateKeys(keys));
+        }
+        return keys;
+    }
+
+    @Test
+    void opensForAPeerThatIsAdmittedAfterTheCommit() throws IOException {
+        TestHost host = fixture.provisionHost(withPeers(1, 2), withPeers(2, 1));
+        fixture.admitNetworks(1);
+        host.start();
+        fixture.admitNetworks(2);
+        host.waitForState(2, State.READY);
+        assertThat(fixture.getLoggedEpoch(1)).isEqualTo(1);
+        assertPeeringOpens(host, 1, 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void opensInTheEpochThatFollowsAKeyRotation(boolean isRestarted) throws IOException {
+        TestHost host = fixture.startHost(withPeers(1, 2), withPeers(2, 1));
+        NetworkKeys keys = requestRotation(host, 1);
+        waitUntil(() -> Arrays.equals(fixture.log.getDirectory().getSigningKey(0), keys.getSigningKey()));
+        if (isRestarted) {
+            host.stop();
+            host.start();
+        }
+        waitUntil(() -> {
+            fixture.advanceClock(Duration.ofMillis(100));
+            return Arrays.equals(host.getProver(1).getNetwork().keys().toBytes(), keys.toBytes());
+        });
+        assertThat(host.getProver(1).getNetwork().secrets().nextKeys()).isNull();
+        assertThat(fixture.getLoggedEpoch(1)).isEqualTo(2);
+        assertPeeringOpens(host, 1, 2);
+    }
+}

@@ -1,0 +1,385 @@
+package org.hopproof.prover;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.hopproof.net.Polling.waitUntil;
+import static org.hopproof.prover.ProverFixture.NONE;
+import static org.hopproof.prover.ProverFixture.QUERIER;
+import static org.hopproof.prover.ProverFixture.asns;
+import static org.hopproof.prover.ProverFixture.withProviders;
+
+import io.netty.channel.Channel;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import org.hopproof.core.policy.Policy;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.log.directory.HostRecord;
+import org.hopproof.log.directory.NetworkKeys;
+import org.hopproof.net.Address;
+import org.hopproof.net.FileTrees;
+import org.hopproof.net.Identity;
+import org.hopproof.net.Transport;
+import org.hopproof.prover.ProverFixture.TestHost;
+import org.hopproof.prover.ProverStatus.State;
+import org.hopproof.prover.budget.BudgetReport;
+import org.hopproof.prover.budget.BudgetSettings;
+import org.hopproof.prover.replication.RejoinFile;
+import org.hopproof.prover.replication.Replicator;
+import org.hopproof.prover.store.Access;
+import org.hopproof.prover.store.NodeStore;
+import org.hopproof.prover.store.SecretsRequest;
+import org.hopproof.transport.Refusal;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Hosts of AS1 that replicate over real TLS connections. */
+class StandbyTest extends ProverTestBase {
+    private final List<Channel> channels = new CopyOnWriteArrayList<>();
+    private final List<HostRecord> hostList = new ArrayList<>();
+    private volatile boolean isPartitioned;
+    private TestHost first;
+    private TestHost second;
+    private Path diskWithoutStandby;
+
+    @BeforeEach
+    void startTwoHosts() throws IOException {
+        first = fixture.provisionHost(withProviders(1, 2));
+        configureReplication(first);
+        fixture.admitNetworks(1);
+        first.start();
+        diskWithoutStandby = copyDisk(first);
+        second = addStandby();
+    }
+
+    private void configureReplication(TestHost host) throws IOException {
+        Identity identity = Identity.generate();
+        host.fingerprint = identity.getFingerprint();
+        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            hostList.add(new HostRecord(new Address("127.0.0.1", socket.getLocalPort()), identity.getFingerprint()));
+        }
+        host.replication = new Replicator.Settings(
+                identity,
+                (target, pipeline) -> {
+                    channels.add(pipeline.channel());
+                    if (isPartitioned) {
+                        pipeline.close();
+                    }
+                },
+                null,
+                Path.of(host.dataDirectory + "-" + RejoinFile.FILE_NAME));
+    }
+
+    private TestHost addStandby() throws IOException {
+        List<HostRecord> partners = List.copyOf(hostList);
+        TestHost standby = fixture.createHost();
+        configureReplication(standby);
+        RejoinFile.create(standby.replication.identity(), hostList.get(partners.size()), partners, 1)
+                .save(standby.replication.rejoinFile());
+        submitRequest(first, SecretsRequest.addHosts(hostList));
+        restartOn(standby, null);
+        waitUntil(
+                () -> first.getProver(1).getHosts().stream().allMatch(host -> host.isReachable() && host.isCurrent()));
+        return standby;
+    }
+
+    private static void submitRequest(TestHost host, SecretsRequest request) throws IOException {
+        try (NodeStore store = NodeStore.open(host.dataDirectory)) {
+            SecretsRequest.Queued queued = store.addRequest(1, request);
+            waitUntil(() -> queued.isIncludedIn(host.getProver(1).getNetwork().secrets()));
+        }
+    }
+
+    private void setPartitioned(boolean isCutOff) {
+        isPartitioned = isCutOff;
+        if (isCutOff) {
+            channels.stream()
+                    .filter(Channel::isOpen)
+                    .forEach(channel -> channel.close().awaitUninterruptibly());
+        }
+    }
+
+    private static Path copyDisk(TestHost host) throws IOException {
+        host.stop();
+        Path copy = Files.createTempDirectory(host.dataDirectory.getParent(), "disk")
+                .resolve("data");
+        FileTrees.copySecret(host.dataDirectory, copy);
+        host.start();
+        return copy;
+    }
+
+    /** A null {@code disk} is an empty one. */
+    private static void restartOn(TestHost host, Path disk) throws IOException {
+        host.stop();
+        if (Files.exists(host.dataDirectory)) {
+            FileTrees.delete(host.dataDirectory);
+        }
+        if (disk != null) {
+            FileTrees.copySecret(disk, host.dataDirectory);
+        }
+        RejoinFile.restoreIfEmpty(
+                host.replication.rejoinFile(),
+                host.dataDirectory,
+                host.dataDirectory.resolve("host.pem"),
+                Transport.Interceptor.NONE);
+        host.start();
+    }
+
+    private void waitUntilProves(TestHost host, Policy policy) {
+        waitUntil(() -> host.getProver(1).getStatus().epoch() == fixture.getLoggedEpoch(1)
+                && host.getProver(1).getPolicy().equals(policy)
+                && host.getProver(1).getBudget().createReport().parseStatus() != BudgetReport.Status.LEDGER_LOST);
+        assertThat(fixture.verifyReply(host.sendQuestion(1, policy.providers()[0])))
+                .isTrue();
+    }
+
+    private static int getSpentCount(TestHost host) {
+        return host.getProver(1).getBudget().createReport().spentGuessCount();
+    }
+
+    /** Returns how many charges {@code host} pays out before it refuses. */
+    private int exhaustBudget(TestHost host, int firstSubject) {
+        int before = getSpentCount(host);
+        int epoch = fixture.getLoggedEpoch(1);
+        IntStream.range(firstSubject, firstSubject + 200)
+                .forEach(subject -> host.sendQuestion(subject, 1, epoch, subject, 0));
+        return getSpentCount(host) - before;
+    }
+
+    @Test
+    void acknowledgesAChangeAtEitherHostOnceBothAnswerFromIt() {
+        Policy policy = new Policy(1, asns(3), asns(4), asns(5));
+        assertThat(first.getProver(1).setPolicy(policy).join()).isEqualTo(2);
+        assertThat(first.getProver(1).isReplicated()).isTrue();
+        assertThat(second.getProver(1).getPolicy()).isEqualTo(policy);
+        assertThat(second.sendQuestion(1, 3).opening())
+                .isEqualTo(first.sendQuestion(1, 3).opening());
+
+        assertThat(second.getProver(1).setPolicy(withProviders(1, 6)).join()).isEqualTo(3);
+        assertThat(first.getProver(1).getPolicy()).isEqualTo(withProviders(1, 6));
+        assertThat(first.getProver(1).getHosts())
+                .extracting(NetworkHost::isCommitter)
+                .containsExactly(false, true);
+
+        first.getProver(1).getBudget().setBlocked(QUERIER, true).join();
+        assertThat(second.sendQuestion(1, 6).refusal()).isEqualTo(Refusal.BUDGET_EXCEEDED);
+    }
+
+    @Test
+    void standbyAnswersARootWhoseCommitterDiedAtTheAppend() throws IOException {
+        CompletableFuture<Void> appended = new CompletableFuture<>();
+        first.appender = commands -> {
+            setPartitioned(true);
+            fixture.log.append(commands).thenRun(() -> appended.complete(null));
+            return new CompletableFuture<>();
+        };
+        first.getProver(1).setPolicy(withProviders(1, 3));
+        appended.join();
+        first.stop();
+        waitUntilProves(second, withProviders(1, 3));
+    }
+
+    @Test
+    void takeoverVoidsTheChangeThatTheOldCommitterHadNotAppended() throws IOException {
+        CompletableFuture<Runnable> lateAppend = new CompletableFuture<>();
+        first.appender = commands -> {
+            lateAppend.complete(() -> fixture.log.append(commands).join());
+            return new CompletableFuture<>();
+        };
+        first.getProver(1).setPolicy(withProviders(1, 3));
+        lateAppend.join();
+        first.stop();
+        second.getProver(1).getBudget().setBlocked(599, true).join();
+        assertThat(second.getProver(1).isReplicated()).isFalse();
+        lateAppend.join().run();
+        first.restartFrom(first.readStoreFile());
+        waitUntilProves(first, withProviders(1, 2));
+        first.getProver(1).getBudget().setBlocked(599, false).join();
+        assertThat(fixture.getLoggedEpoch(1)).isEqualTo(1);
+    }
+
+    @Test
+    void hostThatIsCutOffNeitherAnswersNorEditsWhatItLacks() throws IOException {
+        setPartitioned(true);
+        first.getProver(1).setPolicy(withProviders(1, 3)).join();
+        assertThat(first.getProver(1).isReplicated()).isFalse();
+        assertThat(first.group.countUnreplicated()).isEqualTo(1);
+        assertThatThrownBy(second.getProver(1).updatePolicy(policy -> policy)::join)
+                .hasMessageContaining("behind the log");
+        assertThat(second.sendQuestion(1, 3).refusal()).isEqualTo(Refusal.UNAVAILABLE);
+
+        submitRequest(first, SecretsRequest.replaceCredential(Access.ROUTER, "replacement"));
+        waitUntil(() -> second.getProver(1).authenticate(fixture.networks.get(1).routerCredential()) == null);
+        assertThat(second.sendQuestion(QUERIER, 1, 1, 2, 0).refusal()).isEqualTo(Refusal.UNAVAILABLE);
+
+        setPartitioned(false);
+        waitUntilProves(second, withProviders(1, 3));
+        assertThat(second.getProver(1).authenticate("replacement")).isEqualTo(Access.ROUTER);
+    }
+
+    @Test
+    void hostWithAPartnerCannotConfirmItsCredentialsOnAStaleLog() {
+        waitUntil(() -> second.group.isSecretsVersionConfirmed(second.getProver(1)));
+        fixture.log.setAvailable(false);
+        waitUntil(() -> {
+            fixture.advanceClock(Duration.ofSeconds(26));
+            return !second.group.isSecretsVersionConfirmed(second.getProver(1));
+        });
+
+        fixture.log.setAvailable(true);
+        waitUntil(() -> second.group.isSecretsVersionConfirmed(second.getProver(1)));
+    }
+
+    @Test
+    void keepsTheCustomerChangesOfBothSidesOfAPartitionOutOfTheLog() {
+        first.getProver(1).setPolicy(new Policy(1, asns(2), NONE, asns(5, 6))).join();
+        long height = fixture.log.getDirectory().getHeight();
+        setPartitioned(true);
+        first.getProver(1).setPolicy(new Policy(1, asns(2), NONE, asns(6, 7))).join();
+        second.getProver(1)
+                .setPolicy(new Policy(1, asns(2), NONE, asns(5, 6, 8)))
+                .join();
+        setPartitioned(false);
+        for (TestHost host : List.of(first, second)) {
+            waitUntilProves(host, new Policy(1, asns(2), NONE, asns(6, 7, 8)));
+        }
+        assertThat(fixture.log.getDirectory().getHeight()).isEqualTo(height);
+    }
+
+    @Test
+    void resetAtAStandbyRefillsEachHostOnceAndOutdatesNoCopy() {
+        long firstCount = exhaustBudget(first, 100);
+        assertThat(firstCount).isPositive();
+        long sequence = fixture.log
+                .getDirectory()
+                .getSecuritySequence(fixture.log.getDirectory().findIndex(1));
+
+        second.getProver(1).getBudget().reset().join();
+        waitUntil(() -> first.getProver(1).getBudget().createReport().spentGuessCount() == 0);
+
+        assertThat(fixture.log
+                        .getDirectory()
+                        .getSecuritySequence(fixture.log.getDirectory().findIndex(1)))
+                .isEqualTo(sequence);
+        assertThat(exhaustBudget(first, 100)).isEqualTo(firstCount);
+        second.getProver(1).getBudget().rotateTokenKey(Duration.ZERO).join();
+        assertThat(exhaustBudget(first, 100)).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"empty", "old", "older than the standby"})
+    void catchesUpFromItsPartnerWithoutALostChangeOrARefill(String diskAge) throws IOException {
+        Path disk = diskAge.equals("empty") ? null : diskAge.equals("old") ? copyDisk(first) : diskWithoutStandby;
+        Policy policy = new Policy(1, asns(3), NONE, asns(9));
+        first.getProver(1).setPolicy(withProviders(1, 3)).join();
+        first.getProver(1).setPolicy(policy).join();
+        first.getProver(1).getBudget().reset().join();
+        first.getProver(1).getBudget().rotateTokenKey(Duration.ZERO).join();
+        long token = first.getProver(1).getBudget().findLinkToken(3);
+        assertThat(exhaustBudget(first, 100)).isPositive();
+        // The ledger is copied no later than a change that follows it.
+        first.getProver(1).setPolicy(policy).join();
+
+        restartOn(first, disk);
+        waitUntil(() -> first.getProver(1).getStatus().state() == State.READY
+                && first.getProver(1).getBudget().createReport().parseStatus() != BudgetReport.Status.LEDGER_LOST);
+        assertThat(first.getProver(1).getPolicy()).isEqualTo(policy);
+        assertThat(first.getProver(1).getBudget().findLinkToken(3)).isEqualTo(token);
+        assertThat(first.sendQuestion(1, 400).refusal()).isEqualTo(Refusal.BUDGET_EXCEEDED);
+        assertThat(fixture.getLoggedEpoch(1)).isEqualTo(2);
+    }
+
+    @Test
+    void hostsThatAreCutOffPayOneLimitTogetherAndChargeTheSameSubjects() {
+        setPartitioned(true);
+        int spentCount = exhaustBudget(first, 100) + exhaustBudget(second, 100);
+        assertThat(spentCount).isEqualTo(BudgetSettings.DEFAULT.guessLimit());
+        assertThat(second.getProver(1).getBudget().createReport().queriers())
+                .isNotEmpty()
+                .containsExactlyInAnyOrderElementsOf(
+                        first.getProver(1).getBudget().createReport().queriers());
+        for (TestHost host : List.of(first, second)) {
+            assertThat(host.sendQuestion(1, 2).refusal()).isEqualTo(Refusal.BUDGET_EXCEEDED);
+        }
+    }
+
+    @Test
+    void newStandbyOfASpentBudgetHasNothingToPayOut() throws IOException {
+        exhaustBudget(first, 100);
+        exhaustBudget(second, 300);
+        TestHost third = addStandby();
+        waitUntil(() -> third.getProver(1).getBudget().createReport().parseStatus() != BudgetReport.Status.LEDGER_LOST);
+        assertThat(third.getProver(1).getBudget().createReport().parseStatus())
+                .isEqualTo(BudgetReport.Status.EXHAUSTED);
+        // Its share is 2 charges, so it sends the querier to another host.
+        assertThat(third.sendQuestion(1, 550).refusal()).isEqualTo(Refusal.UNAVAILABLE);
+        assertThat(first.sendQuestion(1, 550).refusal()).isEqualTo(Refusal.BUDGET_EXCEEDED);
+    }
+
+    @Test
+    void removedHostLeavesTheDirectoryAndStopsAnswering() throws IOException {
+        submitRequest(second, SecretsRequest.removeHost(first.fingerprint));
+        first.waitForState(1, State.MOVED);
+        assertThat(first.sendQuestion(1, 2).refusal()).isEqualTo(Refusal.UNAVAILABLE);
+        Directory directory = fixture.log.getDirectory();
+        assertThat(directory.getHostedCount(directory.findHostIndex(first.fingerprint)))
+                .isZero();
+        assertThat(second.getProver(1).getHosts()).isEmpty();
+        waitUntilProves(second, withProviders(1, 2));
+    }
+
+    @Test
+    void standbyFollowsAKeyRotationAndRecommitsForADeadCommitter() throws IOException {
+        NetworkKeys keys = NetworkKeys.generate();
+        submitRequest(first, SecretsRequest.rotateKeys(keys));
+        waitUntil(() -> {
+            fixture.advanceClock(Duration.ofMillis(20));
+            return Arrays.equals(second.getProver(1).getNetwork().keys().toBytes(), keys.toBytes());
+        });
+        first.stop();
+        fixture.log.listAsns(900);
+        waitUntil(() -> {
+            fixture.advanceClock(Duration.ofMillis(200));
+            return second.getProver(1).getStatus().epoch() == 3;
+        });
+        assertThat(second.getProver(1).getCurrent().getLeafCount()).isEqualTo(601);
+    }
+
+    @Test
+    void losesNoAcknowledgedEditAmongConcurrentOnesAtThreeHosts() throws IOException {
+        List<TestHost> hosts = List.of(first, second, addStandby());
+        Random random = new Random(1);
+        List<CompletableFuture<Integer>> acknowledged = new ArrayList<>();
+        for (int provider = 10; provider < 40; provider++) {
+            int added = provider;
+            acknowledged.add(hosts.get(random.nextInt(hosts.size()))
+                    .getProver(1)
+                    .updatePolicy(policy -> withProviders(
+                            1,
+                            IntStream.concat(IntStream.of(policy.providers()), IntStream.of(added))
+                                    .toArray()))
+                    .handle((epoch, failure) -> failure == null ? added : 2));
+        }
+        int[] expected = acknowledged.stream()
+                .mapToInt(CompletableFuture::join)
+                .distinct()
+                .toArray();
+        assertThat(expected).hasSizeGreaterThan(5);
+        for (TestHost host : hosts) {
+            waitUntil(() -> host.getProver(1).getStatus().epoch() == fixture.getLoggedEpoch(1));
+            assertThat(host.getProver(1).getPolicy().providers()).contains(expected);
+        }
+    }
+}

@@ -1,0 +1,298 @@
+package org.hopproof.prover.budget;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.hopproof.net.Polling.waitUntil;
+import static org.hopproof.prover.budget.BudgetFixture.CHARGEABLE;
+import static org.hopproof.prover.budget.BudgetFixture.CHARGEABLE_CUSTOMER;
+import static org.hopproof.prover.budget.BudgetFixture.CHARGE_LIMIT;
+import static org.hopproof.prover.budget.BudgetFixture.CUSTOMER;
+import static org.hopproof.prover.budget.BudgetFixture.FREE_NON_NEIGHBOR;
+import static org.hopproof.prover.budget.BudgetFixture.INITIAL_STATE;
+import static org.hopproof.prover.budget.BudgetFixture.NETWORK;
+import static org.hopproof.prover.budget.BudgetFixture.PEER;
+import static org.hopproof.prover.budget.BudgetFixture.PROVIDER;
+import static org.hopproof.prover.budget.BudgetFixture.QUERIER;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.hopproof.core.commitment.PeerClaims.Release;
+import org.hopproof.core.policy.Policy;
+import org.hopproof.net.Json;
+import org.hopproof.prover.budget.BudgetReport.Status;
+import org.hopproof.transport.Question;
+import org.hopproof.transport.Refusal;
+import org.junit.jupiter.api.Test;
+
+class BudgetTest extends BudgetTestBase {
+    private static final int[] EVERY_RELATION = {PROVIDER, PEER, CHARGEABLE_CUSTOMER, FREE_NON_NEIGHBOR, CHARGEABLE[0]};
+
+    @Test
+    void neighborsAndFreeNonNeighborsTouchNeitherLimitNorLedger() throws IOException {
+        fixture.start(BudgetSettings.DEFAULT);
+        long version = fixture.group.getLedgerVersion();
+        IntStream.concat(
+                        IntStream.of(BudgetFixture.POLICY.getNeighbors()),
+                        IntStream.range(1000, 2000).filter(asn -> !INITIAL_STATE.isChargeable(asn)))
+                .forEach(subject -> assertThat(fixture.sendQuestion(QUERIER, subject))
+                        .matches(reply -> reply.isAnswered() && !reply.awaitedCheckpoint()));
+        assertThat(fixture.getSpentChargeCount()).isZero();
+        assertThat(fixture.group.getLedgerVersion()).isEqualTo(version);
+    }
+
+    @Test
+    void eachNetworkChargesItsOwnPermanentQuarter() {
+        BudgetState other = BudgetState.derive(new byte[] {2});
+        BudgetState changed =
+                BudgetState.decode(INITIAL_STATE.closeAll().withReset(5).encode());
+        int[] chargeable =
+                IntStream.range(1, 40_000).filter(INITIAL_STATE::isChargeable).toArray();
+        assertThat(chargeable.length).isBetween(9_700, 10_300);
+        assertThat(IntStream.of(chargeable).filter(other::isChargeable).count()).isBetween(2_300L, 2_700L);
+        assertThat(IntStream.range(1, 40_000).filter(changed::isChargeable).toArray())
+                .isEqualTo(chargeable);
+    }
+
+    @Test
+    void spentBudgetRefusesEveryRelationAlike() throws IOException {
+        fixture.start(BudgetSettings.DEFAULT);
+        assertThat(fixture.spendBudget()).isEqualTo(CHARGE_LIMIT);
+        for (int subject : EVERY_RELATION) {
+            assertThat(fixture.sendQuestion(QUERIER, subject).refusal()).isEqualTo(Refusal.BUDGET_EXCEEDED);
+        }
+        assertThat(fixture.getStatus()).isEqualTo(Status.EXHAUSTED);
+        assertThat(fixture.sendQuestionWithLinkToken(QUERIER, PEER).release()).isEqualTo(Release.SEED);
+    }
+
+    @Test
+    void concurrentQueriersGetExactlyTheChargeLimit() throws IOException {
+        fixture.start(new BudgetSettings(256, 16, 1000, null));
+        List<CompletableFuture<Integer>> counts = IntStream.range(0, 8)
+                .mapToObj(
+                        index -> CompletableFuture.supplyAsync(fixture::spendBudget, task -> new Thread(task).start()))
+                .toList();
+        assertThat(counts.stream().mapToInt(CompletableFuture::join).sum()).isEqualTo(64);
+    }
+
+    @Test
+    void freeQuestionWaitsForAChargeInProgress() throws Exception {
+        fixture.start(BudgetSettings.DEFAULT);
+        fixture.isLogAvailable = false;
+        Admission free = new Admission();
+        Thread querier = new Thread(() -> fixture.budget.admit(
+                BudgetFixture.createQuestion(QUERIER, FREE_NON_NEIGHBOR), BudgetFixture.POLICY, false, free));
+        synchronized (fixture.budget.getLimiter()) {
+            querier.start();
+            waitUntil(() -> querier.getState() == Thread.State.BLOCKED || !querier.isAlive());
+            fixture.budget.admit(
+                    BudgetFixture.createQuestion(QUERIER, CHARGEABLE[0]), BudgetFixture.POLICY, false, new Admission());
+        }
+        querier.join();
+        assertThat(free.isAdmitted()).isFalse();
+    }
+
+    @Test
+    void oneQuerierClosesOnlyItsOwnLimit() throws IOException {
+        fixture.start(BudgetSettings.DEFAULT);
+        assertThat(IntStream.of(CHARGEABLE)
+                        .filter(subject ->
+                                fixture.sendQuestion(QUERIER, subject).isAnswered()))
+                .hasSize(4);
+        assertThat(fixture.sendQuestion(QUERIER, PROVIDER).isAnswered()).isFalse();
+        assertThat(fixture.sendQuestion(QUERIER + 1, PROVIDER).isAnswered()).isTrue();
+        assertThat(fixture.budget.createReport().queriers())
+                .containsExactly(new BudgetReport.Querier(
+                        QUERIER,
+                        true,
+                        IntStream.of(CHARGEABLE).limit(4).asLongStream().boxed().toList()));
+    }
+
+    @Test
+    void twoSubjectsExhaustNoQuerierLimit() throws IOException {
+        fixture.start(new BudgetSettings(32, 1, 1000, null));
+        fixture.sendQuestion(QUERIER, CHARGEABLE[0]);
+        fixture.sendQuestion(QUERIER, CHARGEABLE[1]);
+        assertThat(fixture.sendQuestion(QUERIER, PROVIDER).isAnswered()).isTrue();
+    }
+
+    @Test
+    void paidSubjectStaysFreeAcrossResetsRestartsAndWindows() throws IOException {
+        fixture.start(BudgetSettings.DEFAULT);
+        IntStream.range(1, 50).forEach(querier -> fixture.sendQuestion(querier, CHARGEABLE[0]));
+        assertThat(fixture.getSpentChargeCount()).isEqualTo(1);
+        fixture.budget.reset().join();
+        fixture.advanceTime(Duration.ofDays(400));
+        fixture.restart();
+        fixture.restart();
+        assertThat(fixture.sendQuestion(QUERIER, CHARGEABLE[0]).isAnswered()).isTrue();
+        assertThat(fixture.getSpentChargeCount()).isZero();
+    }
+
+    @Test
+    void formerNeighborStaysFree() throws IOException {
+        fixture.start(BudgetSettings.DEFAULT);
+        fixture.budget.setPolicy(new Policy(NETWORK, new int[0], new int[] {CHARGEABLE[0]}, new int[0]));
+        fixture.budget.setPolicy(BudgetFixture.POLICY);
+        fixture.budget.reset().join();
+        fixture.advanceTime(Duration.ofDays(400));
+        fixture.restart();
+        assertThat(fixture.sendQuestion(QUERIER, CHARGEABLE[0]).isAnswered()).isTrue();
+        assertThat(fixture.getSpentChargeCount()).isZero();
+    }
+
+    @Test
+    void budgetRefillsEvenlyAndIgnoresTheWallClock() throws IOException {
+        fixture.start(BudgetSettings.DEFAULT);
+        fixture.spendBudget();
+        fixture.wallMillis.addAndGet(Duration.ofDays(400).toMillis());
+        fixture.advanceTime(Duration.ofHours(89));
+        fixture.restart();
+        assertThat(fixture.spendBudget()).isZero();
+        fixture.advanceTime(Duration.ofHours(1));
+        assertThat(fixture.spendBudget()).isEqualTo(1);
+        fixture.advanceTime(Duration.ofDays(100));
+        assertThat(fixture.spendBudget()).isEqualTo(CHARGE_LIMIT);
+        fixture.restart();
+        assertThat(fixture.spendBudget()).isZero();
+    }
+
+    @Test
+    void onlyAProviderBecomesPublicAndItExpires() throws IOException {
+        fixture.start(new BudgetSettings(32, 16, 10, null));
+        for (int querier = 1; querier <= 13; querier++) {
+            for (int subject : EVERY_RELATION) {
+                fixture.sendQuestion(querier, subject);
+            }
+            fixture.sendQuestion(querier % 9 + 1, PROVIDER + 1);
+        }
+        fixture.advanceTime(Duration.ofDays(29));
+        fixture.spendBudget();
+        fixture.restart();
+        assertThat(IntStream.of(EVERY_RELATION)
+                        .filter(subject ->
+                                fixture.sendQuestion(QUERIER, subject).isAnswered()))
+                .containsExactly(PROVIDER);
+        assertThat(fixture.sendQuestion(QUERIER, PROVIDER + 1).isAnswered()).isFalse();
+        fixture.advanceTime(Duration.ofDays(1));
+        assertThat(IntStream.of(EVERY_RELATION))
+                .noneMatch(subject -> fixture.sendQuestion(QUERIER, subject).isAnswered());
+    }
+
+    /** 300 honest verifiers have asked about the peer, on routes that lost their tokens. */
+    @Test
+    void coalitionCannotCountTheOthersWhoAskedAboutALink() throws IOException {
+        fixture.start(BudgetSettings.DEFAULT);
+        IntStream.range(0, 300).forEach(index -> fixture.sendQuestion(50_000 + index, PEER));
+        for (int colluder = 10_000; colluder < 11_050; colluder++) {
+            fixture.sendQuestion(colluder, PEER);
+            fixture.sendQuestion(colluder, FREE_NON_NEIGHBOR);
+        }
+        fixture.spendBudget();
+        assertThat(fixture.sendQuestion(QUERIER, PEER)).isEqualTo(fixture.sendQuestion(QUERIER, FREE_NON_NEIGHBOR));
+    }
+
+    @Test
+    void querierCountNeverReachesTheThresholdEarly() {
+        Random random = new Random(1);
+        QuerierCounters counters = new QuerierCounters(1);
+        for (int index = 0; index < 200; index++) {
+            long key = random.nextLong();
+            int querierCount = 0;
+            for (boolean isPublic = false; !isPublic; querierCount++) {
+                int querier = random.nextInt();
+                for (int repeat = 0; repeat < 3; repeat++) {
+                    isPublic |= counters.addQuerier(key, querier, 1000);
+                }
+            }
+            assertThat(querierCount).isBetween(1000, 1300);
+        }
+    }
+
+    @Test
+    void fullCountersEvictTheLowCountsAndKeepAHighOne() {
+        QuerierCounters counters = new QuerierCounters(1);
+        IntStream.rangeClosed(1, 2).forEach(querier -> counters.addQuerier(0, querier, 3));
+        IntStream.rangeClosed(1, 300_000).forEach(key -> counters.addQuerier(key, 1, 3));
+        assertThat(counters.addQuerier(-1, 1, 1)).isFalse();
+        counters.evictIfFull();
+        assertThat(counters.addQuerier(-1, 1, 1)).isTrue();
+        assertThat(counters.addQuerier(0, 3, 3)).isTrue();
+    }
+
+    @Test
+    void guessLimitOfZeroAnswersOnlyLinkTokens() throws IOException {
+        fixture.start(new BudgetSettings(32, 16, 1, null));
+        long answerToken = fixture.sendQuestion(QUERIER, PROVIDER).answerToken();
+        fixture.budget.setSettings(new BudgetSettings(0, 16, 1, null)).join();
+        fixture.restart();
+        assertThat(fixture.sendQuestion(QUERIER, PROVIDER, 0, answerToken).isAnswered())
+                .isFalse();
+        assertThat(fixture.sendQuestionWithLinkToken(QUERIER, PROVIDER).isAnswered())
+                .isTrue();
+        fixture.budget.setSettings(null).join();
+        assertThat(fixture.sendQuestion(QUERIER, PEER).isAnswered()).isTrue();
+    }
+
+    @Test
+    void disclosureLimitHoldsWithTokensAndAcrossRestarts() throws IOException {
+        fixture.start(new BudgetSettings(32, 16, 1000, 2));
+        assertThat(fixture.sendQuestion(QUERIER, 12).awaitedCheckpoint()).isFalse();
+        assertThat(IntStream.of(CUSTOMER, PROVIDER, PEER))
+                .allMatch(subject ->
+                        fixture.sendQuestionWithLinkToken(QUERIER, subject).isAnswered());
+        fixture.restart();
+        assertThat(IntStream.of(2, 12, CUSTOMER))
+                .noneMatch(subject ->
+                        fixture.sendQuestionWithLinkToken(QUERIER, subject).isAnswered());
+        assertThat(IntStream.of(2, PEER, CUSTOMER, FREE_NON_NEIGHBOR))
+                .noneMatch(subject -> fixture.sendQuestion(QUERIER, subject).isAnswered());
+        assertThat(fixture.sendQuestion(QUERIER, PROVIDER).isAnswered()).isTrue();
+        assertThat(fixture.sendQuestionWithLinkToken(QUERIER, PEER).isAnswered())
+                .isTrue();
+    }
+
+    @Test
+    void blockOutlastsTokensResetsAndRestarts() throws IOException {
+        fixture.start(BudgetSettings.DEFAULT);
+        fixture.budget.setBlocked(-5, true).join();
+        fixture.budget.reset().join();
+        fixture.restart();
+        assertThat(fixture.sendQuestionWithLinkToken(-5, PEER).isAnswered()).isFalse();
+        assertThat(fixture.budget.createReport().blockedQueriers()).containsExactly(4_294_967_291L);
+        fixture.budget.setBlocked(-5, false).join();
+        fixture.restart();
+        assertThat(fixture.sendQuestion(-5, PEER).isAnswered()).isTrue();
+    }
+
+    @Test
+    void overloadAndARequiredTokenRefuseEveryRelationWithoutACharge() throws IOException {
+        fixture.start(BudgetSettings.DEFAULT);
+        for (int subject : EVERY_RELATION) {
+            Question question = BudgetFixture.createQuestion(QUERIER, subject);
+            assertThat(fixture.sendQuestion(question, true).refusal()).isEqualTo(Refusal.OVERLOADED);
+            question.requiresToken = true;
+            question.setLinkToken(7);
+            assertThat(fixture.sendQuestion(question, false).refusal()).isEqualTo(Refusal.BUDGET_EXCEEDED);
+            question.setLinkToken(fixture.getLinkToken(subject));
+            assertThat(fixture.sendQuestion(question, true).isAnswered()).isTrue();
+        }
+        assertThat(fixture.getSpentChargeCount()).isZero();
+    }
+
+    @Test
+    void settingsTableFillsInDefaultsAndNamesBadValues() throws IOException {
+        assertThat(Json.TOML.readValue("guess_limit = 0", BudgetSettings.class))
+                .isEqualTo(new BudgetSettings(0, 16, 1000, null));
+        assertThat(Json.TOML
+                        .readValue("open_peerings = true", BudgetSettings.class)
+                        .openPeerings())
+                .isTrue();
+        assertThatThrownBy(() -> Json.TOML.readValue("disclosure_limit = -1", BudgetSettings.class))
+                .hasMessageContaining("disclosure_limit -1");
+        assertThatThrownBy(() -> new BudgetSettings(1, 1, 1, 1, true)).hasMessageContaining("open_peerings");
+    }
+}

@@ -1,0 +1,160 @@
+package org.hopproof.prover.budget;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.hopproof.prover.budget.BudgetFixture.CHARGEABLE;
+import static org.hopproof.prover.budget.BudgetFixture.CHARGE_LIMIT;
+import static org.hopproof.prover.budget.BudgetFixture.PROVIDER;
+import static org.hopproof.prover.budget.BudgetFixture.QUERIER;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.hopproof.core.BadInputException;
+import org.hopproof.transport.Refusal;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Two hosts of one network. */
+class SharedBudgetTest extends BudgetTestBase {
+    private BudgetFixture standby;
+
+    @BeforeEach
+    void startHosts(@TempDir Path directory) throws IOException {
+        standby = new BudgetFixture(directory);
+        standby.monotonicNanos.set(123_456_789);
+        standby.wallMillis.addAndGet(-Duration.ofDays(50).toMillis());
+        standby.start(BudgetSettings.DEFAULT);
+        standby.wallMillis.set(fixture.wallMillis.get());
+        standby.group.refreshLimits();
+        fixture.start(BudgetSettings.DEFAULT);
+        fixture.budget.setShare(0, 2);
+        standby.budget.setShare(1, 2);
+    }
+
+    @AfterEach
+    void closeStandby() throws IOException {
+        standby.close();
+    }
+
+    private static byte[] exportLedger(BudgetFixture host) {
+        return host.group.exportLedger(asn -> true);
+    }
+
+    private void restartStandbyOnAnEmptyDisk() throws IOException {
+        standby.close();
+        Files.delete(standby.directory.resolve(LedgerFiles.SNAPSHOT_NAME));
+        standby.restart();
+        standby.budget.setShare(1, 2);
+    }
+
+    @Test
+    void sharesAddUpToTheChargeLimit() {
+        assertThat(IntStream.range(0, 3).map(slot -> {
+                    fixture.budget.reset().join();
+                    fixture.budget.setShare(slot, 3);
+                    return fixture.spendBudget();
+                }))
+                .containsExactly(3, 3, 2);
+    }
+
+    @Test
+    void subjectsAndAnswerTokensOfOneHostAreFreeOnTheOther() {
+        long answerToken = fixture.sendQuestion(QUERIER, CHARGEABLE[0]).answerToken();
+        standby.group.mergeFreeSubjects(exportLedger(fixture)).join();
+        long version = standby.group.getLedgerVersion();
+        standby.group.mergeFreeSubjects(exportLedger(fixture)).join();
+        assertThat(standby.sendQuestion(QUERIER + 1, CHARGEABLE[0]).isAnswered())
+                .isTrue();
+        assertThat(standby.group.getLedgerVersion()).isEqualTo(version);
+        assertThat(standby.budget.createReport().queriers())
+                .isEqualTo(fixture.budget.createReport().queriers());
+        assertThat(standby.spendBudget()).isEqualTo(CHARGE_LIMIT / 2);
+        assertThat(standby.sendQuestion(QUERIER, CHARGEABLE[0], 0, answerToken).isAnswered())
+                .isTrue();
+    }
+
+    @Test
+    void emptyDiskResumesOnlyFromACurrentCopyAndRefillsNothing() throws IOException {
+        standby.sendQuestion(QUERIER, CHARGEABLE[0]);
+        byte[] staleCopy = exportLedger(standby);
+        standby.sendQuestion(QUERIER, CHARGEABLE[1]);
+        byte[] currentCopy = exportLedger(standby);
+        standby.wallMillis.addAndGet(Duration.ofDays(20).toMillis());
+        restartStandbyOnAnEmptyDisk();
+
+        standby.group.restoreLedger(staleCopy).join();
+        standby.group.restoreLedger(exportLedger(standby)).join();
+        assertThat(standby.sendQuestion(QUERIER, PROVIDER).refusal()).isEqualTo(Refusal.UNAVAILABLE);
+        standby.group.restoreLedger(currentCopy).join();
+        standby.restart();
+        standby.budget.setShare(1, 2);
+        assertThat(standby.sendQuestion(QUERIER, CHARGEABLE[0]).isAnswered()).isTrue();
+        assertThat(standby.spendBudget()).isEqualTo(CHARGE_LIMIT / 2 - 2);
+    }
+
+    @Test
+    void newStandbyStartsWithTheSpentFractionOfItsPartner() throws IOException {
+        fixture.budget.setShare(0, 1);
+        fixture.budget.reset().join();
+        IntStream.range(0, 4).forEach(index -> fixture.sendQuestion(QUERIER, CHARGEABLE[index]));
+        fixture.budget.setShare(0, 2);
+        restartStandbyOnAnEmptyDisk();
+        standby.group.restoreLedger(exportLedger(fixture)).join();
+        assertThat(fixture.spendBudget() + standby.spendBudget()).isEqualTo(CHARGE_LIMIT - 4);
+    }
+
+    @Test
+    void removalOfAStandbyRefillsNothing() throws IOException {
+        int chargeCount = standby.spendBudget();
+        fixture.sendQuestion(QUERIER, CHARGEABLE[0]);
+        fixture.budget.setShare(0, 1);
+        fixture.restart();
+        assertThat(chargeCount + 1 + fixture.spendBudget()).isEqualTo(CHARGE_LIMIT);
+
+        fixture.advanceTime(BudgetSettings.WINDOW);
+        assertThat(fixture.spendBudget()).isEqualTo(CHARGE_LIMIT);
+    }
+
+    @Test
+    void shareThatOneRouteSpendsSendsItsQueriersToTheOtherHosts() {
+        fixture.budget.setShare(0, 3);
+        standby.budget.setShare(2, 3);
+        for (BudgetFixture host : List.of(fixture, standby)) {
+            host.sendQuestion(QUERIER, CHARGEABLE[0]);
+            host.sendQuestion(QUERIER, CHARGEABLE[1]);
+        }
+        assertThat(standby.sendQuestion(QUERIER, PROVIDER).refusal()).isEqualTo(Refusal.UNAVAILABLE);
+        assertThat(standby.sendQuestion(QUERIER, CHARGEABLE[2]).refusal()).isEqualTo(Refusal.UNAVAILABLE);
+        assertThat(fixture.sendQuestion(QUERIER, PROVIDER).isAnswered()).isTrue();
+
+        fixture.spendBudget();
+        assertThat(fixture.sendQuestion(QUERIER, PROVIDER).refusal()).isEqualTo(Refusal.BUDGET_EXCEEDED);
+    }
+
+    @Test
+    void resetReachesTheOtherHostThroughTheState() {
+        standby.spendBudget();
+        fixture.budget.reset().join();
+        standby.budget.setState(fixture.budget.getState());
+        assertThat(standby.spendBudget()).isEqualTo(CHARGE_LIMIT / 2);
+        standby.budget.setState(fixture.budget.getState());
+        assertThat(standby.spendBudget()).isZero();
+    }
+
+    @Test
+    void truncatedExportIsRejected() {
+        fixture.sendQuestion(QUERIER, CHARGEABLE[0]);
+        byte[] export = exportLedger(fixture);
+        for (int length = 0; length < export.length; length++) {
+            byte[] truncated = Arrays.copyOf(export, length);
+            assertThatThrownBy(() -> standby.group.restoreLedger(truncated)).isInstanceOf(BadInputException.class);
+        }
+    }
+}

@@ -1,0 +1,104 @@
+package org.hopproof.prover.budget;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.hopproof.prover.budget.BudgetFixture.CUSTOMER;
+import static org.hopproof.prover.budget.BudgetFixture.PEER;
+import static org.hopproof.prover.budget.BudgetFixture.PROVIDER;
+import static org.hopproof.prover.budget.BudgetFixture.QUERIER;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.hopproof.core.BadInputException;
+import org.hopproof.prover.budget.BudgetFixture.Reply;
+import org.junit.jupiter.api.Test;
+
+class TokensTest extends BudgetTestBase {
+    @Test
+    void linkTokenOpensOnlyItsOwnLink() throws IOException {
+        fixture.start(BudgetSettings.DEFAULT);
+        fixture.spendBudget();
+        long token = fixture.getLinkToken(PEER);
+        assertThat(fixture.sendQuestion(QUERIER, PEER, token, 0).isAnswered()).isTrue();
+        assertThat(fixture.sendQuestion(QUERIER, PROVIDER, token, 0).isAnswered())
+                .isFalse();
+        for (int bit = 0; bit < Long.SIZE; bit++) {
+            assertThat(fixture.sendQuestion(QUERIER, PEER, token ^ (1L << bit), 0)
+                            .isAnswered())
+                    .isFalse();
+        }
+    }
+
+    @Test
+    void answerTokenIsBoundToQuerierAndSubject() throws IOException {
+        fixture.start(BudgetSettings.DEFAULT);
+        long token = fixture.sendQuestion(QUERIER, PEER).answerToken();
+        fixture.spendBudget();
+        fixture.restart();
+        assertThat(fixture.sendQuestion(QUERIER, PEER, 0, token).isAnswered()).isTrue();
+        assertThat(fixture.sendQuestion(QUERIER + 1, PEER, 0, token).isAnswered())
+                .isFalse();
+        assertThat(fixture.sendQuestion(QUERIER, PROVIDER, 0, token).isAnswered())
+                .isFalse();
+        for (int bit = 0; bit < Long.SIZE; bit++) {
+            assertThat(fixture.sendQuestion(QUERIER, PEER, 0, token ^ (1L << bit))
+                            .isAnswered())
+                    .isFalse();
+        }
+    }
+
+    @Test
+    void notProviderTokensExpireTogetherAndProviderTokensRenew() throws IOException {
+        fixture.start(BudgetSettings.DEFAULT);
+        int[] subjects = {PROVIDER, PEER, CUSTOMER, 999};
+        long[] tokens = IntStream.of(subjects)
+                .mapToLong(subject -> fixture.sendQuestion(QUERIER, subject).answerToken())
+                .toArray();
+        for (int day = 1; day <= 30; day++) {
+            fixture.advanceTime(Duration.ofDays(1));
+            fixture.spendBudget();
+            for (int index = 0; index < subjects.length; index++) {
+                Reply reply = fixture.sendQuestion(QUERIER, subjects[index], 0, tokens[index]);
+                assertThat(reply.isAnswered()).isEqualTo(day < 30 || subjects[index] == PROVIDER);
+                tokens[index] = reply.answerToken();
+            }
+        }
+    }
+
+    @Test
+    void previousKeyWorksUntilTheOverlapEnds() throws IOException {
+        fixture.start(new BudgetSettings(0, 8, 1000, null));
+        long oldToken = fixture.getLinkToken(PEER);
+        fixture.budget.rotateTokenKey(Duration.ofHours(2)).join();
+        fixture.restart();
+        fixture.advanceTime(Duration.ofHours(1));
+        assertThat(fixture.sendQuestion(QUERIER, PEER, oldToken, 0).isAnswered())
+                .isTrue();
+        fixture.advanceTime(Duration.ofHours(1));
+        assertThat(fixture.sendQuestion(QUERIER, PEER, oldToken, 0).isAnswered())
+                .isFalse();
+        assertThat(fixture.sendQuestion(QUERIER, PEER, fixture.getLinkToken(PEER), 0)
+                        .isAnswered())
+                .isTrue();
+    }
+
+    @Test
+    void mutatedStateDecodesOrIsRejected() throws IOException {
+        fixture.start(BudgetSettings.DEFAULT);
+        fixture.budget.setSettings(new BudgetSettings(1, 2, 3, 4)).join();
+        Random random = new Random(2);
+        for (int round = 0; round < 2000; round++) {
+            byte[] mutated = Arrays.copyOf(fixture.savedState, 110 + random.nextInt(30));
+            mutated[random.nextInt(mutated.length)] = (byte) random.nextInt();
+            try {
+                assertThat(BudgetState.decode(mutated).encode())
+                        .startsWith(2)
+                        .containsSequence(Arrays.copyOfRange(mutated, 1, 105));
+            } catch (BadInputException e) {
+                assertThat(e).hasMessageMatching(".*(budget state|outside the range).*");
+            }
+        }
+    }
+}

@@ -1,0 +1,56 @@
+package org.hopproof.router.bgp;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Chooses the routes to return for a prefix with a rejected route. The router selects among them itself, but sees all
+ * as iBGP routes from one peer. So the steps of RFC 4271, section 9.1.2.2, that depend on a route's session are taken
+ * here: eBGP before iBGP, and the last tie-break.
+ */
+final class Alternatives {
+    /** A route that is not rejected. {@code index} identifies it to the caller. */
+    record Alternative(
+            int index,
+            boolean isInternal,
+            long localPreference,
+            int pathLength,
+            int origin,
+            int firstAsn,
+            long multiExitDiscriminator,
+            byte[] nextHop) {}
+
+    private static final Comparator<Alternative> BEST_FIRST = Comparator.comparingLong(
+                    (Alternative route) -> -route.localPreference)
+            .thenComparingInt(Alternative::pathLength)
+            .thenComparingInt(Alternative::origin);
+
+    private Alternatives() {}
+
+    /** Returns the routes to return, ordered by next hop, which stands in for the neighbor's unknown router id. */
+    static List<Alternative> selectRoutes(List<Alternative> routes) {
+        if (routes.size() < 2) {
+            return routes;
+        }
+        Alternative best = Collections.min(routes, BEST_FIRST);
+        Map<Integer, Long> lowestDiscriminators = new HashMap<>();
+        for (Alternative route : routes) {
+            if (BEST_FIRST.compare(route, best) == 0) {
+                lowestDiscriminators.merge(route.firstAsn, route.multiExitDiscriminator, Math::min);
+            }
+        }
+        List<Alternative> selected = new ArrayList<>(routes);
+        selected.removeIf(route -> BEST_FIRST.compare(route, best) == 0
+                && route.multiExitDiscriminator > lowestDiscriminators.getOrDefault(route.firstAsn, 0L));
+        if (selected.stream().anyMatch(route -> !route.isInternal && BEST_FIRST.compare(route, best) == 0)) {
+            selected.removeIf(Alternative::isInternal);
+        }
+        selected.sort(Comparator.comparing(Alternative::nextHop, Arrays::compareUnsigned));
+        return selected;
+    }
+}

@@ -1,0 +1,166 @@
+package org.hopproof.router.bgp;
+
+import org.hopproof.core.path.Update;
+import org.hopproof.formats.bgp.AttributeType;
+import org.hopproof.formats.bgp.ByteReader;
+import org.hopproof.formats.bgp.ByteWriter;
+import org.hopproof.formats.bgp.PathAttributes;
+import org.hopproof.formats.bgp.UpdateParser;
+import org.hopproof.formats.bgp.UpdateWriter;
+import org.hopproof.router.bgp.Alternatives.Alternative;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes the path attributes, except for the next hop, with which routes go back to one router. Not thread-safe. */
+final class AttributeEncoder {
+    private static final int DEFAULT_LOCAL_PREF = 100;
+    private static final int NO_ADVERTISE = 0xFFFFFF02;
+
+    /** 240.0.0.0, from a reserved range in which no router has its id. */
+    private static final int FIRST_ORIGINATOR_ID = 0xF0000000;
+
+    private static final long REPLACED_CODES = 1L << AttributeType.NEXT_HOP.code
+            | 1L << AttributeType.MP_REACH_NLRI.code
+            | 1L << AttributeType.MP_UNREACH_NLRI.code
+            | 1L << AttributeType.CLUSTER_LIST.code
+            | 1L << AttributeType.LARGE_COMMUNITY.code;
+
+    private final int asn;
+    private final int clusterId;
+    private final UpdateParser parser = new UpdateParser();
+    private final ByteReader value = new ByteReader();
+    private final ByteReader clusterList = new ByteReader();
+    private final ByteReader communities = new ByteReader();
+    private final ByteWriter output = new ByteWriter();
+    private @Nullable ReceivedAttributes parsed;
+
+    /** The cluster id differs for each router, so that a route that one router relays to another is verified. */
+    AttributeEncoder(int asn, int routerId) {
+        this.asn = asn;
+        clusterId = ~routerId;
+    }
+
+    /** Returns whether a node returned this route to the router, which is now sending it back. */
+    boolean isReturnedRoute(PathAttributes attributes) {
+        attributes.getValue(AttributeType.CLUSTER_LIST, clusterList);
+        while (clusterList.getRemaining() >= Integer.BYTES) {
+            if (clusterList.readInt() == clusterId) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns null for a route that has no usable next hop. */
+    @Nullable
+    Alternative createAlternative(int index, ReceivedAttributes received, NextHops nextHops) {
+        PathAttributes attributes = parseAttributes(received);
+        Update route = parser.getRoute();
+        // An alias belongs to the router that has the neighbor.
+        long alias = isReflected(attributes)
+                ? RouterCommunities.NO_VALUE
+                : RouterCommunities.findValue(route, asn, RouterCommunities.ALIAS_FUNCTION);
+        byte[] nextHop = nextHops.findForwardingNextHop(received.nextHop, alias);
+        if (nextHop == null) {
+            return null;
+        }
+        return new Alternative(
+                index,
+                isReflected(attributes),
+                readUnsignedInt(attributes, AttributeType.LOCAL_PREF, DEFAULT_LOCAL_PREF),
+                route.pathLength,
+                attributes.getValue(AttributeType.ORIGIN, value).readUnsignedByte(),
+                route.pathLength == 0 ? 0 : route.path[0],
+                readUnsignedInt(attributes, AttributeType.MULTI_EXIT_DISC, 0),
+                nextHop);
+    }
+
+    /**
+     * Returns the form in which an UPDATE's attributes are stored: that of a returned copy, so that returning one takes
+     * no parsing. It has the node in CLUSTER_LIST, no next hop, and ends with a verdict community of code 0.
+     */
+    byte[] encodeStoredForm(PathAttributes attributes, Update route) {
+        attributes.copyAttributes(output.clear(), REPLACED_CODES);
+        attributes.getValue(AttributeType.CLUSTER_LIST, clusterList);
+        if (clusterList.hasRemaining()) {
+            // The router put its own cluster id first, and would drop a route that has it.
+            clusterList.skip(Integer.BYTES);
+        }
+        UpdateWriter.writeAttributeHeader(
+                output, AttributeType.CLUSTER_LIST, Integer.BYTES + clusterList.getRemaining());
+        clusterList.readRemaining(output.writeInt(clusterId));
+        int keptCount = 0;
+        for (int offset = 0; offset < 3 * route.communityCount; offset += 3) {
+            keptCount += isVerdict(route, offset) ? 0 : 1;
+        }
+        UpdateWriter.writeAttributeHeader(output, AttributeType.LARGE_COMMUNITY, 12 * (keptCount + 1));
+        if (keptCount == route.communityCount) {
+            attributes.getValue(AttributeType.LARGE_COMMUNITY, communities).readRemaining(output);
+        } else {
+            for (int offset = 0; offset < 3 * route.communityCount; offset++) {
+                if (!isVerdict(route, offset - offset % 3)) {
+                    output.writeInt(route.communities[offset]);
+                }
+            }
+        }
+        return output.writeInt(asn)
+                .writeInt(RouterCommunities.VERDICT_FUNCTION)
+                .writeInt(0)
+                .copyBytes();
+    }
+
+    /**
+     * Returns the stored attributes with {@code code} in the verdict community. The buffer is reused.
+     *
+     * @param rank orders the external alternatives of a prefix in the router's last tie-break; 0 for any other route
+     */
+    ByteWriter encodeCopy(ReceivedAttributes received, int code, int rank) {
+        output.clear();
+        if (rank > 0) {
+            writeIntAttribute(AttributeType.ORIGINATOR_ID, FIRST_ORIGINATOR_ID + rank);
+        }
+        output.writeBytes(received.encoded).setByte(output.getLength() - 1, code);
+        return output;
+    }
+
+    /**
+     * Returns the attributes of a rejection in the reused buffer. They hold nothing that the neighbor chose, so no
+     * route can be built whose rejection is too long or is dropped, and no export policy can announce them.
+     */
+    ByteWriter encodeRejection(int code) {
+        UpdateWriter.writeAttributeHeader(output.clear(), AttributeType.ORIGIN, 1);
+        output.writeByte(0);
+        UpdateWriter.writeAttributeHeader(output, AttributeType.AS_PATH, 0);
+        writeIntAttribute(AttributeType.LOCAL_PREF, 0);
+        writeIntAttribute(AttributeType.COMMUNITIES, NO_ADVERTISE);
+        writeIntAttribute(AttributeType.CLUSTER_LIST, clusterId);
+        UpdateWriter.writeAttributeHeader(output, AttributeType.LARGE_COMMUNITY, 12);
+        return output.writeInt(asn).writeInt(RouterCommunities.VERDICT_FUNCTION).writeInt(code);
+    }
+
+    private PathAttributes parseAttributes(ReceivedAttributes received) {
+        if (received != parsed) {
+            parser.parseTableEntry(value.wrap("path attributes", received.encoded, received.encoded.length), true);
+            parsed = received;
+        }
+        return parser.getAttributes();
+    }
+
+    /** The node is a route reflector client, so the router adds ORIGINATOR_ID to the routes that it learned over iBGP. */
+    private static boolean isReflected(PathAttributes attributes) {
+        return attributes.contains(AttributeType.ORIGINATOR_ID);
+    }
+
+    private long readUnsignedInt(PathAttributes attributes, AttributeType type, int defaultValue) {
+        return Integer.toUnsignedLong(
+                attributes.contains(type) ? attributes.getValue(type, value).readInt() : defaultValue);
+    }
+
+    private void writeIntAttribute(AttributeType type, int attributeValue) {
+        UpdateWriter.writeAttributeHeader(output, type, Integer.BYTES);
+        output.writeInt(attributeValue);
+    }
+
+    private boolean isVerdict(Update route, int offset) {
+        return route.communities[offset] == asn && route.communities[offset + 1] == RouterCommunities.VERDICT_FUNCTION;
+    }
+}

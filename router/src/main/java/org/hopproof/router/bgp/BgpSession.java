@@ -1,0 +1,343 @@
+package org.hopproof.router.bgp;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.timeout.IdleState;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
+import io.netty.util.NetUtil;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import org.hopproof.core.path.Asn;
+import org.hopproof.formats.bgp.AttributeType;
+import org.hopproof.formats.bgp.ByteReader;
+import org.hopproof.formats.bgp.ByteWriter;
+import org.hopproof.formats.bgp.Family;
+import org.hopproof.formats.bgp.FirstPrefixReader;
+import org.hopproof.formats.bgp.MalformedMessageException;
+import org.hopproof.formats.bgp.MessageHeader;
+import org.hopproof.formats.bgp.OpenMessage;
+import org.hopproof.formats.bgp.UpdateEncoding;
+import org.hopproof.formats.bgp.UpdateParser;
+import org.hopproof.router.session.ConfiguredRouter;
+import org.hopproof.router.session.RouterConnection;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The passive end of one iBGP session (RFC 4271). The router's ADD-PATH capability decides its function: with "send" it
+ * carries candidate routes, with "receive" it gets the {@link ReturnedRoutes}, and with "receive" alone it is in strict mode.
+ *
+ * <p>Runs on its listener's event loop only.
+ */
+final class BgpSession extends RouterConnection {
+    private static final int HOLD_SECONDS = 30;
+    private static final int MIN_HOLD_SECONDS = 3;
+
+    /** The shortest body of each message type, from OPEN to ROUTE-REFRESH. */
+    private static final int[] MIN_BODY_LENGTHS = {10, 4, 2, 0, 4};
+
+    /** MP_UNREACH_NLRI with a family and no prefix. */
+    private static final int END_OF_RIB_ATTRIBUTE_LENGTH = 3;
+
+    /** 192.0.0.8, the dummy address of RFC 7600, which no router has as its own identifier. */
+    private static final int ROUTER_ID = 0xC0000008;
+
+    private enum State {
+        OPEN_SENT(Notification.UNEXPECTED_IN_OPEN_SENT),
+        OPEN_CONFIRM(Notification.UNEXPECTED_IN_OPEN_CONFIRM),
+        ESTABLISHED(Notification.UNEXPECTED_IN_ESTABLISHED);
+
+        final Notification unexpectedMessageError;
+
+        State(Notification unexpectedMessageError) {
+            this.unexpectedMessageError = unexpectedMessageError;
+        }
+    }
+
+    private final int asn;
+    private final InetAddress address;
+    private final RouterState router;
+    private final OpenMessage ownOpen = new OpenMessage();
+    private final UpdateParser parser = new UpdateParser();
+    private final FirstPrefixReader firstPrefix = new FirstPrefixReader();
+    private final ByteReader body = new ByteReader();
+    private final ByteReader withdrawals = new ByteReader();
+    private State state = State.OPEN_SENT;
+    private OpenMessage routerOpen = new OpenMessage();
+    private UpdateEncoding encoding = new UpdateEncoding(true, 0, true);
+    private @Nullable CandidateRoutes routes;
+
+    BgpSession(BgpSettings settings, ConfiguredRouter configuredRouter, RouterState router) {
+        super(configuredRouter, MessageHeader.LENGTH);
+        address = configuredRouter.getAddress();
+        this.router = router;
+        asn = Asn.fromLong(settings.asn());
+        Long sessionAsn = settings.sessionAsn();
+        ownOpen.asn = sessionAsn == null ? asn : Asn.fromLong(sessionAsn);
+        ownOpen.holdSeconds = HOLD_SECONDS;
+        ownOpen.routerId = ROUTER_ID;
+        ownOpen.hasFourByteAsns = true;
+        ownOpen.hasExtendedMessages = true;
+        ownOpen.hasExtendedNextHops = true;
+        ownOpen.sendsEndOfRib = true;
+        ownOpen.families = Family.ALL_MASK;
+        ownOpen.addPathSendFamilies = Family.ALL_MASK;
+        ownOpen.addPathReceiveFamilies = Family.ALL_MASK;
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        context.pipeline().addFirst(new IdleStateHandler(HOLD_SECONDS, 0, 0));
+        ByteWriter message = new ByteWriter();
+        ownOpen.write(message);
+        context.writeAndFlush(message.copyToBuffer());
+    }
+
+    @Override
+    protected int readMessageLength(ByteReader header) {
+        long marker = header.readLong();
+        marker &= header.readLong();
+        int length = header.readUnsignedShort();
+        int type = header.readUnsignedByte();
+        if (marker != -1) {
+            throw rejectHeader(Notification.BAD_MARKER, new ByteWriter(), "the message marker is not all ones");
+        }
+        if (type < MessageHeader.OPEN || type > MessageHeader.ROUTE_REFRESH) {
+            throw rejectHeader(
+                    Notification.BAD_MESSAGE_TYPE,
+                    new ByteWriter().writeByte(type),
+                    "message type " + type + " is unknown");
+        }
+        if (length < MessageHeader.LENGTH + MIN_BODY_LENGTHS[type - MessageHeader.OPEN]
+                || length > getMaxLength(type)) {
+            throw rejectHeader(
+                    Notification.BAD_MESSAGE_LENGTH,
+                    new ByteWriter().writeShort(length),
+                    "length " + length + " is outside the range of message type " + type);
+        }
+        return length;
+    }
+
+    @Override
+    protected void prefetchSlots(ByteReader messages) {
+        if (routes == null) {
+            return;
+        }
+        while (messages.getRemaining() >= MessageHeader.LENGTH) {
+            messages.skip(MessageHeader.MARKER_LENGTH);
+            int bodyLength = messages.readUnsignedShort() - MessageHeader.LENGTH;
+            messages.skip(1);
+            if (bodyLength < 0 || bodyLength > messages.getRemaining()) {
+                break;
+            }
+            if (firstPrefix.readPrefix(
+                    messages.readField("BGP message", bodyLength, body), encoding.addPathFamilies())) {
+                routes.prefixes.noteSlot(firstPrefix.getRoute());
+            }
+        }
+        routes.prefixes.loadNotedSlots();
+    }
+
+    private int getMaxLength(int type) {
+        if (type == MessageHeader.KEEPALIVE) {
+            return MessageHeader.LENGTH;
+        }
+        return routerOpen.hasExtendedMessages
+                ? MessageHeader.MAX_EXTENDED_MESSAGE_LENGTH
+                : MessageHeader.MAX_MESSAGE_LENGTH;
+    }
+
+    /** Ends the session and returns the exception that stops the reading. */
+    private MalformedMessageException rejectHeader(Notification notification, ByteWriter data, String cause) {
+        failSession(notification, data, cause);
+        return new MalformedMessageException(cause);
+    }
+
+    @Override
+    protected void onMessage(ByteReader message) {
+        int type = MessageHeader.readMessage(message, body);
+        if (type == MessageHeader.UPDATE && state == State.ESTABLISHED) {
+            handleUpdate();
+        } else if (type == MessageHeader.KEEPALIVE && state != State.OPEN_SENT) {
+            if (state == State.OPEN_CONFIRM) {
+                establishSession();
+            }
+        } else if (type == MessageHeader.OPEN && state == State.OPEN_SENT) {
+            handleOpen();
+        } else if (type == MessageHeader.ROUTE_REFRESH && state == State.ESTABLISHED) {
+            router.resendRoutes();
+        } else if (type == MessageHeader.NOTIFICATION) {
+            endSession(
+                    "the router sent error code " + body.readUnsignedByte() + ", subcode " + body.readUnsignedByte(),
+                    Unpooled.EMPTY_BUFFER);
+        } else {
+            failSession(
+                    state.unexpectedMessageError,
+                    new ByteWriter().writeByte(type),
+                    "message type " + type + " is unexpected in state " + state);
+        }
+    }
+
+    private void handleOpen() {
+        int version = new ByteReader().copyRange("OPEN", body).readUnsignedByte();
+        if (version != OpenMessage.VERSION) {
+            failSession(
+                    Notification.UNSUPPORTED_VERSION,
+                    new ByteWriter().writeShort(OpenMessage.VERSION),
+                    "BGP version " + version + " is not " + OpenMessage.VERSION);
+            return;
+        }
+        try {
+            routerOpen = OpenMessage.parse(body);
+        } catch (MalformedMessageException e) {
+            failSession(Notification.MALFORMED_OPEN, "malformed OPEN: " + e.getMessage());
+            return;
+        }
+        int holdSeconds = Math.min(routerOpen.holdSeconds, HOLD_SECONDS);
+        if (routerOpen.hasUnknownParameter) {
+            failSession(Notification.UNSUPPORTED_PARAMETER, "OPEN has an optional parameter other than capabilities");
+        } else if (routerOpen.asn != ownOpen.asn) {
+            failSession(
+                    Notification.BAD_PEER_AS,
+                    "the router is in " + Asn.format(routerOpen.asn) + "; expected iBGP in " + Asn.format(ownOpen.asn));
+        } else if (routerOpen.routerId == 0 || routerOpen.routerId == ROUTER_ID) {
+            failSession(
+                    Notification.BAD_IDENTIFIER,
+                    "router id " + NetUtil.intToIpAddress(routerOpen.routerId) + " is reserved");
+        } else if (holdSeconds < MIN_HOLD_SECONDS) {
+            // With hold time 0 the router would keep the returned routes of a hung node forever.
+            failSession(Notification.UNACCEPTABLE_HOLD_TIME, "hold time " + holdSeconds + " s is less than 3 s");
+        } else if (!routerOpen.hasFourByteAsns || (!sendsCandidates() && !receivesVerdicts())) {
+            ByteWriter requiredCapabilities = new ByteWriter();
+            ownOpen.writeEncodingCapabilities(requiredCapabilities);
+            failSession(
+                    Notification.UNSUPPORTED_CAPABILITY,
+                    requiredCapabilities,
+                    "the router must offer 4-byte ASNs, and ADD-PATH for IPv4 or IPv6 unicast");
+        } else {
+            state = State.OPEN_CONFIRM;
+            encoding = routerOpen.negotiateEncoding(ownOpen);
+            getChannel()
+                    .pipeline()
+                    .replace(IdleStateHandler.class, null, new IdleStateHandler(holdSeconds, holdSeconds / 3, 0));
+            sendKeepalive();
+        }
+    }
+
+    private boolean sendsCandidates() {
+        return (routerOpen.addPathSendFamilies & routerOpen.families) != 0;
+    }
+
+    private boolean receivesVerdicts() {
+        return (routerOpen.addPathReceiveFamilies & routerOpen.families) != 0;
+    }
+
+    private void establishSession() {
+        state = State.ESTABLISHED;
+        markEstablished("established; sends candidate routes: " + sendsCandidates() + ", receives verdicts: "
+                + receivesVerdicts());
+        if (sendsCandidates()) {
+            routes = new CandidateRoutes(
+                    asn, routerOpen.routerId, routerOpen.sendsEndOfRib ? routerOpen.families : 0, this);
+            router.setCandidateSession(this, routes);
+        }
+        if (receivesVerdicts()) {
+            InetAddress ownAddress = ((InetSocketAddress) getChannel().localAddress()).getAddress();
+            VerdictSender sender = new VerdictSender(getChannel(), routerOpen, new NextHops(ownAddress, address));
+            if (routerOpen.isRestarting) {
+                sender.writeEndOfRib(Family.ALL_MASK);
+                sender.flush();
+            }
+            router.setVerdictSession(this, sender);
+        }
+    }
+
+    private void handleUpdate() {
+        int bodyLength = body.getRemaining();
+        parser.parseUpdate(body, encoding);
+        if (parser.getAttributeError() != null) {
+            logWarning("treating the routes of an UPDATE as withdrawn: " + parser.getAttributeError());
+        }
+        if (routes == null) {
+            if (parser.nextAnnouncement()) {
+                logWarning("ignoring routes from a session that did not negotiate ADD-PATH send");
+            }
+            return;
+        }
+        Family completeFamily = findEndOfRib(bodyLength);
+        if (completeFamily != null) {
+            routes.returnedRoutes.onEndOfRib(completeFamily);
+        }
+        routes.applyUpdate(parser);
+    }
+
+    /** Returns the family whose End-of-RIB marker (RFC 4724) the parsed UPDATE is, or null. */
+    private @Nullable Family findEndOfRib(int bodyLength) {
+        if (bodyLength == 2 * Short.BYTES) {
+            return Family.IPV4;
+        }
+        parser.getAttributes().getValue(AttributeType.MP_UNREACH_NLRI, withdrawals);
+        return withdrawals.getRemaining() == END_OF_RIB_ATTRIBUTE_LENGTH
+                ? Family.find(withdrawals.readUnsignedShort(), withdrawals.readUnsignedByte())
+                : null;
+    }
+
+    private void sendKeepalive() {
+        ByteWriter message = new ByteWriter();
+        MessageHeader.finishMessage(message, MessageHeader.startMessage(message, MessageHeader.KEEPALIVE));
+        getChannel().writeAndFlush(message.copyToBuffer());
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof IdleStateEvent idle) {
+            if (idle.state() == IdleState.READER_IDLE) {
+                failSession(Notification.HOLD_TIMER_EXPIRED, "the hold timer expired");
+            } else if (context.channel().isWritable()) {
+                sendKeepalive();
+            }
+        }
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        router.sendQueuedRoutes();
+    }
+
+    @Override
+    protected void onBurstEnd() {
+        router.sendQueuedRoutes();
+    }
+
+    @Override
+    protected void onMalformedStream(String cause) {
+        failSession(Notification.MALFORMED_UPDATE, cause);
+    }
+
+    @Override
+    protected void onResourceLimit(String cause) {
+        failSession(Notification.OUT_OF_RESOURCES, cause);
+    }
+
+    @Override
+    protected void onRouteLimit(String cause) {
+        failSession(Notification.TOO_MANY_PREFIXES, cause);
+    }
+
+    void resetSession(String cause) {
+        failSession(Notification.ADMINISTRATIVE_RESET, cause);
+    }
+
+    private void failSession(Notification notification, String cause) {
+        failSession(notification, new ByteWriter(), cause);
+    }
+
+    private void failSession(Notification notification, ByteWriter data, String cause) {
+        endSession(cause, notification.encodeMessage(data));
+    }
+
+    @Override
+    protected void onSessionEnd() {
+        router.removeSession(this);
+    }
+}

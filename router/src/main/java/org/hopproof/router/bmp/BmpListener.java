@@ -1,0 +1,25 @@
+package org.hopproof.router.bmp;
+
+import java.io.IOException;
+import java.util.function.IntPredicate;
+import org.hopproof.router.session.RouterContext;
+import org.hopproof.router.session.RouterListener;
+
+/**
+ * Monitoring over BMP (RFC 7854). The routes that a router received become watched routes, whose leaks the verifier
+ * reports as events. Nothing is sent to the router.
+ */
+public final class BmpListener {
+    private BmpListener() {}
+
+    /** @param isListed returns on any thread whether the network's policy names an ASN */
+    public static RouterListener start(BmpSettings settings, IntPredicate isListed, RouterContext context)
+            throws IOException {
+        return RouterListener.start(
+                "BMP",
+                settings,
+                BmpSettings.DEFAULT_LISTEN,
+                context,
+                router -> new BmpSession(settings, isListed, router));
+    }
+}

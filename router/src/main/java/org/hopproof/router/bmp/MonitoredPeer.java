@@ -1,0 +1,126 @@
+package org.hopproof.router.bmp;
+
+import java.util.function.IntPredicate;
+import org.hopproof.core.path.Asn;
+import org.hopproof.core.path.Role;
+import org.hopproof.core.path.Update;
+import org.hopproof.formats.bgp.ByteReader;
+import org.hopproof.formats.bgp.FirstPrefixReader;
+import org.hopproof.formats.bgp.OpenMessage;
+import org.hopproof.formats.bgp.PeeringRoles;
+import org.hopproof.formats.bgp.RouteDecoder;
+import org.hopproof.formats.bgp.UpdateParser;
+import org.hopproof.router.session.PrefixIndex;
+import org.hopproof.router.session.RouteStore;
+import org.hopproof.router.session.RouterConnection;
+
+/**
+ * The routes that a monitored router received from one BGP peer. Where the router reports them both before and after
+ * its import policy, only the former are watched, so that a leak is reported once. Runs on its session's event loop.
+ */
+final class MonitoredPeer {
+    private final int ownAsn;
+    private final int peerAsn;
+    private final RouterConnection connection;
+    private final IntPredicate isListed;
+    private final PeerEncoding encoding;
+    private RouteStore routes;
+    private Role role = Role.UNSPECIFIED;
+    private boolean hasPrePolicyRoutes;
+
+    MonitoredPeer(int ownAsn, int peerAsn, boolean isLocRib, IntPredicate isListed, RouterConnection connection) {
+        this.ownAsn = ownAsn;
+        this.peerAsn = peerAsn;
+        this.connection = connection;
+        routes = createRoutes(connection);
+        this.isListed = isListed;
+        encoding = new PeerEncoding(isLocRib, isLocRib || peerAsn == ownAsn);
+    }
+
+    private static RouteStore createRoutes(RouterConnection connection) {
+        return new RouteStore(connection, (index, code) -> {});
+    }
+
+    /** Only the router's own role counts. A peer that could state one could turn its leaks into role conflicts. */
+    void applyOpenMessages(OpenMessage sentOpen, OpenMessage receivedOpen) {
+        encoding.applyOpenMessages(sentOpen, receivedOpen);
+        role = PeeringRoles.getOpposite(sentOpen.role);
+    }
+
+    /** Returns whether the slot of {@code update} is the first that awaits {@link #loadNotedSlots}. */
+    boolean noteSlot(ByteReader update, FirstPrefixReader reader) {
+        return reader.readPrefix(update, encoding.getAddPathFamilies())
+                && routes.getPrefixes().noteSlot(reader.getRoute());
+    }
+
+    void loadNotedSlots() {
+        routes.getPrefixes().loadNotedSlots();
+    }
+
+    void parseUpdate(ByteReader message, int flags, UpdateParser parser) {
+        encoding.parseUpdate(message, flags, parser);
+    }
+
+    void applyUpdate(UpdateParser parser, boolean isPostPolicy) {
+        if (isPostPolicy && hasPrePolicyRoutes) {
+            return;
+        }
+        Update route = parser.getRoute();
+        while (parser.nextWithdrawal()) {
+            if (isPostPolicy || hasPrePolicyRoutes) {
+                withdrawRoute(route, parser.getPathId());
+            }
+        }
+        boolean isVerified = parser.getAttributeError() == null && route.pathLength > 0;
+        if (isVerified && !encoding.isInternal() && !parser.hasConfederationSegment()) {
+            describeNeighbor(route);
+        }
+        while (parser.nextAnnouncement()) {
+            if (!isPostPolicy && !hasPrePolicyRoutes) {
+                hasPrePolicyRoutes = true;
+                routes.close();
+                routes = createRoutes(connection);
+            }
+            if (isVerified) {
+                routes.watchRoute(routes.addRoute(route, parser.getPathId()), route);
+            } else {
+                withdrawRoute(route, parser.getPathId());
+            }
+        }
+    }
+
+    /**
+     * The first AS must be the peer, or the verifier refuses the route. Only a transparent route server is exempt: the
+     * router's role says so, or else the peer has no role and is not in the policy, where its clients are.
+     */
+    private void describeNeighbor(Update route) {
+        // FRR 8 encodes a received route as if it were sending it, with its own ASN in front.
+        if (route.path[0] == ownAsn && route.pathLength > 1) {
+            route.pathLength--;
+            System.arraycopy(route.path, 1, route.path, 0, route.pathLength);
+        }
+        route.role = role;
+        route.neighborAsn = peerAsn == RouteDecoder.AS_TRANS ? 0 : peerAsn;
+        if (route.neighborAsn == 0 || route.path[0] == peerAsn || role == Role.ROUTE_SERVER) {
+            return;
+        }
+        if (role == Role.UNSPECIFIED && !isListed.test(peerAsn)) {
+            route.role = Role.ROUTE_SERVER;
+        } else {
+            connection.countFirstAsMismatch();
+            connection.logWarning("malformed_path: a path from the peer " + Asn.format(peerAsn) + " starts with "
+                    + Asn.format(route.path[0]) + "; its routes get no verdict");
+        }
+    }
+
+    private void withdrawRoute(Update route, int pathId) {
+        int index = routes.getPrefixes().findRoute(route, pathId);
+        if (index != PrefixIndex.ABSENT) {
+            routes.removeRoute(index);
+        }
+    }
+
+    void close() {
+        routes.close();
+    }
+}

@@ -1,0 +1,51 @@
+package org.hopproof.router.session;
+
+import io.netty.util.NetUtil;
+import java.util.List;
+import org.hopproof.core.BadInputException;
+import org.hopproof.core.path.Asn;
+import org.hopproof.net.Address;
+import org.jspecify.annotations.Nullable;
+
+/** The settings that a {@code [[bgp]]} and a {@code [[bmp]]} table have in common. */
+public interface ListenerSettings {
+    int DEFAULT_MAX_ROUTES = 10_000_000;
+
+    /** The network whose verifier judges the routes. */
+    long asn();
+
+    /** The addresses to bind, or null for the protocol's default on loopback. */
+    @Nullable
+    List<Address> listen();
+
+    /** The IP addresses that may connect. */
+    List<String> routers();
+
+    /** The limit on one router's routes, or null for {@link #DEFAULT_MAX_ROUTES}. Past it, the session is closed. */
+    @Nullable
+    Integer maxRoutes();
+
+    static int getMaxRouteCount(ListenerSettings settings) {
+        Integer maxRoutes = settings.maxRoutes();
+        return maxRoutes == null ? DEFAULT_MAX_ROUTES : maxRoutes;
+    }
+
+    /** Throws {@link BadInputException} for the first unusable value. */
+    static void checkValues(long asn, @Nullable List<String> routers, @Nullable Integer maxRoutes) {
+        if (Asn.fromLong(asn) == 0) {
+            throw new BadInputException("asn is missing; expected the ASN of a network that this node runs");
+        }
+        if (routers == null || routers.isEmpty()) {
+            throw new BadInputException("routers is missing; expected the IP addresses that may connect");
+        }
+        for (String router : routers) {
+            if (NetUtil.createByteArrayFromIpAddressString(router) == null) {
+                throw new BadInputException("routers: '" + router + "' is not an IP address");
+            }
+        }
+        if (maxRoutes != null && (maxRoutes < 1 || maxRoutes > PrefixIndex.MAX_CAPACITY)) {
+            throw new BadInputException(
+                    "max_routes " + maxRoutes + " is outside the range 1 to " + PrefixIndex.MAX_CAPACITY);
+        }
+    }
+}

@@ -1,0 +1,56 @@
+package org.hopproof.router.session;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.hopproof.core.path.Role;
+import org.hopproof.core.path.Update;
+
+/**
+ * The number of routes that a connection holds from each neighbor in each role. One event loop changes it, and takes
+ * the lock only to add or remove a neighbor; {@link #addCountsTo} is thread-safe.
+ */
+final class NeighborCounts {
+    /** An upper estimate of the memory of one neighbor. */
+    private static final int BYTES_PER_NEIGHBOR = 64;
+
+    private final Long2ObjectOpenHashMap<AtomicInteger> counts = new Long2ObjectOpenHashMap<>();
+
+    /** Counts a route with a non-empty path, and returns the key for {@link #removeRoute}. */
+    long addRoute(Update route) {
+        int asn = route.neighborAsn == 0 ? route.path[0] : route.neighborAsn;
+        long key = Integer.toUnsignedLong(asn) << Byte.SIZE | route.role.ordinal();
+        AtomicInteger count = counts.get(key);
+        if (count == null) {
+            synchronized (this) {
+                counts.put(key, new AtomicInteger(1));
+            }
+        } else {
+            count.setOpaque(count.getPlain() + 1);
+        }
+        return key;
+    }
+
+    void removeRoute(long key) {
+        AtomicInteger count = counts.get(key);
+        if (count.getPlain() == 1) {
+            synchronized (this) {
+                counts.remove(key);
+            }
+        } else {
+            count.setOpaque(count.getPlain() - 1);
+        }
+    }
+
+    long getByteCount() {
+        return (long) counts.size() * BYTES_PER_NEIGHBOR;
+    }
+
+    synchronized void addCountsTo(Map<Long, Long> totalsByKey) {
+        counts.forEach((key, count) -> totalsByKey.merge(key, (long) count.getOpaque(), Long::sum));
+    }
+
+    static RouterStatus.Neighbor createNeighbor(long key, long routeCount) {
+        return new RouterStatus.Neighbor(key >>> Byte.SIZE, Role.values()[(int) key & 0xFF], routeCount);
+    }
+}

@@ -1,0 +1,202 @@
+package org.hopproof.router.session;
+
+import io.netty.channel.EventLoop;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.concurrent.RejectedExecutionException;
+import org.hopproof.core.path.Update;
+import org.hopproof.core.verdict.Result;
+import org.hopproof.verifier.VerdictListener;
+import org.hopproof.verifier.VerifierClient;
+import org.hopproof.verifier.VerifierSession;
+import org.hopproof.verifier.watch.PrefixSource;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A connection's session on one of the verifier's event loops. Routes go there in batches, and verdicts come back in
+ * batches. Each announcement gets a new id, and a withdrawn id is reused only once its batch has come back, so a verdict
+ * that was under way cannot reach another route.
+ *
+ * <p>Its methods run on the connection's event loop only.
+ */
+final class PartitionSession {
+    /** The id's owner, its index there, its flag and its entry in the free list. */
+    private static final int BYTES_PER_ID = 16;
+
+    /** A larger batch is not kept for reuse, so that an idle connection holds little. */
+    private static final int MAX_REUSED_BYTES = 1 << 17;
+
+    private final RouterConnection connection;
+    private final EventLoop eventLoop;
+    private final Worker worker;
+    private final IntArrayList freeIds = new IntArrayList();
+    private RouteBatch batch = new RouteBatch(0);
+    private @Nullable RouteBatch spareBatch;
+
+    /** The worker reads an id's entries in these two. They change only while the id is free. */
+    private final PagedArray<RouteStore> storesById = new PagedArray<>();
+
+    private volatile int[] indicesById = {};
+    private boolean[] isWatchedById = {};
+    private int idLimit;
+    private boolean isClosed;
+
+    PartitionSession(RouterConnection connection, VerifierClient client, EventLoop eventLoop) {
+        this.connection = connection;
+        this.eventLoop = eventLoop;
+        worker = new Worker(client);
+    }
+
+    /** The part that runs on the verifier's event loop. */
+    private final class Worker implements VerdictListener, PrefixSource {
+        private final VerifierClient client;
+        private final Update route = new Update();
+
+        /** Pairs of an id and a {@link RouteVerdict} code. */
+        private final IntArrayList verdicts = new IntArrayList();
+
+        private @Nullable VerifierSession session;
+        private boolean isInBatch;
+
+        Worker(VerifierClient client) {
+            this.client = client;
+        }
+
+        void applyBatch(RouteBatch routes, long arrivalNanos) {
+            try {
+                if (session == null) {
+                    session = client.openSession(eventLoop, this);
+                }
+                isInBatch = true;
+                session.beginBatch(arrivalNanos);
+                try {
+                    routes.applyTo(session, route);
+                } finally {
+                    session.endBatch();
+                    isInBatch = false;
+                }
+                returnVerdicts(routes);
+            } catch (RuntimeException e) {
+                connection.getChannel().pipeline().fireExceptionCaught(e);
+            }
+        }
+
+        @Override
+        public void onVerdict(long routeId, Result result) {
+            verdicts.add((int) routeId);
+            verdicts.add(RouteVerdict.encodeResult(result));
+        }
+
+        @Override
+        public void onVerdictChange(long routeId, Result result) {
+            onVerdict(routeId, result);
+        }
+
+        @Override
+        public void onFlush() {
+            if (!isInBatch && !verdicts.isEmpty()) {
+                returnVerdicts(null);
+            }
+        }
+
+        @Override
+        public PrefixSource getPrefixSource() {
+            return this;
+        }
+
+        @Override
+        public void readPrefix(long routeId, Update target) {
+            getStore((int) routeId).getPrefixes().readPrefix(indicesById[(int) routeId], target);
+        }
+
+        private void returnVerdicts(@Nullable RouteBatch appliedBatch) {
+            int[] pairs = verdicts.toIntArray();
+            verdicts.clear();
+            executeTask(connection.getContext().eventLoop(), () -> handleVerdicts(pairs, appliedBatch));
+        }
+
+        void close() {
+            if (session != null) {
+                session.close();
+            }
+        }
+    }
+
+    /** Returns the id under which the route at {@code index} of {@code store} is watched. */
+    int announceRoute(RouteStore store, int index, Update route, long contentHash) {
+        int routeId = freeIds.isEmpty() ? idLimit++ : freeIds.popInt();
+        if (routeId == indicesById.length) {
+            int capacity = Math.max(16, 2 * routeId);
+            connection.addMemoryUsage((long) (capacity - routeId) * BYTES_PER_ID);
+            indicesById = Arrays.copyOf(indicesById, capacity);
+            isWatchedById = Arrays.copyOf(isWatchedById, capacity);
+        }
+        storesById.set(routeId, store);
+        indicesById[routeId] = index;
+        isWatchedById[routeId] = true;
+        batch.addAnnouncement(routeId, route, contentHash);
+        return routeId;
+    }
+
+    void withdrawRoute(int routeId) {
+        isWatchedById[routeId] = false;
+        batch.addWithdrawal(routeId);
+    }
+
+    private RouteStore getStore(int routeId) {
+        return Objects.requireNonNull(storesById.get(routeId));
+    }
+
+    private void freeId(int routeId) {
+        getStore(routeId).releaseReference(indicesById[routeId]);
+        storesById.set(routeId, null);
+        freeIds.add(routeId);
+    }
+
+    /** Hands the collected routes to the verifier's event loop. */
+    void sendBatch() {
+        RouteBatch routes = batch;
+        if (routes.getByteCount() > 0) {
+            batch = spareBatch == null ? new RouteBatch(Math.min(routes.getByteCount(), MAX_REUSED_BYTES)) : spareBatch;
+            spareBatch = null;
+            connection.queuedBytes += routes.getByteCount();
+            long arrivalNanos = System.nanoTime();
+            executeTask(eventLoop, () -> worker.applyBatch(routes, arrivalNanos));
+        }
+    }
+
+    private void handleVerdicts(int[] pairs, @Nullable RouteBatch appliedBatch) {
+        if (isClosed) {
+            return;
+        }
+        for (int offset = 0; offset < pairs.length; offset += 2) {
+            int routeId = pairs[offset];
+            if (isWatchedById[routeId]) {
+                getStore(routeId).handleVerdict(indicesById[routeId], (byte) pairs[offset + 1]);
+            }
+        }
+        if (appliedBatch != null) {
+            connection.queuedBytes -= appliedBatch.getByteCount();
+            appliedBatch.forEachWithdrawal(this::freeId);
+            if (appliedBatch.getByteCount() <= MAX_REUSED_BYTES) {
+                appliedBatch.clear();
+                spareBatch = appliedBatch;
+            }
+        }
+        connection.scheduleBurstEnd();
+    }
+
+    void close() {
+        isClosed = true;
+        executeTask(eventLoop, worker::close);
+    }
+
+    static void executeTask(EventLoop target, Runnable task) {
+        try {
+            target.execute(task);
+        } catch (RejectedExecutionException hostIsClosing) {
+            // The routes and the connection end with the host.
+        }
+    }
+}

@@ -1,0 +1,273 @@
+package org.hopproof.router.session;
+
+import java.util.Arrays;
+import java.util.concurrent.ThreadLocalRandom;
+import org.hopproof.core.path.Update;
+
+/**
+ * Assigns a dense index to each distinct (prefix, path identifier), so that a route's other state can be held in
+ * flat arrays, and links the routes of each prefix. An index is stable until it is freed, and is then reused.
+ *
+ * <p>One thread changes it. Another may call {@link #readPrefix} for an index that was handed to it and is not yet freed.
+ */
+public final class PrefixIndex {
+    public static final int ABSENT = -1;
+    public static final int MAX_CAPACITY = 1 << 27;
+
+    /*
+     * An entry has four words: the address, the IP version with the prefix length, and the path identifier above the
+     * next index. The routes of one prefix form a circular list, and the free entries a linear one.
+     * The slots are a linear-probing table, at most half full, of a prefix's hash above the index plus 1 of one of its
+     * routes. A lookup of a new prefix thus reads one cache line, and growth reads no entry.
+     */
+    private static final int ENTRY_LENGTH = 4;
+    private static final int PREFIX_LOW = 1;
+    private static final int QUALIFIER = 2;
+    private static final int LINK = 3;
+    private static final int INITIAL_CAPACITY = 16;
+
+    /** The memory of one unit of capacity: an entry and two slots. */
+    static final int BYTES_PER_ROUTE = (ENTRY_LENGTH + 2) * Long.BYTES;
+
+    /** Secret, because outside networks choose the prefixes. */
+    private final long seed = ThreadLocalRandom.current().nextLong();
+
+    private volatile long[] entries = new long[ENTRY_LENGTH * INITIAL_CAPACITY];
+    private long[] slots = new long[2 * INITIAL_CAPACITY];
+    private final int[] notedPositions = new int[32];
+    private int notedCount;
+
+    /** Keeps the compiler from dropping the loads. */
+    @SuppressWarnings("UnusedVariable")
+    private long loadedSlotSum;
+
+    private int indexLimit;
+    private int firstFreeIndex = ABSENT;
+    private int size;
+
+    PrefixIndex() {}
+
+    int getSize() {
+        return size;
+    }
+
+    /** Returns the length that an array needs for every index. */
+    public int getCapacity() {
+        return slots.length / 2;
+    }
+
+    /** Returns the index of {@code route}'s prefix with that path identifier, or {@link #ABSENT}. */
+    public int findRoute(Update route, int pathId) {
+        long slot = slots[findPosition(route, hashPrefix(route))];
+        return slot == 0 ? ABSENT : findPathId(getIndex(slot), pathId);
+    }
+
+    /** Notes the slot of {@code route}'s prefix for the next {@link #loadNotedSlots}, and returns whether it is the first. */
+    public boolean noteSlot(Update route) {
+        if (notedCount == notedPositions.length) {
+            loadNotedSlots();
+        }
+        notedPositions[notedCount++] = wrapPosition(hashPrefix(route));
+        return notedCount == 1;
+    }
+
+    /** Brings the noted slots into the CPU cache. In so short a loop their misses overlap. */
+    public void loadNotedSlots() {
+        long sum = 0;
+        for (int index = 0; index < notedCount; index++) {
+            sum += slots[notedPositions[index]];
+        }
+        loadedSlotSum = sum;
+        notedCount = 0;
+    }
+
+    /** Returns the index of the route, which is added if it is new. */
+    int addRoute(Update route, int pathId) {
+        if (firstFreeIndex == ABSENT && indexLimit == getCapacity()) {
+            growCapacity();
+        }
+        int hash = hashPrefix(route);
+        int position = findPosition(route, hash);
+        int sibling = getIndex(slots[position]);
+        int index = sibling == ABSENT ? ABSENT : findPathId(sibling, pathId);
+        if (index != ABSENT) {
+            return index;
+        }
+        index = firstFreeIndex;
+        if (index == ABSENT) {
+            index = indexLimit++;
+        } else {
+            firstFreeIndex = getNextIndex(index);
+        }
+        long[] words = entries;
+        words[ENTRY_LENGTH * index] = route.prefixHigh;
+        words[ENTRY_LENGTH * index + PREFIX_LOW] = route.prefixLow;
+        words[ENTRY_LENGTH * index + QUALIFIER] = packQualifier(route);
+        words[ENTRY_LENGTH * index + LINK] = (long) pathId << 32 | index;
+        if (sibling == ABSENT) {
+            slots[position] = packSlot(hash, index);
+        } else {
+            setNextIndex(index, getNextIndex(sibling));
+            setNextIndex(sibling, index);
+        }
+        size++;
+        return index;
+    }
+
+    /** Lookups no longer find the route, but its prefix stays readable until {@link #freeIndex}. */
+    void removeRoute(int index) {
+        int offset = ENTRY_LENGTH * index;
+        int hash = hashKey(entries[offset], entries[offset + PREFIX_LOW], entries[offset + QUALIFIER]);
+        int position = findPosition(entries[offset], entries[offset + PREFIX_LOW], entries[offset + QUALIFIER], hash);
+        int previous = index;
+        while (getNextIndex(previous) != index) {
+            previous = getNextIndex(previous);
+        }
+        if (previous == index) {
+            clearSlot(position);
+        } else {
+            setNextIndex(previous, getNextIndex(index));
+            slots[position] = packSlot(hash, previous);
+        }
+        size--;
+    }
+
+    /** Allows the reuse of a removed route's index. */
+    void freeIndex(int index) {
+        setNextIndex(index, firstFreeIndex);
+        firstFreeIndex = index;
+    }
+
+    /** Returns the next route of the same prefix. The list is circular. */
+    public int getNextIndex(int index) {
+        return (int) entries[ENTRY_LENGTH * index + LINK];
+    }
+
+    public int getPathId(int index) {
+        return (int) (entries[ENTRY_LENGTH * index + LINK] >> 32);
+    }
+
+    /** Sets the prefix of {@code target} to that of the route at {@code index}. */
+    public void readPrefix(int index, Update target) {
+        int offset = ENTRY_LENGTH * index;
+        target.prefixHigh = entries[offset];
+        target.prefixLow = entries[offset + PREFIX_LOW];
+        target.prefixLength = (int) entries[offset + QUALIFIER] & 0xFF;
+        target.ipVersion = (int) entries[offset + QUALIFIER] >>> 8;
+    }
+
+    /** Returns a keyed hash of everything that a verdict on {@code route} depends on. It is never 0. */
+    long hashContent(Update route) {
+        long hash =
+                mixBits(seed ^ ((long) route.pathLength << 32 | route.role.ordinal() << 1 | (route.hasAsSet ? 1 : 0)));
+        hash = mixBits(hash + route.neighborAsn);
+        for (int position = 0; position < route.pathLength; position++) {
+            hash = mixBits(hash + route.path[position]);
+        }
+        // One chain for each field of the communities, so that their multiplications overlap.
+        long first = seed;
+        long second = seed;
+        long third = seed;
+        for (int offset = 0; offset < 3 * route.communityCount; offset += 3) {
+            first = mixBits(first + route.communities[offset]);
+            second = mixBits(second + route.communities[offset + 1]);
+            third = mixBits(third + route.communities[offset + 2]);
+        }
+        return mixBits(mixBits(mixBits(hash + first) + second) + third) | 1;
+    }
+
+    private int findPathId(int firstIndex, int pathId) {
+        int index = firstIndex;
+        while (getPathId(index) != pathId) {
+            index = getNextIndex(index);
+            if (index == firstIndex) {
+                return ABSENT;
+            }
+        }
+        return index;
+    }
+
+    private int findPosition(Update route, int hash) {
+        return findPosition(route.prefixHigh, route.prefixLow, packQualifier(route), hash);
+    }
+
+    /** Returns the position of the prefix's slot, or of the empty slot that ends its probe sequence. */
+    private int findPosition(long prefixHigh, long prefixLow, long qualifier, int hash) {
+        int position = wrapPosition(hash);
+        for (; slots[position] != 0; position = wrapPosition(position + 1)) {
+            int offset = ENTRY_LENGTH * getIndex(slots[position]);
+            if (getHash(slots[position]) == hash
+                    && entries[offset] == prefixHigh
+                    && entries[offset + PREFIX_LOW] == prefixLow
+                    && entries[offset + QUALIFIER] == qualifier) {
+                break;
+            }
+        }
+        return position;
+    }
+
+    /** Closes the gap by moving back each later slot whose probe sequence crosses it. */
+    private void clearSlot(int clearedPosition) {
+        int gap = clearedPosition;
+        for (int position = wrapPosition(gap + 1); slots[position] != 0; position = wrapPosition(position + 1)) {
+            if (wrapPosition(position - getHash(slots[position])) >= wrapPosition(position - gap)) {
+                slots[gap] = slots[position];
+                gap = position;
+            }
+        }
+        slots[gap] = 0;
+    }
+
+    private void setNextIndex(int index, int nextIndex) {
+        entries[ENTRY_LENGTH * index + LINK] = (long) getPathId(index) << 32 | Integer.toUnsignedLong(nextIndex);
+    }
+
+    private static long packQualifier(Update route) {
+        return (long) route.ipVersion << 8 | route.prefixLength;
+    }
+
+    private int hashPrefix(Update route) {
+        return hashKey(route.prefixHigh, route.prefixLow, packQualifier(route));
+    }
+
+    private int hashKey(long prefixHigh, long prefixLow, long qualifier) {
+        return (int) mixBits(mixBits(mixBits(seed ^ prefixHigh) ^ prefixLow) ^ qualifier);
+    }
+
+    private static long mixBits(long bits) {
+        long product = (bits ^ bits >>> 32) * 0x9E3779B97F4A7C15L;
+        return product ^ product >>> 32;
+    }
+
+    private static long packSlot(int hash, int index) {
+        return (long) hash << 32 | (index + 1);
+    }
+
+    private static int getHash(long slot) {
+        return (int) (slot >>> 32);
+    }
+
+    /** Returns {@link #ABSENT} for an empty slot. */
+    private static int getIndex(long slot) {
+        return (int) slot - 1;
+    }
+
+    private int wrapPosition(int position) {
+        return position & (slots.length - 1);
+    }
+
+    private void growCapacity() {
+        entries = Arrays.copyOf(entries, 2 * entries.length);
+        long[] oldSlots = slots;
+        slots = new long[2 * oldSlots.length];
+        for (long slot : oldSlots) {
+            if (slot != 0) {
+                int position = wrapPosition(getHash(slot));
+                while (slots[position] != 0) {
+                    position = wrapPosition(position + 1);
+                }
+                slots[position] = slot;
+            }
+        }
+    }
+}

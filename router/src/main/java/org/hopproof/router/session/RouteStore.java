@@ -1,0 +1,143 @@
+package org.hopproof.router.session;
+
+import java.util.Arrays;
+import org.hopproof.core.path.Update;
+
+/**
+ * The routes of one BGP session or one BMP peer, by their {@link PrefixIndex} indices. It spreads them over the
+ * verifier's partitions by path, so that routes with one path share one evaluation. It counts its routes, their memory
+ * and those without a first verdict against the limits of its connection.
+ *
+ * <p>It has the only copy of each prefix. The verifier reads it for a leak, from its own threads, so an index is not
+ * reused until every partition that watched the route has applied its withdrawal.
+ *
+ * <p>Runs on the connection's event loop only.
+ */
+public final class RouteStore {
+    /** Receives first verdicts and changes alike, never during a call to the store. */
+    @FunctionalInterface
+    public interface Listener {
+        /** {@code code} is a {@link RouteVerdict}. */
+        void onVerdict(int index, byte code);
+    }
+
+    /** An upper estimate for an empty store and its owner. */
+    private static final int FIXED_BYTES = 2048;
+
+    /** A route's words. The hash is 0 while the route is not watched, and also selects its partition. */
+    private static final int CONTENT_HASH = 0;
+
+    private static final int NEIGHBOR_KEY = 1;
+    private static final int ROUTE_ID = 2;
+    private static final int ENTRY_LENGTH = 3;
+    private static final int BYTES_PER_ROUTE =
+            PrefixIndex.BYTES_PER_ROUTE + ENTRY_LENGTH * Long.BYTES + Integer.BYTES + 1;
+
+    private final PrefixIndex prefixes = new PrefixIndex();
+    private final RouterConnection connection;
+    private final Listener listener;
+    private long[] entries = {};
+
+    /** 0 for a route that has its first verdict. */
+    private byte[] pendingWeights = {};
+
+    /** One for the route while it is in {@link #prefixes}, and one for each route id that a partition may still hold. */
+    private int[] referenceCounts = {};
+
+    private long lastContentHash;
+
+    public RouteStore(RouterConnection connection, Listener listener) {
+        this.connection = connection;
+        this.listener = listener;
+        connection.addMemoryUsage(FIXED_BYTES);
+    }
+
+    public PrefixIndex getPrefixes() {
+        return prefixes;
+    }
+
+    /** Returns the index of the route, which is added if it is new. */
+    public int addRoute(Update route, int pathId) {
+        int oldSize = prefixes.getSize();
+        int index = prefixes.addRoute(route, pathId);
+        if (index == pendingWeights.length) {
+            int capacity = prefixes.getCapacity();
+            connection.addMemoryUsage((long) (capacity - index) * BYTES_PER_ROUTE);
+            entries = Arrays.copyOf(entries, ENTRY_LENGTH * capacity);
+            pendingWeights = Arrays.copyOf(pendingWeights, capacity);
+            referenceCounts = Arrays.copyOf(referenceCounts, capacity);
+        }
+        if (prefixes.getSize() > oldSize) {
+            connection.routeCount++;
+            referenceCounts[index] = 1;
+        }
+        return index;
+    }
+
+    /**
+     * Verifies and watches {@code route}, replacing the path at {@code index}. Routers report unchanged routes again,
+     * which get no second verdict and thus no second leak event.
+     */
+    public void watchRoute(int index, Update route) {
+        long contentHash = prefixes.hashContent(route);
+        int offset = ENTRY_LENGTH * index;
+        if (contentHash == entries[offset + CONTENT_HASH]) {
+            return;
+        }
+        unwatchRoute(index);
+        entries[offset + CONTENT_HASH] = contentHash;
+        entries[offset + NEIGHBOR_KEY] = connection.neighbors.addRoute(route);
+        PartitionSession partition = connection.getPartition(contentHash);
+        entries[offset + ROUTE_ID] = partition.announceRoute(this, index, route, contentHash);
+        referenceCounts[index]++;
+        setPendingWeight(index, contentHash == lastContentHash ? 1 : RouterConnection.NEW_PATH_WEIGHT);
+        lastContentHash = contentHash;
+    }
+
+    public boolean isPending(int index) {
+        return pendingWeights[index] != 0;
+    }
+
+    /** Ends the verdicts for {@code index}, which stays reserved until {@link #removeRoute}. */
+    public void unwatchRoute(int index) {
+        int offset = ENTRY_LENGTH * index;
+        if (entries[offset + CONTENT_HASH] != 0) {
+            connection.getPartition(entries[offset + CONTENT_HASH]).withdrawRoute((int) entries[offset + ROUTE_ID]);
+            connection.neighbors.removeRoute(entries[offset + NEIGHBOR_KEY]);
+            entries[offset + CONTENT_HASH] = 0;
+            setPendingWeight(index, (byte) 0);
+        }
+    }
+
+    public void removeRoute(int index) {
+        unwatchRoute(index);
+        prefixes.removeRoute(index);
+        connection.routeCount--;
+        releaseReference(index);
+    }
+
+    void releaseReference(int index) {
+        if (--referenceCounts[index] == 0) {
+            prefixes.freeIndex(index);
+        }
+    }
+
+    void handleVerdict(int index, byte code) {
+        setPendingWeight(index, (byte) 0);
+        listener.onVerdict(index, code);
+    }
+
+    private void setPendingWeight(int index, byte weight) {
+        connection.pendingWeight += weight - pendingWeights[index];
+        pendingWeights[index] = weight;
+    }
+
+    /** Drops all routes while the connection continues. The instance must not be used afterwards. */
+    public void close() {
+        for (int index = 0; index < pendingWeights.length; index++) {
+            unwatchRoute(index);
+        }
+        connection.routeCount -= prefixes.getSize();
+        connection.addMemoryUsage(-FIXED_BYTES - (long) pendingWeights.length * BYTES_PER_ROUTE);
+    }
+}

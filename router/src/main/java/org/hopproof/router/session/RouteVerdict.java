@@ -1,0 +1,35 @@
+package org.hopproof.router.session;
+
+import org.hopproof.core.verdict.Reason;
+import org.hopproof.core.verdict.Result;
+import org.hopproof.core.verdict.Verdict;
+
+/** The codes for what a router needs to know of a result. They are also the values of the verdict community. */
+public final class RouteVerdict {
+    public static final byte VALID = 1;
+
+    /** The result has {@link Result#leakProven}, whether it is Invalid or Unknown. */
+    public static final byte LEAK = 2;
+
+    /** Also a refusal for another reason than the path itself, so that the router keeps the route. */
+    public static final byte UNKNOWN = 3;
+
+    public static final byte MALFORMED = 4;
+
+    private RouteVerdict() {}
+
+    static byte encodeResult(Result result) {
+        if (result.leakProven) {
+            return LEAK;
+        }
+        if (result.verdict == Verdict.VALID) {
+            return VALID;
+        }
+        return result.reason == Reason.MALFORMED_PATH ? MALFORMED : UNKNOWN;
+    }
+
+    /** Returns whether the shipped router configurations reject a route with {@code code}. */
+    public static boolean isRejected(int code) {
+        return code == LEAK || code == MALFORMED;
+    }
+}

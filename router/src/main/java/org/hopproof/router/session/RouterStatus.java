@@ -1,0 +1,35 @@
+package org.hopproof.router.session;
+
+import java.time.Instant;
+import java.util.List;
+import org.hopproof.core.path.Role;
+
+/**
+ * A snapshot of one configured router of one listener.
+ *
+ * @param protocol {@code bgp} or {@code bmp}
+ * @param asn the network that the router belongs to
+ * @param since when {@code isEstablished} last changed, or else when the listener started
+ * @param lostSessionCount the established sessions that have ended since the listener started
+ * @param firstAsMismatchCount the BMP updates since then that got no verdict, because their first AS is not the peer
+ * @param routeCount the watched routes
+ * @param neighbors the neighbors from which the router holds a route, ordered by ASN
+ */
+public record RouterStatus(
+        String protocol,
+        long asn,
+        String address,
+        boolean isEstablished,
+        Instant since,
+        long lostSessionCount,
+        long firstAsMismatchCount,
+        long routeCount,
+        List<Neighbor> neighbors) {
+    /**
+     * An external neighbor.
+     *
+     * @param asn the session's peer where the router states it, and otherwise the first AS of the paths
+     * @param role as the router states it, or {@link Role#UNSPECIFIED}
+     */
+    public record Neighbor(long asn, Role role, long routeCount) {}
+}

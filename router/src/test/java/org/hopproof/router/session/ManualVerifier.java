@@ -1,0 +1,151 @@
+package org.hopproof.router.session;
+
+import io.netty.channel.DefaultEventLoop;
+import io.netty.channel.EventLoop;
+import java.net.InetAddress;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
+import org.hopproof.core.path.Update;
+import org.hopproof.core.policy.Policy;
+import org.hopproof.core.verdict.Result;
+import org.hopproof.core.verdict.Verdict;
+import org.hopproof.formats.bgp.TestMessages;
+import org.hopproof.verifier.VerdictListener;
+import org.hopproof.verifier.Verifier;
+import org.hopproof.verifier.VerifierSession;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.helpers.NOPLogger;
+
+/** Records watched routes, and reports verdicts only when a test calls {@link #reportVerdicts}. */
+public final class ManualVerifier implements Verifier {
+    /** Every route announced so far. */
+    public final List<Update> announcements = new ArrayList<>();
+
+    private final List<Session> sessions = new CopyOnWriteArrayList<>();
+    private final List<EventLoop> eventLoops = List.of(new InlineEventLoop(), new InlineEventLoop());
+
+    /** While set, tasks of the event loops are collected here and not run. */
+    public @Nullable List<Runnable> deferredTasks;
+
+    /** Runs each task in the calling thread. */
+    private final class InlineEventLoop extends DefaultEventLoop {
+        @Override
+        public void execute(Runnable task) {
+            if (deferredTasks == null) {
+                task.run();
+            } else {
+                deferredTasks.add(task);
+            }
+        }
+    }
+
+    public ConfiguredRouter createRouter(ListenerSettings settings, RouterMemory memory) {
+        return new ConfiguredRouter(
+                "BGP",
+                InetAddress.getLoopbackAddress(),
+                settings,
+                new RouterContext(this, getEventLoop(), memory, NOPLogger.NOP_LOGGER));
+    }
+
+    @Override
+    public List<EventLoop> getEventLoops() {
+        return eventLoops;
+    }
+
+    private final class Session implements VerifierSession {
+        final VerdictListener listener;
+        final Map<Long, Update> routes = new LinkedHashMap<>();
+        final Map<Long, Byte> reportedVerdicts = new LinkedHashMap<>();
+
+        Session(VerdictListener listener) {
+            this.listener = listener;
+        }
+
+        @Override
+        public void verify(long requestId, Update update, boolean withEvidence) {
+            throw new AssertionError("routers only announce");
+        }
+
+        @Override
+        public void announce(long routeId, Update update) {
+            withdraw(routeId);
+            routes.put(routeId, update.copy());
+            announcements.add(readRoute(routeId).copy());
+        }
+
+        /** Like the real verifier, it reads the prefix from the router's store at each use. */
+        Update readRoute(long routeId) {
+            Update route = routes.get(routeId);
+            listener.getPrefixSource().readPrefix(routeId, route);
+            return route;
+        }
+
+        @Override
+        public void withdraw(long routeId) {
+            routes.remove(routeId);
+            reportedVerdicts.remove(routeId);
+        }
+
+        @Override
+        public void close() {
+            sessions.remove(this);
+        }
+    }
+
+    public static Result createResult(Verdict verdict) {
+        Result result = new Result();
+        result.verdict = verdict;
+        result.leakProven = verdict == Verdict.INVALID;
+        return result;
+    }
+
+    public void reportVerdicts(Verdict verdict) {
+        reportVerdicts(route -> createResult(verdict));
+    }
+
+    /** Gives every watched route its result, as its first verdict or as a change. */
+    public void reportVerdicts(Function<Update, Result> resultFunction) {
+        for (Session session : sessions) {
+            session.routes.forEach((routeId, route) -> {
+                Result result = resultFunction.apply(session.readRoute(routeId));
+                Byte previous = session.reportedVerdicts.put(routeId, RouteVerdict.encodeResult(result));
+                if (previous == null) {
+                    session.listener.onVerdict(routeId, result);
+                } else if (previous != RouteVerdict.encodeResult(result)) {
+                    session.listener.onVerdictChange(routeId, result);
+                }
+            });
+            session.listener.onFlush();
+        }
+    }
+
+    public List<String> getWatchedRoutes() {
+        return sessions.stream()
+                .flatMap(session -> session.routes.keySet().stream().map(session::readRoute))
+                .map(TestMessages::describeRoute)
+                .sorted()
+                .toList();
+    }
+
+    @Override
+    public EventLoop getEventLoop() {
+        return eventLoops.get(0);
+    }
+
+    @Override
+    public VerifierSession openSession(VerdictListener listener) {
+        Session session = new Session(listener);
+        sessions.add(session);
+        return session;
+    }
+
+    @Override
+    public CompletableFuture<Preview> previewPolicy(Policy proposed, int maxChangeCount) {
+        throw new AssertionError("routers do not preview policies");
+    }
+}

@@ -1,0 +1,35 @@
+package org.hopproof.router.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.Socket;
+import java.util.List;
+import org.hopproof.net.Address;
+import org.hopproof.net.Transport;
+import org.hopproof.router.bgp.BgpSettings;
+import org.hopproof.router.bgp.BgpSpeaker;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.slf4j.helpers.NOPLogger;
+
+class RouterListenerTest {
+    @ParameterizedTest
+    @CsvSource({"127.0.0.1, 255", "127.0.0.2, -1"})
+    void sendsItsOpenOnlyToConfiguredRouters(String configuredRouter, int expectedFirstByte) throws IOException {
+        BgpSettings settings = BgpSettings.of(64510, List.of(new Address("127.0.0.1", 0)), List.of(configuredRouter));
+        try (Transport transport = new Transport("test", 1, Transport.Interceptor.NONE);
+                RouterListener listener = BgpSpeaker.start(
+                        settings,
+                        new RouterContext(
+                                new ManualVerifier(),
+                                transport.getNextEventLoop(),
+                                RouterMemory.createForHeap(),
+                                NOPLogger.NOP_LOGGER));
+                Socket socket = new Socket()) {
+            socket.connect(listener.getAddresses().get(0).resolve());
+            socket.setSoTimeout(60_000);
+            assertThat(socket.getInputStream().read()).isEqualTo(expectedFirstByte);
+        }
+    }
+}

@@ -1,0 +1,65 @@
+package org.hopproof.router.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.LongStream;
+import org.hopproof.prover.budget.LinkTokenList;
+import org.hopproof.prover.budget.LinkTokenList.Link;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs the parsers of the real routers on the exported text. Skipped where a router is not installed. */
+class TokenConfigTest {
+    private static final String BIRD_PROGRAM = "/usr/sbin/bird";
+    private static final String FRR_PROGRAM = "/usr/bin/vtysh";
+
+    @TempDir
+    Path directory;
+
+    private static LinkTokenList createTokens(int linkCount) {
+        return new LinkTokenList(
+                4_200_000_000L,
+                null,
+                LongStream.range(0, linkCount)
+                        .mapToObj(index -> new Link(
+                                1 + index * 429_000,
+                                "4200000000:3909091327:" + index,
+                                "4200000000:3925868543:" + (4_294_967_295L - index)))
+                        .toList());
+    }
+
+    /** Returns the parser's output if it rejects {@code config}, and otherwise an empty string. */
+    private String findErrors(String config, String program, String checkOption, String fileOption) throws Exception {
+        assumeTrue(Files.isExecutable(Path.of(program)), program + " is not installed");
+        Path file = Files.writeString(directory.resolve("router.conf"), config);
+        Process process = new ProcessBuilder(program, checkOption, fileOption, file.toString())
+                .redirectErrorStream(true)
+                .start();
+        String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        return process.waitFor() == 0 ? "" : "rejected: " + output;
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 10_000})
+    void birdAcceptsTheFunctions(int linkCount) throws Exception {
+        String config = "router id 192.0.2.1;\nprotocol device {}\n" + TokenConfig.formatBird(createTokens(linkCount))
+                + "filter example { hopproof_tag_import(1); hopproof_tag_export(1); accept; }\n";
+        assertThat(findErrors(config, BIRD_PROGRAM, "-p", "-c")).isEmpty();
+        assertThat(findErrors(config.replace("case ", "kase "), BIRD_PROGRAM, "-p", "-c"))
+                .isNotEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 1_000})
+    void frrAcceptsTheRouteMaps(int linkCount) throws Exception {
+        String config = TokenConfig.formatFrr(createTokens(linkCount));
+        assertThat(findErrors(config, FRR_PROGRAM, "--dryrun", "-f")).isEmpty();
+        assertThat(findErrors(config.replace(" set ", " sat "), FRR_PROGRAM, "--dryrun", "-f"))
+                .isNotEmpty();
+    }
+}

@@ -1,0 +1,159 @@
+package org.hopproof.transport;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One event loop's questions to one host, and its choice of relays for them. A route is one of this host's relays (the
+ * local one) and one of that host's (the remote one). Confined to that event loop.
+ */
+final class Destination {
+    private static final int AVOID_MILLIS = 30_000;
+    private static final int BOUNCED_PENALTY = 256;
+    private static final int DRAINING_PENALTY = 128;
+    private static final int SUSPECT_PENALTY = 32;
+    private static final int AVOIDED_PENALTY = 8;
+    private static final int SLOW_PENALTY = 2;
+    private static final int SECOND_RELAY_PENALTY = 1;
+
+    final int hostIndex;
+    final AttemptRing attempts = new AttemptRing();
+    Peer peer;
+
+    /** The height of the directory by which {@link #peer} is current. A reference would keep one old directory for each host. */
+    long directoryHeight = -1;
+
+    /** No attempt before this id waits to be sent. */
+    int firstUnsentId;
+
+    /** The time since the oldest attempt became the oldest or was repeated. */
+    int waitMillis;
+
+    /** The time for which a reply has been due and none has come. */
+    int silenceMillis;
+
+    /** Whether a message has left since the last reply. A host replies to every message, if only with an empty one. */
+    boolean isReplyDue;
+
+    int retryCount;
+    int probeMillis;
+    boolean isQueuedForFlush;
+    boolean isActive;
+
+    /** Rises with each message, which spreads the messages over the host's event loops. */
+    int targetSlot;
+
+    int localRelay = -1;
+    int remoteRelay = -1;
+    private int avoidedLocalRelay = -1;
+    private int avoidedRemoteRelay = -1;
+    private int avoidStartMillis;
+
+    /** One bit for each route that has bounced since the last reply. */
+    private int bouncedRoutes;
+
+    Destination(Peer peer, int firstTargetSlot, int probeMillis) {
+        this.peer = peer;
+        this.probeMillis = probeMillis;
+        hostIndex = peer.hostIndex;
+        targetSlot = firstTargetSlot;
+    }
+
+    /**
+     * Sets {@link #localRelay} and {@link #remoteRelay} to the best route and returns its link, or null if no relay is
+     * connected. Suspicion only orders the routes, so a false one costs no question.
+     */
+    RelayLinks.@Nullable RelayLink chooseRoute(RelayLinks links, int nowMillis) {
+        if (nowMillis - avoidStartMillis > AVOID_MILLIS) {
+            avoidedLocalRelay = -1;
+            avoidedRemoteRelay = -1;
+        }
+        int[] remoteRelays = peer.route.relayIndexes();
+        int slowLocalRelay = links.findSlowLocalRelay(nowMillis);
+        int slowRemoteRelay = links.slowRelays.findSlowest(remoteRelays, nowMillis);
+        RelayLinks.RelayLink best = null;
+        int lowestPenalty = Integer.MAX_VALUE;
+        for (int remote = 0; remote < remoteRelays.length; remote++) {
+            for (int local = 0; local < links.getRelayCount(); local++) {
+                RelayLinks.RelayLink link = links.findReadyLink(local);
+                if (link == null) {
+                    continue;
+                }
+                boolean isOneRelay = link.relayIndex == remoteRelays[remote];
+                int penalty = ((bouncedRoutes & getRouteBit(local, remote)) != 0 ? BOUNCED_PENALTY : 0)
+                        + (link.isPeerDraining() || links.isDraining(remoteRelays[remote]) ? DRAINING_PENALTY : 0)
+                        + (link.isSuspect() ? SUSPECT_PENALTY : 0)
+                        + ((isOneRelay ? link.isSuspect() : links.isRemoteSuspect(remoteRelays[remote]))
+                                ? SUSPECT_PENALTY
+                                : 0)
+                        + (link.relayIndex == avoidedLocalRelay ? AVOIDED_PENALTY : 0)
+                        + (remoteRelays[remote] == avoidedRemoteRelay ? AVOIDED_PENALTY : 0)
+                        + (link.relayIndex == slowLocalRelay ? SLOW_PENALTY : 0)
+                        + (remoteRelays[remote] == slowRemoteRelay ? SLOW_PENALTY : 0)
+                        + (isOneRelay ? 0 : SECOND_RELAY_PENALTY);
+                if (penalty < lowestPenalty) {
+                    lowestPenalty = penalty;
+                    best = link;
+                    localRelay = link.relayIndex;
+                    remoteRelay = remoteRelays[remote];
+                }
+            }
+        }
+        return best;
+    }
+
+    /** Makes the next route share no relay with this one, where there is a choice. */
+    void avoidRoute(int failedLocalRelay, int failedRemoteRelay, int nowMillis) {
+        avoidedLocalRelay = failedLocalRelay;
+        avoidedRemoteRelay = failedRemoteRelay;
+        avoidStartMillis = nowMillis;
+    }
+
+    /**
+     * Notes a bounce. {@code viaRelay} can forge it, so it counts only against routes that pass that relay. Returns true,
+     * and starts over, once every connected route has bounced.
+     */
+    boolean recordBounce(RelayLinks links, int viaRelay, int bouncedRelay, boolean isHostAbsent) {
+        int[] remoteRelays = peer.route.relayIndexes();
+        boolean concernsAllLinks = isHostAbsent && viaRelay == bouncedRelay;
+        boolean hasOtherRoute = false;
+        for (int remote = 0; remote < remoteRelays.length; remote++) {
+            for (int local = 0; local < links.getRelayCount(); local++) {
+                RelayLinks.RelayLink link = links.findReadyLink(local);
+                if (link != null) {
+                    if (remoteRelays[remote] == bouncedRelay && (concernsAllLinks || link.relayIndex == viaRelay)) {
+                        bouncedRoutes |= getRouteBit(local, remote);
+                    }
+                    hasOtherRoute |= (bouncedRoutes & getRouteBit(local, remote)) == 0;
+                }
+            }
+        }
+        if (!hasOtherRoute) {
+            bouncedRoutes = 0;
+        }
+        return !hasOtherRoute;
+    }
+
+    /** Follows a reply. The route that bounced stays avoided. */
+    void recordReply() {
+        bouncedRoutes = 0;
+        isReplyDue = false;
+        silenceMillis = 0;
+    }
+
+    /** A reply on the avoided route shows that it was only slow. Returning to it keeps the batches on one link. */
+    void confirmRoute(int replyLocalRelay, int replyRemoteRelay) {
+        if (replyLocalRelay == avoidedLocalRelay && replyRemoteRelay == avoidedRemoteRelay) {
+            avoidedLocalRelay = -1;
+            avoidedRemoteRelay = -1;
+        }
+    }
+
+    void restartTimer() {
+        waitMillis = 0;
+        retryCount = 0;
+    }
+
+    private static int getRouteBit(int local, int remote) {
+        return 1 << (2 * local + remote);
+    }
+}

@@ -1,0 +1,117 @@
+package org.hopproof.transport;
+
+import io.netty.channel.EventLoop;
+import io.netty.handler.ssl.SslContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.net.Identity;
+import org.hopproof.net.PinnedTls;
+import org.hopproof.net.Transport;
+import org.hopproof.relay.link.QueueBudget;
+import org.hopproof.transport.TransportStatus.RelayStatus;
+
+/**
+ * Sends and receives a host's questions through its relays, once the directory has a route with its message key. Each
+ * event loop has a link of its own to each relay, so a question and its answer never change threads. It has no thread
+ * of its own; {@link HostTransport} adds the background work of a real host. Thread-safe.
+ */
+public final class Endpoint implements QuestionSender.Factory, AutoCloseable {
+    final PeerTable peers;
+    private final List<EndpointLoop> loops = new ArrayList<>();
+    private final LongAdder rejectedCount = new LongAdder();
+    private volatile boolean isWarmingUp;
+    private volatile QuestionHandler handler =
+            (question, writer) -> writer.writeRefusal(question.id, Refusal.UNAVAILABLE);
+
+    /** {@code eventLoops} belong to {@code transport}. The supplier's directories must never go back in height. */
+    public Endpoint(
+            Transport transport,
+            List<EventLoop> eventLoops,
+            Identity identity,
+            Supplier<Directory> directorySupplier,
+            QueueBudget budget) {
+        peers = new PeerTable(directorySupplier, identity.getFingerprint());
+        SslContext tls = PinnedTls.createClientContext(
+                identity, key -> directorySupplier.get().findRelayIndex(key) >= 0);
+        RelayLinks.Context context = new RelayLinks.Context(transport, tls, peers, budget, eventLoops.size());
+        for (EventLoop eventLoop : eventLoops) {
+            loops.add(new EndpointLoop(
+                    context, eventLoop, loops.size(), () -> handler, () -> isWarmingUp, rejectedCount));
+        }
+    }
+
+    /** Returns the public key that this host's route must name. */
+    public byte[] getMessageKey() {
+        return peers.getOwnKeys().getPublicKey();
+    }
+
+    /** Starts answering. Until then every question is refused as unavailable. */
+    public void setHandler(QuestionHandler newHandler) {
+        handler = newHandler;
+    }
+
+    /** While this is true, replies ask the queriers to prefer another of the prover's hosts. */
+    public void setWarmingUp(boolean newValue) {
+        isWarmingUp = newValue;
+    }
+
+    /** Has the relays bounce further questions, so that they go to a standby at once. Those in flight are answered. */
+    public void startDrain() {
+        loops.forEach(loop -> execute(loop, target -> target.links.startDrain()));
+    }
+
+    @Override
+    public QuestionSender createSender(EventLoop eventLoop, AnswerListener listener) {
+        EndpointLoop loop = loops.stream()
+                .filter(candidate -> candidate.eventLoop.equals(eventLoop))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("eventLoop is not one of this endpoint's"));
+        loop.sender.setListener(listener);
+        return loop.sender;
+    }
+
+    public List<RelayStatus> getRelayStatuses() {
+        return loops.get(0).links.getStatuses().stream()
+                .map(first -> new RelayStatus(
+                        first.address(),
+                        loops.stream()
+                                .allMatch(loop -> loop.links.getStatuses().stream()
+                                        .anyMatch(status -> status.isConnected()
+                                                && status.address().equals(first.address()))),
+                        first.roundTripMillis()))
+                .toList();
+    }
+
+    /** Returns whether a relay has responded in the last 600 ms or so. */
+    public boolean isConnected() {
+        return loops.get(0).links.getStatuses().stream().anyMatch(RelayStatus::isConnected);
+    }
+
+    public long getRejectedMessageCount() {
+        return rejectedCount.sum();
+    }
+
+    /** Opens the links of a new route, or notes those that have opened, without waiting for the next tick. */
+    void refreshLinks() {
+        loops.forEach(loop -> execute(loop, EndpointLoop::runTick));
+    }
+
+    void executeOnFirstLoop(Consumer<EndpointLoop> task) {
+        execute(loops.get(0), task);
+    }
+
+    private static void execute(EndpointLoop loop, Consumer<EndpointLoop> task) {
+        if (!loop.eventLoop.isShuttingDown()) {
+            loop.eventLoop.execute(() -> task.accept(loop));
+        }
+    }
+
+    @Override
+    public void close() {
+        loops.forEach(loop -> execute(loop, EndpointLoop::close));
+    }
+}

@@ -1,0 +1,221 @@
+package org.hopproof.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.EventLoop;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.hopproof.relay.link.FairQueue;
+import org.hopproof.relay.link.Frames;
+import org.hopproof.relay.link.RoundTripEstimator;
+import org.hopproof.transport.Peer.Health;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One event loop's part of an {@link Endpoint}: it authenticates what arrives on its links, and passes that to its
+ * sender or its receiver. In one pass each source host gets a bounded amount of work. Its further messages wait in a
+ * fair queue, so a flood does not keep the loop from reading the others. Confined to that event loop.
+ */
+final class EndpointLoop {
+    static final int TICK_MILLIS = 200;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(EndpointLoop.class);
+
+    /** Work is counted in questions. This is a few milliseconds of it. */
+    static final int WORK_PER_PASS = 1024;
+
+    private static final int WORK_PER_MESSAGE = 2;
+    private static final int WORK_PER_DERIVATION = 128;
+    private static final int BYTES_PER_WORK = 4096;
+
+    final EventLoop eventLoop;
+    final int slot;
+    final LoopBuffers buffers;
+    final RelayLinks links;
+    final RelayedSender sender;
+    private final PeerTable peers;
+    private final QuestionReceiver receiver;
+    private final FairQueue deferred;
+    private final LongAdder rejectedCount;
+    private final Int2IntOpenHashMap workBySource = new Int2IntOpenHashMap(4);
+    private final Runnable flushTask = this::endPass;
+    private final Runnable deferredTask = this::handleDeferred;
+    private final Future<?> ticks;
+    private boolean isFlushScheduled;
+    private boolean isDeferredScheduled;
+    private int passMillis;
+
+    /** Limits the log to one failed message in each tick. */
+    private boolean isFailureLogged;
+
+    EndpointLoop(
+            RelayLinks.Context context,
+            EventLoop eventLoop,
+            int slot,
+            Supplier<QuestionHandler> handlerSupplier,
+            BooleanSupplier warmUpState,
+            LongAdder rejectedCount) {
+        this.eventLoop = eventLoop;
+        this.slot = slot;
+        this.rejectedCount = rejectedCount;
+        peers = context.peers();
+        buffers = LoopBuffers.of(eventLoop);
+        deferred = new FairQueue(context.budget());
+        sender = new RelayedSender(this, peers);
+        receiver = new QuestionReceiver(this, peers, handlerSupplier, warmUpState);
+        links = new RelayLinks(context, eventLoop, slot, this::receiveFrame, sender::handleLinkClose);
+        ticks = eventLoop.scheduleWithFixedDelay(this::runTick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    /** Returns the monotonic time in milliseconds. It wraps, so only differences have a meaning. */
+    int readMillis() {
+        return (int) (System.nanoTime() / 1_000_000);
+    }
+
+    /** Returns the time of the first {@link #scheduleFlush} in this pass. */
+    int getPassMillis() {
+        return passMillis;
+    }
+
+    void scheduleFlush() {
+        if (!isFlushScheduled) {
+            isFlushScheduled = true;
+            passMillis = readMillis();
+            eventLoop.execute(flushTask);
+        }
+    }
+
+    void runTick() {
+        isFailureLogged = false;
+        try {
+            links.runTick(readMillis());
+        } catch (RuntimeException e) {
+            LOGGER.error("the check of the relay links failed", e);
+        }
+    }
+
+    void close() {
+        ticks.cancel(false);
+        links.close();
+        deferred.clear();
+    }
+
+    private void endPass() {
+        isFlushScheduled = false;
+        workBySource.clear();
+        receiver.flushReplies();
+        sender.flushQuestions();
+    }
+
+    private void receiveFrame(ByteBuf frame) {
+        scheduleFlush();
+        int source = frame.getInt(Frames.SOURCE_HOST);
+        if (frame.getByte(Frames.TYPE) == Frames.BOUNCE) {
+            receiveBounce(frame);
+        } else if (workBySource.get(source) < WORK_PER_PASS && !deferred.hasFlow(source)) {
+            workBySource.addTo(source, handleMessage(frame));
+        } else {
+            deferred.offerFrame(source, ByteBufUtil.getBytes(frame));
+            scheduleDeferred();
+        }
+    }
+
+    /** A scheduled task, unlike a plain one, lets the loop read its sockets first. */
+    private void scheduleDeferred() {
+        if (!isDeferredScheduled && !deferred.isEmpty()) {
+            isDeferredScheduled = true;
+            eventLoop.schedule(deferredTask, 0, TimeUnit.NANOSECONDS);
+        }
+    }
+
+    private void handleDeferred() {
+        try {
+            for (int work = 0; work < 2 * WORK_PER_PASS; ) {
+                byte[] frame = deferred.pollFrame();
+                if (frame == null) {
+                    break;
+                }
+                work += handleMessage(Unpooled.wrappedBuffer(frame));
+            }
+        } finally {
+            isDeferredScheduled = false;
+            scheduleDeferred();
+        }
+    }
+
+    /** Returns the work that the message took. */
+    private int handleMessage(ByteBuf frame) {
+        int work = WORK_PER_MESSAGE + frame.readableBytes() / BYTES_PER_WORK;
+        Peer peer = peers.findPeer(frame.getInt(Frames.SOURCE_HOST));
+        boolean isQuestions = frame.getByte(Frames.TYPE) == Frames.QUESTIONS;
+        MessageCodec codec = buffers.codec;
+        int length = MessageCodec.REJECTED;
+        if (peer != null && MessageCodec.isComplete(frame)) {
+            Session outbound = peer.findOutbound();
+            if (isQuestions && MessageCodec.getKeyHint(frame) == peer.keyHint) {
+                work += peer.findInbound() == null ? WORK_PER_DERIVATION : 0;
+                length = peer.openQuestions(codec, frame);
+            } else if (!isQuestions && outbound != null) {
+                length = codec.openReplies(outbound, slot, frame);
+            }
+        }
+        if (peer == null || length == MessageCodec.REJECTED) {
+            rejectedCount.increment();
+            return work;
+        }
+        int nowMillis = readMillis();
+        recordReceipt(frame, nowMillis);
+        try {
+            if (!isQuestions) {
+                return work + sender.receiveReplies(peer, frame, length, nowMillis);
+            }
+            work += receiver.receiveQuestions(peer, frame, length);
+        } catch (RuntimeException e) {
+            // The link carries the messages of all hosts, so the content of one must not close it.
+            rejectedCount.increment();
+            if (!isFailureLogged) {
+                isFailureLogged = true;
+                LOGGER.error("cannot handle a message of host {}", peer.hostIndex, e);
+            }
+            return WORK_PER_PASS;
+        }
+        if (peer.getHealth() == Health.DOWN) {
+            sender.probePeer(peer);
+        }
+        return work;
+    }
+
+    private void recordReceipt(ByteBuf frame, int nowMillis) {
+        int remoteRelay = frame.getInt(Frames.SOURCE_RELAY);
+        if (peers.getDirectory().findRelay(remoteRelay) != null) {
+            links.recordReceipt(frame.getInt(Frames.TARGET_RELAY), remoteRelay, nowMillis);
+        }
+    }
+
+    private void receiveBounce(ByteBuf frame) {
+        int nowMillis = readMillis();
+        int source = frame.getInt(Frames.SOURCE_HOST);
+        int remoteRelay = frame.getInt(Frames.SOURCE_RELAY);
+        boolean isHostAbsent = frame.getByte(Frames.CODE) == Frames.CAUSE_HOST_ABSENT;
+        if (isHostAbsent) {
+            recordReceipt(frame, nowMillis);
+        } else if (peers.getDirectory().findRelay(remoteRelay) != null) {
+            links.suspectRemote(remoteRelay, nowMillis);
+        }
+        RoundTripEstimator roundTrip = peers.relayRoundTrips.get(remoteRelay);
+        if (!isHostAbsent && roundTrip != null) {
+            roundTrip.markUnreachable();
+        }
+        if (source != Frames.NO_HOST) {
+            sender.receiveBounce(source, frame.getInt(Frames.TARGET_RELAY), remoteRelay, isHostAbsent, nowMillis);
+        } else if (isHostAbsent && roundTrip != null) {
+            roundTrip.addSample((nowMillis - frame.getShort(Frames.SOURCE_SLOT)) & 0xFFFF);
+        }
+    }
+}

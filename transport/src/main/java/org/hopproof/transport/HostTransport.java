@@ -1,0 +1,212 @@
+package org.hopproof.transport;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.hopproof.log.client.LogMirror;
+import org.hopproof.log.client.LogView;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.log.directory.NetworkKeys;
+import org.hopproof.net.Identity;
+import org.hopproof.net.Transport;
+import org.hopproof.relay.link.Frames;
+import org.hopproof.relay.link.QueueBudget;
+import org.hopproof.transport.Peer.Health;
+import org.hopproof.transport.TransportStatus.RelayStatus;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A host's {@link Endpoint}, with one thread that publishes its route and probes the other hosts. Thread-safe. */
+public final class HostTransport implements AutoCloseable {
+    /** A network that is bound to this host, and may therefore sign its route. */
+    public record Signer(int asn, NetworkKeys keys) {}
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(HostTransport.class);
+    private static final long STEP_MILLIS = 100;
+
+    /** The pause between steps while the prober has a backlog. */
+    private static final long BACKLOG_STEP_MILLIS = 10;
+
+    /** With one interval of the mirrors, the time after which a starting host does without the hosts that are down. */
+    private static final long SETTLE_MILLIS = 2_000;
+
+    private final LogMirror mirror;
+    private final Endpoint endpoint;
+    private final RoutePublisher publisher;
+    private final HostProber prober;
+    private final Semaphore wakeups = new Semaphore(0);
+    private final Consumer<LogView> syncListener = this::handleSync;
+    private final List<Waiter> waiters = new CopyOnWriteArrayList<>();
+    private final Thread thread = new DefaultThreadFactory("host-transport", true).newThread(this::runSteps);
+
+    private static final class Waiter {
+        final CompletableFuture<Void> future = new CompletableFuture<>();
+        int progress = -1;
+        long progressNanos;
+    }
+
+    /** {@code signerSource} returns a network that the directory binds to this host, and is called on another thread. */
+    public HostTransport(
+            Transport transport,
+            Identity identity,
+            LogMirror mirror,
+            RelaySettings settings,
+            Function<Directory, Optional<Signer>> signerSource) {
+        this.mirror = mirror;
+        QueueBudget budget = QueueBudget.createDefault();
+        endpoint = new Endpoint(
+                transport,
+                transport.getEventLoops(),
+                identity,
+                () -> mirror.getView().directory(),
+                budget);
+        endpoint.setWarmingUp(true);
+        publisher = new RoutePublisher(transport, identity, mirror, settings, endpoint.peers, budget, signerSource);
+        prober = new HostProber(endpoint);
+        mirror.addListener(syncListener);
+        thread.start();
+    }
+
+    public Endpoint getEndpoint() {
+        return endpoint;
+    }
+
+    /** Completes once this host has its relays and reaches every host, or has come no closer to that for some seconds. */
+    public CompletableFuture<Void> whenSettled() {
+        Waiter waiter = new Waiter();
+        waiters.add(waiter);
+        wakeups.release();
+        return waiter.future;
+    }
+
+    /** Completes if a copy of this host starts elsewhere. This one then has no links until it is restarted. */
+    public CompletableFuture<Void> whenReplaced() {
+        return publisher.replacement.copy();
+    }
+
+    /** Takes time linear in the number of hosts. */
+    public int countReachableHosts() {
+        return countReachableHosts(Integer.MAX_VALUE);
+    }
+
+    /** Stops counting at {@code maxCount}. */
+    public int countReachableHosts(int maxCount) {
+        Directory directory = mirror.getView().directory();
+        return endpoint.isConnected()
+                ? (int) streamServingHosts(directory)
+                        .filter(this::isReachable)
+                        .limit(maxCount)
+                        .count()
+                : 0;
+    }
+
+    /** Takes time linear in the size of the directory. */
+    public TransportStatus getStatus() {
+        Directory directory = mirror.getView().directory();
+        boolean[] isReachable = new boolean[directory.getHostCount()];
+        if (endpoint.isConnected()) {
+            streamServingHosts(directory).forEach(hostIndex -> isReachable[hostIndex] = isReachable(hostIndex));
+        }
+        long unreachableCount = IntStream.range(0, directory.getSize())
+                .filter(index -> directory.getCommitterIndex(index) >= 0
+                        && IntStream.range(0, Directory.SLOT_COUNT)
+                                .map(slot -> directory.getHostIndex(index, slot))
+                                .noneMatch(hostIndex -> hostIndex >= 0 && isReachable[hostIndex]))
+                .count();
+        return new TransportStatus(
+                endpoint.getRelayStatuses(),
+                (int) IntStream.range(0, isReachable.length)
+                        .filter(index -> isReachable[index])
+                        .count(),
+                (int) streamServingHosts(directory).count(),
+                (int) unreachableCount,
+                endpoint.getRejectedMessageCount());
+    }
+
+    private static IntStream streamServingHosts(Directory directory) {
+        return IntStream.range(0, directory.getHostCount()).filter(index -> directory.getHostedCount(index) > 0);
+    }
+
+    private boolean isReachable(int hostIndex) {
+        Peer peer = endpoint.peers.findPeer(hostIndex);
+        return peer != null && peer.getHealth() == Health.HEALTHY;
+    }
+
+    private void handleSync(LogView unused) {
+        wakeups.release();
+    }
+
+    private void runSteps() {
+        try (publisher) {
+            boolean hasBacklog = false;
+            while (!Thread.currentThread().isInterrupted()) {
+                wakeups.tryAcquire(hasBacklog ? BACKLOG_STEP_MILLIS : STEP_MILLIS, TimeUnit.MILLISECONDS);
+                wakeups.drainPermits();
+                hasBacklog = runStep();
+            }
+        } catch (InterruptedException closed) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    /** Returns whether the prober has a backlog. */
+    private boolean runStep() throws InterruptedException {
+        try {
+            if (publisher.runStep(mirror.getView().directory())) {
+                endpoint.refreshLinks();
+                waiters.forEach(waiter -> waiter.progress = -1);
+            }
+            boolean hasBacklog =
+                    endpoint.isConnected() && prober.runStep(mirror.getView().directory());
+            waiters.forEach(this::checkSettled);
+            return hasBacklog;
+        } catch (RuntimeException e) {
+            LOGGER.error("a step of the host's transport failed", e);
+            return false;
+        }
+    }
+
+    private void checkSettled(Waiter waiter) {
+        Directory directory = mirror.getView().directory();
+        List<RelayStatus> relays = endpoint.getRelayStatuses();
+        int progress = countReachableHosts()
+                + (int) relays.stream().filter(RelayStatus::isConnected).count();
+        if (progress > waiter.progress) {
+            waiter.progress = progress;
+            waiter.progressNanos = System.nanoTime();
+        }
+        long limitMillis = SETTLE_MILLIS + LogMirror.getIntervalMillis(directory.getHostCount());
+        if ((!relays.isEmpty() && progress == streamServingHosts(directory).count() + relays.size())
+                || System.nanoTime() - waiter.progressNanos > TimeUnit.MILLISECONDS.toNanos(limitMillis)) {
+            waiters.remove(waiter);
+            waiter.future.complete(null);
+        }
+    }
+
+    /** Has other hosts ask the standbys, and blocks until the questions that were in flight have had their time. */
+    public void drainLinks() {
+        endpoint.startDrain();
+        publisher.startDrain();
+        Frames.waitForDrain();
+    }
+
+    /** Call it before the event loops are shut down. */
+    @Override
+    public void close() {
+        mirror.removeListener(syncListener);
+        thread.interrupt();
+        try {
+            thread.join();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+        endpoint.close();
+    }
+}

@@ -1,0 +1,47 @@
+package org.hopproof.transport;
+
+import org.hopproof.core.commitment.OpeningVerifier;
+
+/**
+ * The plaintext of messages, all big-endian. A question message is a list of ids, each with its {@link Question}; an
+ * empty one is a probe. A reply message is a header and a list of replies. All replies are padded to the length of an
+ * answer for the whole directory, so a length shows a relay only their number.
+ */
+final class Messages {
+    static final int QUESTION_LENGTH = Integer.BYTES + Question.LENGTH;
+
+    /** The header's first field (16 bits) is the length of each reply. This one is the round trip to the relay, in ms. */
+    static final int ACCESS_MILLIS = 2;
+
+    static final int MAX_ACCESS_MILLIS = 255;
+
+    /** 1 while the host is not ready, so that a querier prefers a standby; else 0. */
+    static final int IS_WARMING_UP = 3;
+
+    static final int REPLY_HEADER_LENGTH = 4;
+
+    /** Follows the question's id (32 bits): the length of the opening, or a {@link Refusal}'s ordinal (16 bits). */
+    static final int OUTCOME = 4;
+
+    /** Every opening is longer, and every refusal's ordinal lower. */
+    static final int MIN_OPENING_LENGTH = 16;
+
+    static final int ANSWER_TOKEN = 6;
+    static final int PEER_FIELDS = ANSWER_TOKEN + Long.BYTES;
+    static final int OPENING = PEER_FIELDS + AnswerListener.PEER_FIELDS_LENGTH;
+
+    private Messages() {}
+
+    static int getReplyLength(int directorySize) {
+        return OPENING + OpeningVerifier.getOpeningLength(Math.max(1, directorySize));
+    }
+
+    static int readShort(byte[] bytes, int offset) {
+        return (bytes[offset] & 0xFF) << 8 | (bytes[offset + 1] & 0xFF);
+    }
+
+    static void writeShort(byte[] bytes, int offset, int value) {
+        bytes[offset] = (byte) (value >> 8);
+        bytes[offset + 1] = (byte) value;
+    }
+}

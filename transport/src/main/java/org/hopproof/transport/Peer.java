@@ -1,0 +1,173 @@
+package org.hopproof.transport;
+
+import static org.hopproof.core.crypto.Sha256.INT;
+
+import io.netty.buffer.ByteBuf;
+import java.util.Queue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.hopproof.log.directory.HostRoute;
+import org.hopproof.relay.link.RoundTripEstimator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What all event loops know of one host, for as long as both ends keep their message keys. Each direction has one
+ * session, which is never replaced, so a message that was accepted once is rejected ever after. Thread-safe.
+ */
+final class Peer {
+    /** In the order of preference among a network's hosts. */
+    enum Health {
+        HEALTHY,
+        /** It has not replied yet. */
+        UNCONFIRMED,
+        /** A reply is overdue, so its standby is asked. */
+        SUSPECT,
+        /** Its questions fail at once, until it replies to a probe. */
+        DOWN
+    }
+
+    final int hostIndex;
+    final MessageKeys ownKeys;
+
+    /** Lets the receiver skip the derivation for a message under other keys than its directory shows. */
+    final int keyHint;
+
+    volatile HostRoute route;
+
+    /** From this host to the peer's relays, in the order of its route. */
+    volatile RoundTripEstimator[] relayRoundTrips;
+
+    /** Whether a {@link HostProber} has this peer in its queue. */
+    final AtomicBoolean isProbed = new AtomicBoolean();
+
+    private final int ownIndex;
+    private final Queue<Peer> probeRequests;
+    private volatile @Nullable Session outbound;
+    private volatile @Nullable Session inbound;
+    private volatile Health health = Health.UNCONFIRMED;
+    private volatile boolean isProbeOutstanding;
+    private volatile int accessMillis;
+    private volatile boolean isWarmingUp;
+    private boolean isKeyUnusable;
+
+    Peer(
+            int hostIndex,
+            HostRoute route,
+            RoundTripEstimator[] relayRoundTrips,
+            int ownIndex,
+            MessageKeys ownKeys,
+            Queue<Peer> probeRequests) {
+        this.hostIndex = hostIndex;
+        this.route = route;
+        this.relayRoundTrips = relayRoundTrips;
+        this.ownIndex = ownIndex;
+        this.ownKeys = ownKeys;
+        this.probeRequests = probeRequests;
+        keyHint = (int) INT.get(route.messageKey(), 0) + (int) INT.get(ownKeys.getPublicKey(), 0);
+    }
+
+    /** Returns the session for this host's questions, deriving it at the first call; null if the peer's key is unusable. */
+    @Nullable
+    Session deriveOutbound() {
+        Session session = outbound;
+        if (session != null) {
+            return session;
+        }
+        synchronized (this) {
+            if (outbound == null && !isKeyUnusable) {
+                outbound = ownKeys.createSession(ownIndex, hostIndex, route.messageKey());
+                isKeyUnusable = outbound == null;
+            }
+            return outbound;
+        }
+    }
+
+    @Nullable
+    Session findOutbound() {
+        return outbound;
+    }
+
+    @Nullable
+    Session findInbound() {
+        return inbound;
+    }
+
+    /** Opens {@code frame}, which holds questions, under the inbound session or the one that it establishes. */
+    int openQuestions(MessageCodec codec, ByteBuf frame) {
+        Session session = inbound;
+        if (session == null) {
+            synchronized (this) {
+                session = inbound;
+                if (session == null) {
+                    return establishInbound(codec, frame);
+                }
+            }
+        }
+        return codec.openQuestions(session, frame);
+    }
+
+    private int establishInbound(MessageCodec codec, ByteBuf frame) {
+        Session candidate =
+                ownKeys.acceptSession(ownIndex, hostIndex, route.messageKey(), MessageCodec.copyEncapsulation(frame));
+        int length = candidate == null ? MessageCodec.REJECTED : codec.openQuestions(candidate, frame);
+        if (length != MessageCodec.REJECTED) {
+            inbound = candidate;
+        }
+        return length;
+    }
+
+    Health getHealth() {
+        return health;
+    }
+
+    /** Returns whether its last reply said that it is not ready. It then answers, but more slowly. */
+    boolean isWarmingUp() {
+        return isWarmingUp;
+    }
+
+    /** Returns that of the first relay that can be reached, because messages take that one. */
+    RoundTripEstimator getRelayRoundTrip() {
+        RoundTripEstimator[] roundTrips = relayRoundTrips;
+        for (RoundTripEstimator roundTrip : roundTrips) {
+            if (roundTrip.isCurrent()) {
+                return roundTrip;
+            }
+        }
+        return roundTrips[0];
+    }
+
+    int getRoundTripMillis() {
+        return getRelayRoundTrip().getMillis() + accessMillis;
+    }
+
+    /** Writes nothing in the usual case, since every event loop calls it for every message. */
+    void recordReply(int newAccessMillis, boolean isNowWarmingUp) {
+        if (health != Health.HEALTHY
+                || isProbeOutstanding
+                || accessMillis != newAccessMillis
+                || isWarmingUp != isNowWarmingUp) {
+            isWarmingUp = isNowWarmingUp;
+            health = Health.HEALTHY;
+            isProbeOutstanding = false;
+            accessMillis = newAccessMillis;
+        }
+    }
+
+    /** Lowers the health to {@code limit}, and has the peer probed until it replies. */
+    void degradeHealth(Health limit) {
+        if (health.compareTo(limit) < 0) {
+            health = limit;
+        }
+        requestProbe();
+    }
+
+    void requestProbe() {
+        isProbeOutstanding = true;
+        if (isProbed.compareAndSet(false, true)) {
+            probeRequests.add(this);
+        }
+    }
+
+    boolean isProbeOutstanding() {
+        return isProbeOutstanding || health != Health.HEALTHY;
+    }
+}

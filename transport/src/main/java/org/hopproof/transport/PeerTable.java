@@ -1,0 +1,82 @@
+package org.hopproof.transport;
+
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Supplier;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.log.directory.HostRoute;
+import org.hopproof.net.Fingerprint;
+import org.hopproof.relay.link.RoundTripEstimator;
+import org.jspecify.annotations.Nullable;
+
+/** This host's message key, and its {@link Peer}s by the newest directory. Thread-safe. */
+final class PeerTable {
+    /** The peers whose reply is missing, for the {@link HostProber}. */
+    final Queue<Peer> probeRequests = new ConcurrentLinkedQueue<>();
+
+    /** By relay index, the round trip to each relay of a peer. */
+    final Map<Integer, RoundTripEstimator> relayRoundTrips = new ConcurrentHashMap<>();
+
+    private final Map<Integer, Peer> peers = new ConcurrentHashMap<>();
+    private final Supplier<Directory> directorySupplier;
+    private final Fingerprint fingerprint;
+    private final MessageKeys ownKeys = new MessageKeys();
+
+    PeerTable(Supplier<Directory> directorySupplier, Fingerprint fingerprint) {
+        this.directorySupplier = directorySupplier;
+        this.fingerprint = fingerprint;
+    }
+
+    Directory getDirectory() {
+        return directorySupplier.get();
+    }
+
+    MessageKeys getOwnKeys() {
+        return ownKeys;
+    }
+
+    /** Returns this host's route, or null unless the directory has one with this process's key. */
+    @Nullable
+    HostRoute findOwnRoute(Directory directory) {
+        HostRoute route = findRoute(directory, directory.findHostIndex(fingerprint));
+        return route != null && ownKeys.hasPublicKey(route.messageKey()) ? route : null;
+    }
+
+    /** Returns null if either host has no route. {@code hostIndex} may be any number. */
+    @SuppressWarnings("ReferenceEquality")
+    @Nullable
+    Peer findPeer(int hostIndex) {
+        HostRoute route = findRoute(directorySupplier.get(), hostIndex);
+        Peer peer = route == null ? null : peers.get(hostIndex);
+        return route == null || (peer != null && peer.route == route) ? peer : updatePeer(hostIndex);
+    }
+
+    /** Reads the directory under the lock, so that a peer never returns to an older key. */
+    private synchronized @Nullable Peer updatePeer(int hostIndex) {
+        Directory directory = directorySupplier.get();
+        HostRoute route = findRoute(directory, hostIndex);
+        int ownIndex = directory.findHostIndex(fingerprint);
+        if (route == null || ownIndex < 0) {
+            return null;
+        }
+        RoundTripEstimator[] roundTrips = Arrays.stream(route.relayIndexes())
+                .mapToObj(index -> relayRoundTrips.computeIfAbsent(index, unused -> new RoundTripEstimator()))
+                .toArray(RoundTripEstimator[]::new);
+        Peer peer = peers.get(hostIndex);
+        if (peer != null && Arrays.equals(peer.route.messageKey(), route.messageKey())) {
+            peer.relayRoundTrips = roundTrips;
+            peer.route = route;
+        } else {
+            peer = new Peer(hostIndex, route, roundTrips, ownIndex, ownKeys, probeRequests);
+            peers.put(hostIndex, peer);
+        }
+        return peer;
+    }
+
+    private static @Nullable HostRoute findRoute(Directory directory, int hostIndex) {
+        return hostIndex >= 0 && hostIndex < directory.getHostCount() ? directory.findHostRoute(hostIndex) : null;
+    }
+}

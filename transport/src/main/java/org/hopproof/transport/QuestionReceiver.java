@@ -1,0 +1,152 @@
+package org.hopproof.transport;
+
+import static org.hopproof.core.crypto.Sha256.INT;
+import static org.hopproof.core.crypto.Sha256.LONG;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.EventLoop;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.relay.link.Frames;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Passes on the questions whose querier the sending host runs, and returns the replies on the route that the questions
+ * took. Consecutive replies to one message travel together. Confined to one event loop.
+ */
+final class QuestionReceiver {
+    private final EndpointLoop loop;
+    private final PeerTable peers;
+    private final Supplier<QuestionHandler> handlerSupplier;
+    private final BooleanSupplier warmUpState;
+
+    QuestionReceiver(
+            EndpointLoop loop,
+            PeerTable peers,
+            Supplier<QuestionHandler> handlerSupplier,
+            BooleanSupplier warmUpState) {
+        this.warmUpState = warmUpState;
+        this.loop = loop;
+        this.peers = peers;
+        this.handlerSupplier = handlerSupplier;
+    }
+
+    /** Handles the opened question message in the codec's buffer, and returns the number of questions. */
+    int receiveQuestions(Peer peer, ByteBuf header, int length) {
+        Directory directory = peers.getDirectory();
+        ReplyWriter writer = new ReplyWriter(peer, header, Messages.getReplyLength(directory.getSize()));
+        // The message goes out even if it stays empty, which shows the querier that this host is up.
+        writer.openMessage();
+        QuestionHandler handler = handlerSupplier.get();
+        byte[] content = loop.buffers.codec.plaintext;
+        Question[] batch = loop.buffers.questionBatch;
+        int count = 0;
+        for (int offset = 0; offset + Messages.QUESTION_LENGTH <= length; offset += Messages.QUESTION_LENGTH) {
+            Question question = batch[count];
+            question.id = (int) INT.get(content, offset);
+            question.read(content, offset + Integer.BYTES);
+            int querierIndex = directory.findIndex(question.querier);
+            if (querierIndex < 0 || !directory.isHostedBy(querierIndex, peer.hostIndex)) {
+                writer.writeRefusal(question.id, Refusal.UNAUTHORIZED);
+            } else if (++count == batch.length) {
+                handler.handleQuestions(batch, count, writer);
+                count = 0;
+            }
+        }
+        handler.handleQuestions(batch, count, writer);
+        flushReplies();
+        return length / Messages.QUESTION_LENGTH;
+    }
+
+    void flushReplies() {
+        ReplyWriter writer = loop.buffers.replyWriter;
+        if (writer != null) {
+            loop.buffers.replyWriter = null;
+            writer.sendMessage();
+        }
+    }
+
+    /** The reply side of one question message. */
+    final class ReplyWriter implements AnswerWriter {
+        private final Session session;
+        private final int hostIndex;
+        private final int querierSlot;
+        private final int localRelay;
+        private final int remoteRelay;
+        private int replyLength;
+        private int length;
+
+        ReplyWriter(Peer peer, ByteBuf header, int replyLength) {
+            this.replyLength = replyLength;
+            session = Objects.requireNonNull(peer.findInbound());
+            hostIndex = peer.hostIndex;
+            querierSlot = header.getUnsignedShort(Frames.SOURCE_SLOT);
+            localRelay = header.getInt(Frames.TARGET_RELAY);
+            remoteRelay = header.getInt(Frames.SOURCE_RELAY);
+        }
+
+        @Override
+        public EventLoop getEventLoop() {
+            return loop.eventLoop;
+        }
+
+        @Override
+        public void writeAnswer(
+                int questionId, long answerToken, byte[] peerFields, byte[] opening, int offset, int openingLength) {
+            // The directory may have grown since the question arrived.
+            if (Messages.OPENING + openingLength > replyLength) {
+                flushReplies();
+                replyLength = Messages.OPENING + openingLength;
+            }
+            byte[] content = loop.buffers.replies;
+            int start = addReply(questionId, openingLength);
+            LONG.set(content, start + Messages.ANSWER_TOKEN, answerToken);
+            System.arraycopy(peerFields, 0, content, start + Messages.PEER_FIELDS, AnswerListener.PEER_FIELDS_LENGTH);
+            System.arraycopy(opening, offset, content, start + Messages.OPENING, openingLength);
+            Arrays.fill(content, start + Messages.OPENING + openingLength, length, (byte) 0);
+        }
+
+        @Override
+        public void writeRefusal(int questionId, Refusal refusal) {
+            int start = addReply(questionId, refusal.ordinal());
+            Arrays.fill(loop.buffers.replies, start + Messages.ANSWER_TOKEN, length, (byte) 0);
+        }
+
+        /** Returns the offset of the reply. The buffer holds older replies to others, so the caller overwrites it all. */
+        private int addReply(int questionId, int outcome) {
+            if (loop.buffers.replyWriter != this || length + replyLength > MessageCodec.MAX_PLAINTEXT_LENGTH) {
+                openMessage();
+            }
+            int start = length;
+            length += replyLength;
+            INT.set(loop.buffers.replies, start, questionId);
+            Messages.writeShort(loop.buffers.replies, start + Messages.OUTCOME, outcome);
+            return start;
+        }
+
+        private void openMessage() {
+            flushReplies();
+            loop.buffers.replyWriter = this;
+            length = Messages.REPLY_HEADER_LENGTH;
+            loop.scheduleFlush();
+        }
+
+        /** If the link has closed, the querier asks again on another. */
+        private void sendMessage() {
+            RelayLinks.@Nullable RelayLink link = loop.links.findLinkTo(localRelay);
+            if (link != null) {
+                byte[] content = loop.buffers.replies;
+                Messages.writeShort(content, 0, replyLength);
+                content[Messages.ACCESS_MILLIS] =
+                        (byte) Math.min(link.getRoundTripMillis(), Messages.MAX_ACCESS_MILLIS);
+                content[Messages.IS_WARMING_UP] = (byte) (warmUpState.getAsBoolean() ? 1 : 0);
+                ByteBuf frame = loop.buffers.codec.sealReplies(session, querierSlot, content, length);
+                Frames.setTarget(frame, Frames.REPLIES, loop.slot, hostIndex, querierSlot, remoteRelay);
+                link.sendFrame(loop.eventLoop, hostIndex, frame);
+            }
+        }
+    }
+}

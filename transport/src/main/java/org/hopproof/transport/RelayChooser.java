@@ -1,0 +1,104 @@
+package org.hopproof.transport;
+
+import io.netty.channel.ChannelFuture;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.log.directory.HostRoute;
+import org.hopproof.log.directory.RelayRecord;
+import org.hopproof.net.Address;
+import org.hopproof.net.Transport;
+
+/** Picks a host's relays from the shared ones in the directory. Stateless. */
+final class RelayChooser {
+    /** Relays within this of the nearest count as equally near, so that the hosts of a site spread over its relays. */
+    private static final long NEAR_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    private static final long CONNECT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final int CONNECTS_PER_BATCH = 32;
+
+    private RelayChooser() {}
+
+    /** Returns the shared relays by index. */
+    static Map<Integer, RelayRecord> listShared(Directory directory) {
+        Map<Integer, RelayRecord> shared = new LinkedHashMap<>();
+        for (int index = 0; index < directory.getRelayCount(); index++) {
+            RelayRecord relay = directory.findRelay(index);
+            if (relay != null && relay.isShared()) {
+                shared.put(index, relay);
+            }
+        }
+        return shared;
+    }
+
+    /** Returns the indexes of those of {@code addresses} that are listed, in their order. */
+    static int[] findConfigured(Map<Integer, RelayRecord> shared, List<Address> addresses) {
+        return addresses.stream()
+                .flatMap(address -> shared.entrySet().stream()
+                        .filter(entry -> entry.getValue().address().equals(address))
+                        .limit(1))
+                .mapToInt(Map.Entry::getKey)
+                .distinct()
+                .toArray();
+    }
+
+    /** Keeps those of {@code current} that are still shared, and adds near ones up to two. It blocks while it measures. */
+    static int[] chooseNearest(Map<Integer, RelayRecord> shared, int[] current, Transport transport)
+            throws InterruptedException {
+        int[] kept = IntStream.of(current).filter(shared::containsKey).toArray();
+        if (kept.length == Math.min(HostRoute.MAX_RELAY_COUNT, shared.size())) {
+            return kept;
+        }
+        List<Integer> candidates = new ArrayList<>(shared.keySet());
+        Collections.shuffle(candidates);
+        if (candidates.size() > HostRoute.MAX_RELAY_COUNT) {
+            Map<Integer, Long> nanos = measureConnects(shared, candidates, transport);
+            long nearNanos =
+                    NEAR_NANOS + nanos.values().stream().min(Long::compare).orElse(0L);
+            candidates.sort(
+                    Comparator.comparingLong(index -> Math.max(nearNanos, nanos.getOrDefault(index, Long.MAX_VALUE))));
+        }
+        return IntStream.concat(IntStream.of(kept), candidates.stream().mapToInt(Integer::intValue))
+                .distinct()
+                .limit(HostRoute.MAX_RELAY_COUNT)
+                .toArray();
+    }
+
+    /** Returns the time of a TCP handshake with each relay that completed one: the better of two, for a cold JVM's sake. */
+    private static Map<Integer, Long> measureConnects(
+            Map<Integer, RelayRecord> shared, List<Integer> candidates, Transport transport)
+            throws InterruptedException {
+        Map<Integer, Long> nanos = new ConcurrentHashMap<>();
+        for (int start = 0; start < candidates.size(); start += CONNECTS_PER_BATCH) {
+            List<Integer> batch = candidates.subList(start, Math.min(candidates.size(), start + CONNECTS_PER_BATCH));
+            for (int round = 0; round < 2; round++) {
+                List<ChannelFuture> attempts = new ArrayList<>();
+                long endNanos = System.nanoTime() + CONNECT_TIMEOUT_NANOS;
+                for (int index : batch) {
+                    long startNanos = System.nanoTime();
+                    Address address = Objects.requireNonNull(shared.get(index)).address();
+                    attempts.add(transport
+                            .connect(transport.getNextEventLoop(), address, channel -> {})
+                            .addListener(attempt -> {
+                                if (attempt.isSuccess()) {
+                                    nanos.merge(index, System.nanoTime() - startNanos, Math::min);
+                                }
+                            }));
+                }
+                for (ChannelFuture attempt : attempts) {
+                    attempt.await(Math.max(0, endNanos - System.nanoTime()), TimeUnit.NANOSECONDS);
+                    attempt.channel().close();
+                }
+            }
+        }
+        return Map.copyOf(nanos);
+    }
+}

@@ -1,0 +1,319 @@
+package org.hopproof.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.netty.handler.ssl.SslContext;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntConsumer;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.log.directory.HostRoute;
+import org.hopproof.log.directory.RelayRecord;
+import org.hopproof.net.Fingerprint;
+import org.hopproof.net.Transport;
+import org.hopproof.relay.link.Frames;
+import org.hopproof.relay.link.Link;
+import org.hopproof.relay.link.QueueBudget;
+import org.jspecify.annotations.Nullable;
+
+/** One event loop's links to this host's relays, and which relays it suspects. Confined to that event loop. */
+final class RelayLinks {
+    /** What the links of all event loops share. */
+    record Context(Transport transport, SslContext tls, PeerTable peers, QueueBudget budget, int slotCount) {}
+
+    /** Handles a frame of a message type, as {@link Link#handleMessage} does. */
+    interface MessageListener {
+        void onMessage(ByteBuf frame);
+    }
+
+    /** A relay that was heard this recently is not the cause of a timeout. */
+    private static final int RECENT_MILLIS = 15;
+
+    /** Of {@link EndpointLoop#TICK_MILLIS} each. A ping goes out after the first. */
+    private static final int MAX_SILENT_TICKS = 3;
+
+    /** Bounds the packets that a relay gets from each host. A link with a round trip under 1 ms does not wait. */
+    private static final int WRITE_INTERVAL_MILLIS = 4;
+
+    /** A host and two relays in each direction wait up to 8 ms each. */
+    private static final int BATCHING_MILLIS = 48;
+
+    final SlowRelays slowRelays = new SlowRelays();
+
+    private final Context context;
+    private final EventLoop eventLoop;
+    private final int slot;
+    private final MessageListener messageListener;
+    private final IntConsumer closeListener;
+    private final Int2IntOpenHashMap heardMillisByRelay = new Int2IntOpenHashMap();
+    private final IntSet suspectRemoteRelays = new IntOpenHashSet();
+    private int[] relayIndexes = new int[0];
+    private final @Nullable RelayLink[] links = new RelayLink[HostRoute.MAX_RELAY_COUNT];
+    private final boolean[] isConnecting = new boolean[HostRoute.MAX_RELAY_COUNT];
+    private volatile List<TransportStatus.RelayStatus> statuses = List.of();
+    private boolean isDraining;
+    private boolean isClosed;
+
+    /** {@code closeListener} gets the relay index of each link that ends. */
+    RelayLinks(
+            Context context,
+            EventLoop eventLoop,
+            int slot,
+            MessageListener messageListener,
+            IntConsumer closeListener) {
+        this.context = context;
+        this.eventLoop = eventLoop;
+        this.slot = slot;
+        this.messageListener = messageListener;
+        this.closeListener = closeListener;
+    }
+
+    int getRelayCount() {
+        return relayIndexes.length;
+    }
+
+    /** Returns the link to the relay at {@code position} in this host's route, or null if it is not open. */
+    @Nullable
+    RelayLink findReadyLink(int position) {
+        RelayLink link = links[position];
+        return link != null && link.isReady() ? link : null;
+    }
+
+    @Nullable
+    RelayLink findLinkTo(int relayIndex) {
+        for (RelayLink link : links) {
+            if (link != null && link.relayIndex == relayIndex && link.isReady()) {
+                return link;
+            }
+        }
+        return null;
+    }
+
+    /** Returns how long a question and its reply may wait for batches on their way, before any delay has been measured. */
+    int getBatchingMillis() {
+        RelayLink link = links[0] != null ? links[0] : links[1];
+        return link != null && link.getRoundTripMillis() > 0 ? BATCHING_MILLIS : 0;
+    }
+
+    boolean hasReadyLink() {
+        return findReadyLink(0) != null || findReadyLink(1) != null;
+    }
+
+    /** Returns the state of the links at the last tick. Thread-safe. */
+    List<TransportStatus.RelayStatus> getStatuses() {
+        return statuses;
+    }
+
+    /** Returns whether {@code relayIndex} is one of this host's relays and is about to stop. */
+    boolean isDraining(int relayIndex) {
+        RelayLink link = findLinkTo(relayIndex);
+        return link != null && link.isPeerDraining();
+    }
+
+    /** Returns the index of this host's relay that {@link SlowRelays} avoids, or -1. */
+    int findSlowLocalRelay(int nowMillis) {
+        return slowRelays.findSlowest(relayIndexes, nowMillis);
+    }
+
+    boolean isRemoteSuspect(int relayIndex) {
+        return !suspectRemoteRelays.isEmpty() && suspectRemoteRelays.contains(relayIndex);
+    }
+
+    /** Notes that a message came from {@code remoteRelay} through {@code localRelay}. */
+    void recordReceipt(int localRelay, int remoteRelay, int nowMillis) {
+        heardMillisByRelay.put(remoteRelay, nowMillis);
+        RelayLink link = findLinkTo(localRelay);
+        if (link != null) {
+            link.heardMillis = nowMillis;
+        }
+        if (!suspectRemoteRelays.isEmpty()) {
+            suspectRemoteRelays.remove(remoteRelay);
+        }
+    }
+
+    /** Suspects each relay of a route that timed out, unless it was heard lately, until it is heard again. */
+    void suspectRoute(int localRelay, int remoteRelay, int nowMillis) {
+        RelayLink link = findLinkTo(localRelay);
+        if (link != null && nowMillis - link.heardMillis > RECENT_MILLIS) {
+            link.markSuspect();
+        }
+        if (nowMillis - heardMillisByRelay.getOrDefault(remoteRelay, nowMillis - 2 * RECENT_MILLIS) > RECENT_MILLIS) {
+            suspectRemote(remoteRelay, nowMillis);
+        }
+    }
+
+    void suspectRemote(int relayIndex, int nowMillis) {
+        if (suspectRemoteRelays.add(relayIndex)) {
+            probeRelay(relayIndex, nowMillis);
+        }
+    }
+
+    /** Sends a message that {@code relayIndex} bounces. The target slot, which returns as the source slot, holds the time. */
+    void probeRelay(int relayIndex, int nowMillis) {
+        RelayLink best = findLinkTo(relayIndex);
+        for (int position = 0; position < relayIndexes.length && (best == null || best.isSuspect()); position++) {
+            RelayLink link = findReadyLink(position);
+            best = link != null ? link : best;
+        }
+        if (best != null) {
+            ByteBuf probe = Frames.createHeader(Frames.QUESTIONS);
+            Frames.setTarget(probe, Frames.QUESTIONS, slot, Frames.NO_HOST, nowMillis, relayIndex);
+            best.sendFrame(eventLoop, Frames.NO_HOST, probe);
+        }
+    }
+
+    /** Follows this host's route in the directory, opens missing links and probes the suspects. */
+    void runTick(int nowMillis) {
+        Directory directory = context.peers.getDirectory();
+        HostRoute route = isClosed ? null : context.peers.findOwnRoute(directory);
+        int[] expected = route == null ? new int[0] : route.relayIndexes();
+        if (!Arrays.equals(expected, relayIndexes)) {
+            adoptRelays(expected);
+        }
+        List<TransportStatus.RelayStatus> newStatuses = new ArrayList<>();
+        for (int position = 0; position < relayIndexes.length; position++) {
+            RelayRecord relay = directory.findRelay(relayIndexes[position]);
+            RelayLink link = findReadyLink(position);
+            if (relay == null) {
+                continue;
+            }
+            if (links[position] == null && !isConnecting[position] && !isDraining) {
+                openLink(position, relay);
+            }
+            boolean isConnected = link != null && link.checkResponsive();
+            newStatuses.add(new TransportStatus.RelayStatus(
+                    relay.address(), isConnected, link == null ? 0 : link.getRoundTripMillis()));
+        }
+        statuses = newStatuses;
+        suspectRemoteRelays.removeIf(relayIndex -> directory.findRelay(relayIndex) == null);
+        for (int relayIndex : suspectRemoteRelays.toIntArray()) {
+            probeRelay(relayIndex, nowMillis);
+        }
+    }
+
+    /** Has the relays bounce further questions for this host. */
+    void startDrain() {
+        isDraining = true;
+        for (RelayLink link : links) {
+            if (link != null) {
+                link.startDrain();
+            }
+        }
+    }
+
+    void close() {
+        isClosed = true;
+        adoptRelays(new int[0]);
+    }
+
+    /** Keeps the links to the relays that stay. */
+    private void adoptRelays(int[] expected) {
+        @Nullable RelayLink[] previous = links.clone();
+        Arrays.fill(links, null);
+        relayIndexes = expected;
+        for (RelayLink link : previous) {
+            if (link != null && !storeLink(link)) {
+                link.close();
+            }
+        }
+    }
+
+    private boolean storeLink(RelayLink link) {
+        for (int position = 0; position < relayIndexes.length; position++) {
+            if (relayIndexes[position] == link.relayIndex && links[position] == null) {
+                links[position] = link;
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void openLink(int position, RelayRecord relay) {
+        int relayIndex = relayIndexes[position];
+        isConnecting[position] = true;
+        context.transport
+                .connect(eventLoop, relay.address(), channel -> {
+                    RelayLink link = new RelayLink(channel, relayIndex, relay);
+                    link.attach(context.tls);
+                    if (!storeLink(link)) {
+                        link.close();
+                    }
+                })
+                .addListener(attempt -> isConnecting[position] = false);
+    }
+
+    final class RelayLink extends Link {
+        final int relayIndex;
+        private final RelayRecord relay;
+        private int heardMillis;
+        private boolean isSuspect;
+        private int suspectFrameCount;
+        private int tickFrameCount;
+        private int silentTickCount;
+
+        RelayLink(Channel channel, int relayIndex, RelayRecord relay) {
+            super(channel, true, context.budget);
+            this.relayIndex = relayIndex;
+            this.relay = relay;
+        }
+
+        boolean isSuspect() {
+            return isSuspect && suspectFrameCount == getReceivedFrameCount();
+        }
+
+        private void markSuspect() {
+            if (!isSuspect()) {
+                isSuspect = true;
+                suspectFrameCount = getReceivedFrameCount();
+                sendPing();
+            }
+        }
+
+        /** Only the first event loop pings this often. It notifies the routers when their host is cut off. */
+        private boolean checkResponsive() {
+            silentTickCount = tickFrameCount == getReceivedFrameCount() ? silentTickCount + 1 : 0;
+            tickFrameCount = getReceivedFrameCount();
+            setWriteInterval(getRoundTripMillis() > 0 ? WRITE_INTERVAL_MILLIS : 0);
+            if (slot == 0 && silentTickCount == 1) {
+                sendPing();
+            }
+            return slot != 0 || silentTickCount < MAX_SILENT_TICKS;
+        }
+
+        @Override
+        protected ByteBuf createHello() {
+            return super.createHello()
+                    .setShort(Frames.SOURCE_SLOT, slot)
+                    .setShort(Frames.TARGET_SLOT, context.slotCount);
+        }
+
+        @Override
+        protected void handleHello(Fingerprint peerKey, ByteBuf hello) throws IOException {
+            if (!peerKey.equals(relay.fingerprint())) {
+                throw new IOException(relay.address() + " does not hold the key " + relay.fingerprint());
+            }
+        }
+
+        @Override
+        protected boolean isAuthorized() {
+            return relay.equals(context.peers.getDirectory().findRelay(relayIndex));
+        }
+
+        @Override
+        protected void handleMessage(ByteBuf frame) {
+            messageListener.onMessage(frame.setInt(Frames.TARGET_RELAY, relayIndex));
+        }
+
+        @Override
+        protected void handleClose() {
+            Arrays.setAll(links, position -> equals(links[position]) ? null : links[position]);
+            closeListener.accept(relayIndex);
+        }
+    }
+}

@@ -1,0 +1,507 @@
+package org.hopproof.transport;
+
+import static org.hopproof.core.crypto.Sha256.INT;
+import static org.hopproof.core.crypto.Sha256.LONG;
+
+import io.netty.buffer.ByteBuf;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
+import org.hopproof.core.verdict.Reason;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.relay.link.Frames;
+import org.hopproof.transport.Peer.Health;
+import org.jspecify.annotations.Nullable;
+
+/*
+ * The questions of one pass to one host travel as one message. Nothing below is reliable, so each host has a
+ * retransmission timer, which restarts whenever its oldest question is answered: a host that is merely behind causes no
+ * repeats. When the timer expires, a message bounces or a link closes, the questions concerned go out again on a route
+ * that shares no relay with the first. If the host is silent they go to the prover's standby as well, and the first
+ * reply wins.
+ */
+/** The {@link QuestionSender} of one event loop. Confined to it. */
+final class RelayedSender implements QuestionSender {
+    private static final int TIMER_MILLIS = 5;
+
+    /** Longer than a garbage collection at the other end, and short enough for two rounds within the deadline. */
+    private static final int MIN_RETRY_MILLIS = 30;
+
+    private static final int SILENCE_TIMEOUT_MILLIS = 250;
+    private static final int QUESTION_TIMEOUT_MILLIS = 1_000;
+    private static final int PROBE_INTERVAL_MILLIS = 100;
+
+    /** The most unanswered questions of an event loop to one host. */
+    static final int WINDOW_SIZE = 8_192;
+
+    /** A standby is preferred only if it is nearer by about this much. */
+    private static final int DISTANCE_STEP_MILLIS = 20;
+
+    private static final int ROUND_TRIP_TOLERANCE_MILLIS = 2;
+    private static final int MAX_MESSAGE_LENGTH = 128 * Messages.QUESTION_LENGTH;
+    private static final Refusal[] REFUSALS = Refusal.values();
+
+    private final EndpointLoop loop;
+    private final PeerTable peers;
+    private final PendingQuestions pending = new PendingQuestions();
+    private final Int2ObjectOpenHashMap<Destination> destinations = new Int2ObjectOpenHashMap<>(4, 0.5f);
+    private final List<Destination> unflushed = new ArrayList<>();
+    private final List<Destination> active = new ArrayList<>();
+    private final int[] tags = new int[64];
+    private final Runnable timerTask = this::runTimer;
+    private @Nullable AnswerListener listener;
+    private boolean isTimerScheduled;
+    private int timerMillis;
+
+    /** The slot, among the prover's hosts, of the last result of {@link #chooseDestination}. */
+    private int chosenSlot;
+
+    /** A running median, so that one slow host does not move it. */
+    private float queueDelayMillis;
+
+    RelayedSender(EndpointLoop loop, PeerTable peers) {
+        this.loop = loop;
+        this.peers = peers;
+    }
+
+    void setListener(AnswerListener newListener) {
+        listener = newListener;
+    }
+
+    @Override
+    public Reason sendQuestion(Directory directory, int proverIndex, Question question, int tag) {
+        Destination destination = loop.links.hasReadyLink() ? chooseDestination(directory, proverIndex, 0) : null;
+        if (destination == null) {
+            return Reason.UNREACHABLE;
+        }
+        if (destination.attempts.getSize() >= WINDOW_SIZE) {
+            return Reason.OVERLOADED;
+        }
+        beginAttempt(destination, pending.addQuestion(question, tag, proverIndex));
+        return Reason.NONE;
+    }
+
+    @Override
+    public int getRoundTripMillis(Directory directory, int proverIndex) {
+        Destination destination = chooseDestination(directory, proverIndex, 0);
+        return destination == null ? 0 : destination.peer.getRoundTripMillis();
+    }
+
+    @Override
+    public int getQueueDelayMillis() {
+        return pending.getIncompleteCount() == 0 ? 0 : (int) queueDelayMillis;
+    }
+
+    /** Returns the healthiest, then a ready one, then the nearest, of the prover's hosts outside the mask {@code askedSlots}. */
+    private @Nullable Destination chooseDestination(Directory directory, int proverIndex, int askedSlots) {
+        Destination best = null;
+        int bestRank = Integer.MAX_VALUE;
+        for (int slot = 0; slot < Directory.SLOT_COUNT && bestRank > 0; slot++) {
+            int hostIndex = directory.getHostIndex(proverIndex, slot);
+            Destination candidate =
+                    hostIndex < 0 || (askedSlots & 1 << slot) != 0 ? null : findDestination(directory, hostIndex);
+            if (candidate != null) {
+                Health health = candidate.peer.getHealth();
+                boolean isWarmingUp = candidate.peer.isWarmingUp();
+                int rank = health.ordinal() << 17
+                        | (isWarmingUp ? 1 << 16 : 0)
+                        | candidate.peer.getRoundTripMillis() / DISTANCE_STEP_MILLIS;
+                if (health != Health.HEALTHY || isWarmingUp) {
+                    probeIfDue(candidate);
+                }
+                if (health != Health.DOWN && rank < bestRank) {
+                    best = candidate;
+                    bestRank = rank;
+                    chosenSlot = slot;
+                }
+            }
+        }
+        return best;
+    }
+
+    private @Nullable Destination findDestination(Directory directory, int hostIndex) {
+        Destination destination = destinations.get(hostIndex);
+        if (destination != null && destination.directoryHeight == directory.getHeight()) {
+            return destination;
+        }
+        Peer peer = peers.findPeer(hostIndex);
+        if (peer == null) {
+            return null;
+        }
+        destination = getDestination(peer);
+        destination.directoryHeight = directory.getHeight();
+        return destination;
+    }
+
+    /** A peer under new keys has lost the questions that were sent under the old ones. */
+    private Destination getDestination(Peer peer) {
+        Destination destination = destinations.get(peer.hostIndex);
+        if (destination == null) {
+            int probeMillis = loop.readMillis() - PROBE_INTERVAL_MILLIS;
+            destination = new Destination(peer, ThreadLocalRandom.current().nextInt(), probeMillis);
+            destinations.put(peer.hostIndex, destination);
+        } else if (destination.peer != peer) {
+            destination.peer = peer;
+            destination.recordReply();
+            destination.restartTimer();
+            repeatAttempts(destination, id -> true, false);
+        }
+        return destination;
+    }
+
+    private void beginAttempt(Destination destination, int handle) {
+        pending.beginAttempt(handle, chosenSlot);
+        if (destination.attempts.getSize() == 0) {
+            destination.restartTimer();
+        }
+        queueFlush(destination);
+        destination.attempts.addAttempt(handle, loop.getPassMillis());
+        if (!destination.isActive) {
+            destination.isActive = true;
+            active.add(destination);
+            scheduleTimer();
+        }
+    }
+
+    private void queueFlush(Destination destination) {
+        if (!destination.isQueuedForFlush) {
+            destination.isQueuedForFlush = true;
+            unflushed.add(destination);
+            loop.scheduleFlush();
+        }
+    }
+
+    /** Sends the questions of this pass. Those that have no route wait for the timer. */
+    void flushQuestions() {
+        for (int index = 0; index < unflushed.size(); index++) {
+            Destination destination = unflushed.get(index);
+            destination.isQueuedForFlush = false;
+            RelayLinks.RelayLink link = destination.chooseRoute(loop.links, loop.getPassMillis());
+            if (link != null) {
+                sendUnsent(destination, link);
+            }
+        }
+        unflushed.clear();
+    }
+
+    private void sendUnsent(Destination destination, RelayLinks.RelayLink link) {
+        AttemptRing attempts = destination.attempts;
+        byte[] content = loop.buffers.questions;
+        int length = 0;
+        int oldestId = attempts.getOldestId();
+        for (int id = destination.firstUnsentId - oldestId < 0 ? oldestId : destination.firstUnsentId;
+                id != attempts.getNextId();
+                id++) {
+            int handle = attempts.findHandle(id);
+            if (handle != AttemptRing.ABSENT && attempts.getLocalRelay(id) == AttemptRing.UNSENT) {
+                attempts.setRelays(id, destination.localRelay, destination.remoteRelay);
+                INT.set(content, length, id);
+                pending.copyEncoding(handle, content, length + Integer.BYTES);
+                length += Messages.QUESTION_LENGTH;
+                if (length == MAX_MESSAGE_LENGTH) {
+                    sendMessage(destination, link, length);
+                    length = 0;
+                }
+            }
+        }
+        destination.firstUnsentId = attempts.getNextId();
+        if (length > 0) {
+            sendMessage(destination, link, length);
+        }
+    }
+
+    private void sendMessage(Destination destination, RelayLinks.RelayLink link, int length) {
+        Session session = destination.peer.deriveOutbound();
+        destination.isReplyDue = true;
+        if (session != null) {
+            ByteBuf frame = loop.buffers.codec.sealQuestions(
+                    session, destination.peer.keyHint, loop.slot, loop.buffers.questions, length);
+            Frames.setTarget(
+                    frame,
+                    Frames.QUESTIONS,
+                    loop.slot,
+                    destination.hostIndex,
+                    destination.targetSlot++,
+                    destination.remoteRelay);
+            link.sendFrame(loop.eventLoop, destination.hostIndex, frame);
+        }
+    }
+
+    /** Sends an empty message, on another route than the last that failed, unless questions or a probe are under way. */
+    void probePeer(Peer peer) {
+        probeIfDue(getDestination(peer));
+    }
+
+    private void probeIfDue(Destination destination) {
+        if (destination.attempts.getSize() > 0) {
+            return;
+        }
+        int nowMillis = loop.readMillis();
+        if (Integer.compareUnsigned(nowMillis - destination.probeMillis, PROBE_INTERVAL_MILLIS) < 0) {
+            return;
+        }
+        destination.probeMillis = nowMillis;
+        if (destination.peer.getHealth().compareTo(Health.SUSPECT) >= 0) {
+            destination.avoidRoute(destination.localRelay, destination.remoteRelay, nowMillis);
+        }
+        RelayLinks.RelayLink link = destination.chooseRoute(loop.links, nowMillis);
+        if (link != null) {
+            sendMessage(destination, link, 0);
+        }
+    }
+
+    /** Handles the opened reply message of {@code peer} in the codec's buffer, and returns the number of replies. */
+    int receiveReplies(Peer peer, ByteBuf header, int length, int nowMillis) {
+        byte[] content = loop.buffers.codec.plaintext;
+        int replyLength = length < Messages.REPLY_HEADER_LENGTH ? 0 : Messages.readShort(content, 0);
+        if (replyLength < Messages.OPENING) {
+            return 0;
+        }
+        Destination destination = getDestination(peer);
+        peer.recordReply(content[Messages.ACCESS_MILLIS] & 0xFF, content[Messages.IS_WARMING_UP] != 0);
+        destination.recordReply();
+        destination.confirmRoute(header.getInt(Frames.TARGET_RELAY), header.getInt(Frames.SOURCE_RELAY));
+        prefetchOutcomes(destination, content, length, replyLength);
+        int count = 0;
+        for (int offset = Messages.REPLY_HEADER_LENGTH; offset + replyLength <= length; offset += replyLength) {
+            int id = (int) INT.get(content, offset);
+            int handle = destination.attempts.findHandle(id);
+            if (handle != AttemptRing.ABSENT) {
+                if (count++ == 0) {
+                    recordDelay(destination, header, id, nowMillis);
+                }
+                receiveReply(destination, id, handle, content, offset, replyLength);
+            }
+        }
+        return count;
+    }
+
+    private void prefetchOutcomes(Destination destination, byte[] content, int length, int replyLength) {
+        int count = 0;
+        for (int offset = Messages.REPLY_HEADER_LENGTH;
+                offset + replyLength <= length && count < tags.length;
+                offset += replyLength) {
+            int handle = destination.attempts.findHandle((int) INT.get(content, offset));
+            if (handle != AttemptRing.ABSENT && !pending.isComplete(handle)) {
+                tags[count++] = pending.getTag(handle);
+            }
+        }
+        if (listener != null) {
+            listener.prefetchOutcomes(tags, count);
+        }
+    }
+
+    private void receiveReply(
+            Destination destination, int id, int handle, byte[] content, int offset, int replyLength) {
+        if (id == destination.attempts.getOldestId()) {
+            destination.restartTimer();
+        }
+        int outcome = Messages.readShort(content, offset + Messages.OUTCOME);
+        if (outcome < Messages.MIN_OPENING_LENGTH || Messages.OPENING + outcome > replyLength) {
+            failAttempt(destination, id, getReason(outcome));
+            return;
+        }
+        destination.attempts.removeAttempt(id);
+        int tag = pending.isComplete(handle) ? -1 : pending.completeQuestion(handle);
+        pending.endAttempt(handle);
+        if (tag >= 0 && listener != null) {
+            long answerToken = (long) LONG.get(content, offset + Messages.ANSWER_TOKEN);
+            listener.onAnswer(tag, answerToken, content, offset + Messages.PEER_FIELDS, outcome);
+        }
+    }
+
+    private static Reason getReason(int outcome) {
+        if (outcome >= REFUSALS.length) {
+            return Reason.BAD_PROOF;
+        }
+        return switch (REFUSALS[outcome]) {
+            case UNAVAILABLE, UNAUTHORIZED -> Reason.UNREACHABLE;
+            case BUDGET_EXCEEDED -> Reason.BUDGET_EXCEEDED;
+            case OVERLOADED -> Reason.OVERLOADED;
+        };
+    }
+
+    private void recordDelay(Destination destination, ByteBuf header, int id, int nowMillis) {
+        Peer peer = destination.peer;
+        int elapsedMillis = nowMillis - destination.attempts.getStartMillis(id);
+        int roundTripMillis = peer.getRoundTripMillis();
+        int delayMillis = elapsedMillis - roundTripMillis;
+        int remoteRelay = header.getInt(Frames.SOURCE_RELAY);
+        // The reply to a repeat is late through no fault of its route. A relay can forge the header's relay index.
+        boolean isRepeat = destination.retryCount > 0 && remoteRelay == destination.attempts.getRemoteRelay(id);
+        if (!isRepeat && peer.route.hasRelay(remoteRelay)) {
+            loop.links.slowRelays.recordReply(
+                    header.getInt(Frames.TARGET_RELAY), remoteRelay, roundTripMillis, delayMillis, nowMillis);
+        }
+        // A host can reply ahead of the question, and the relay's other hosts share the estimate, so only a probe sets
+        // it.
+        if (elapsedMillis + ROUND_TRIP_TOLERANCE_MILLIS
+                < peer.getRelayRoundTrip().getMillis()) {
+            peer.getRelayRoundTrip().requestSample();
+        }
+        float step = 0.25f + queueDelayMillis / 32;
+        queueDelayMillis = Math.max(0, queueDelayMillis + (delayMillis > queueDelayMillis ? step : -step));
+    }
+
+    /** Ends an attempt. The question fails with it unless another of the prover's hosts can still answer. */
+    private void failAttempt(Destination destination, int id, Reason reason) {
+        int handle = destination.attempts.findHandle(id);
+        destination.attempts.removeAttempt(id);
+        if (reason == Reason.UNREACHABLE || reason == Reason.OVERLOADED) {
+            retryAtOtherHost(handle);
+        }
+        boolean isFinal = !pending.isComplete(handle) && pending.getAttemptCount(handle) == 1;
+        int tag = isFinal ? pending.completeQuestion(handle) : -1;
+        pending.endAttempt(handle);
+        if (isFinal && listener != null) {
+            listener.onFailure(tag, reason);
+        }
+    }
+
+    private void retryAtOtherHost(int handle) {
+        Destination other = pending.isComplete(handle)
+                ? null
+                : chooseDestination(
+                        peers.getDirectory(), pending.getProverIndex(handle), pending.getAskedSlots(handle));
+        if (other != null) {
+            beginAttempt(other, handle);
+        }
+    }
+
+    /** Sends the selected attempts again, at the end of this pass. */
+    private void repeatAttempts(Destination destination, IntPredicate selector, boolean asksOtherHost) {
+        AttemptRing attempts = destination.attempts;
+        destination.firstUnsentId = attempts.getOldestId();
+        for (int id = attempts.getOldestId(), endId = attempts.getNextId(); id != endId; id++) {
+            int handle = attempts.findHandle(id);
+            if (handle != AttemptRing.ABSENT && !pending.isComplete(handle) && selector.test(id)) {
+                attempts.setRelays(id, AttemptRing.UNSENT, AttemptRing.UNSENT);
+                queueFlush(destination);
+                if (asksOtherHost) {
+                    retryAtOtherHost(handle);
+                }
+            }
+        }
+    }
+
+    /** The listener may ask again, and those questions stay. */
+    private void failAllAttempts(Destination destination) {
+        destination.silenceMillis = 0;
+        AttemptRing attempts = destination.attempts;
+        for (int id = attempts.getOldestId(), endId = attempts.getNextId(); id != endId; id++) {
+            if (attempts.findHandle(id) != AttemptRing.ABSENT) {
+                failAttempt(destination, id, Reason.UNREACHABLE);
+            }
+        }
+    }
+
+    /** A bounce is not authenticated, so it counts only from the host's own relays, which could drop the message anyway. */
+    void receiveBounce(int hostIndex, int localRelay, int remoteRelay, boolean isHostAbsent, int nowMillis) {
+        Destination destination = destinations.get(hostIndex);
+        if (destination == null || !destination.peer.route.hasRelay(remoteRelay)) {
+            return;
+        }
+        AttemptRing attempts = destination.attempts;
+        destination.avoidRoute(isHostAbsent ? -1 : localRelay, remoteRelay, nowMillis);
+        if (destination.recordBounce(loop.links, localRelay, remoteRelay, isHostAbsent)) {
+            destination.peer.degradeHealth(Health.DOWN);
+            failAllAttempts(destination);
+        } else {
+            repeatAttempts(
+                    destination,
+                    id -> attempts.getLocalRelay(id) == localRelay && attempts.getRemoteRelay(id) == remoteRelay,
+                    isHostAbsent);
+        }
+    }
+
+    void handleLinkClose(int relayIndex) {
+        for (int index = 0; index < active.size(); index++) {
+            Destination destination = active.get(index);
+            if (loop.links.hasReadyLink()) {
+                repeatAttempts(destination, id -> destination.attempts.getLocalRelay(id) == relayIndex, false);
+            } else {
+                failAllAttempts(destination);
+            }
+        }
+    }
+
+    private void scheduleTimer() {
+        if (!isTimerScheduled && !active.isEmpty()) {
+            isTimerScheduled = true;
+            timerMillis = loop.readMillis();
+            loop.eventLoop.schedule(timerTask, TIMER_MILLIS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private void runTimer() {
+        int nowMillis = loop.readMillis();
+        // Replies may wait unread after a stall of this loop, so the stall does not count against any host.
+        int elapsedMillis = Math.min(nowMillis - timerMillis, 2 * TIMER_MILLIS);
+        try {
+            for (int index = 0; index < active.size(); index++) {
+                checkTimeouts(active.get(index), elapsedMillis, nowMillis);
+            }
+        } finally {
+            active.removeIf(destination -> {
+                destination.isActive = destination.attempts.getSize() > 0;
+                return !destination.isActive;
+            });
+            if (active.isEmpty()) {
+                queueDelayMillis /= 2;
+            }
+            isTimerScheduled = false;
+            scheduleTimer();
+        }
+    }
+
+    private void checkTimeouts(Destination destination, int elapsedMillis, int nowMillis) {
+        AttemptRing attempts = destination.attempts;
+        while (attempts.getSize() > 0
+                && (pending.isComplete(attempts.findHandle(attempts.getOldestId()))
+                        || nowMillis - attempts.getStartMillis(attempts.getOldestId()) > QUESTION_TIMEOUT_MILLIS)) {
+            failAttempt(destination, attempts.getOldestId(), Reason.TIMEOUT);
+        }
+        if (attempts.getSize() == 0) {
+            return;
+        }
+        destination.waitMillis += elapsedMillis;
+        int previousSilenceMillis = destination.silenceMillis;
+        destination.silenceMillis += destination.isReplyDue ? elapsedMillis : 0;
+        int roundTripMillis = destination.peer.getRoundTripMillis();
+        int expectedMillis = roundTripMillis
+                + roundTripMillis / 4
+                + Math.max(loop.links.getBatchingMillis(), 2 * (int) queueDelayMillis);
+        int retryMillis = MIN_RETRY_MILLIS + expectedMillis;
+        if (destination.silenceMillis > SILENCE_TIMEOUT_MILLIS + 2 * expectedMillis) {
+            destination.peer.degradeHealth(Health.DOWN);
+            failAllAttempts(destination);
+        } else if (destination.waitMillis > retryMillis << Math.max(0, destination.retryCount - 1)
+                || (previousSilenceMillis <= retryMillis && destination.silenceMillis > retryMillis)) {
+            destination.waitMillis = 0;
+            destination.retryCount++;
+            boolean isSilent = destination.silenceMillis > retryMillis - MIN_RETRY_MILLIS / 2;
+            rerouteOverdue(
+                    destination, isSilent, nowMillis - (isSilent ? 0 : retryMillis - 2 * TIMER_MILLIS), nowMillis);
+        }
+    }
+
+    /** A host that still replies has lost a message or waits for its ledger. Its standby would charge a second time. */
+    private void rerouteOverdue(Destination destination, boolean isSilent, int latestStartMillis, int nowMillis) {
+        AttemptRing attempts = destination.attempts;
+        int localRelay = attempts.getLocalRelay(attempts.getOldestId());
+        int remoteRelay = attempts.getRemoteRelay(attempts.getOldestId());
+        if (localRelay != AttemptRing.UNSENT) {
+            destination.avoidRoute(localRelay, remoteRelay, nowMillis);
+            if (isSilent) {
+                loop.links.suspectRoute(localRelay, remoteRelay, nowMillis);
+            }
+        }
+        if (isSilent) {
+            destination.peer.degradeHealth(Health.SUSPECT);
+        }
+        repeatAttempts(destination, id -> attempts.getStartMillis(id) - latestStartMillis <= 0, isSilent);
+    }
+}

@@ -1,0 +1,193 @@
+package org.hopproof.transport;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.hopproof.log.client.LogMirror;
+import org.hopproof.log.directory.Command;
+import org.hopproof.log.directory.Commands;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.log.directory.HostRecord;
+import org.hopproof.log.directory.HostRoute;
+import org.hopproof.log.directory.RelayRecord;
+import org.hopproof.net.Address;
+import org.hopproof.net.Fingerprint;
+import org.hopproof.net.Identity;
+import org.hopproof.net.Transport;
+import org.hopproof.relay.Relay;
+import org.hopproof.relay.link.QueueBudget;
+import org.hopproof.transport.HostTransport.Signer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+
+/**
+ * Keeps this host's route in the directory: its message key and its relays. It also runs the host's own relay where one
+ * is needed. Confined to the thread of its {@link HostTransport}.
+ */
+final class RoutePublisher implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RoutePublisher.class);
+    private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+    /** Completes when another process with this host's key has replaced its route. */
+    final CompletableFuture<Void> replacement = new CompletableFuture<>();
+
+    private final Transport transport;
+    private final Identity identity;
+    private final Fingerprint fingerprint;
+    private final LogMirror mirror;
+    private final RelaySettings settings;
+    private final PeerTable peers;
+    private final QueueBudget budget;
+    private final Function<Directory, Optional<Signer>> signerSource;
+    private volatile @Nullable Relay ownRelay;
+    private @Nullable Directory settledDirectory;
+    private boolean isKeyPublished;
+    private long nextAttemptNanos = System.nanoTime();
+    private String lastFailure = "";
+
+    RoutePublisher(
+            Transport transport,
+            Identity identity,
+            LogMirror mirror,
+            RelaySettings settings,
+            PeerTable peers,
+            QueueBudget budget,
+            Function<Directory, Optional<Signer>> signerSource) {
+        this.transport = transport;
+        this.identity = identity;
+        this.mirror = mirror;
+        this.settings = settings;
+        this.peers = peers;
+        this.budget = budget;
+        this.signerSource = signerSource;
+        fingerprint = identity.getFingerprint();
+    }
+
+    /** Returns true if it changed the directory. It blocks while the log works. */
+    boolean runStep(Directory directory) throws InterruptedException {
+        if (replacement.isDone()
+                || (settledDirectory != null && directory.sharesHosts(settledDirectory))
+                || nextAttemptNanos - System.nanoTime() > 0) {
+            return false;
+        }
+        if (isKeyPublished && peers.findOwnRoute(directory) == null) {
+            LOGGER.warn(
+                    "another process with the host key {} has replaced this one, which stops answering until it is restarted",
+                    fingerprint);
+            // A key that returned to the directory would make other hosts accept its old messages again.
+            replacement.complete(null);
+            return false;
+        }
+        Optional<Signer> signer = signerSource.apply(directory);
+        try {
+            Command command = signer.isEmpty() ? null : findNextCommand(directory, signer.get());
+            if (command != null) {
+                mirror.getClient().appendAll(List.of(command)).get();
+                isKeyPublished |= peers.findOwnRoute(mirror.syncNow().get().directory()) != null;
+            } else if (signer.isPresent()) {
+                settledDirectory = directory;
+                isKeyPublished = true;
+            }
+            lastFailure = "";
+            return command != null;
+        } catch (IOException | ExecutionException e) {
+            nextAttemptNanos = System.nanoTime() + RETRY_NANOS;
+            String message = String.valueOf(
+                    (e instanceof ExecutionException && e.getCause() != null ? e.getCause() : e).getMessage());
+            if (!message.equals(lastFailure)) {
+                LOGGER.warn("cannot publish this host's route, and will try again: {}", message);
+                lastFailure = message;
+            }
+            return false;
+        }
+    }
+
+    /** Returns null when the directory is as it should be. */
+    private @Nullable Command findNextCommand(Directory directory, Signer signer)
+            throws IOException, InterruptedException {
+        Map<Integer, RelayRecord> shared = RelayChooser.listShared(directory);
+        int ownIndex = directory.findRelayIndex(fingerprint);
+        RelayRecord listed = directory.findRelay(ownIndex);
+        HostRoute published = directory.findHostRoute(directory.findHostIndex(fingerprint));
+        boolean usesOwnRelay = shared.isEmpty() && settings.addresses().isEmpty();
+        int[] relayIndexes;
+        if (usesOwnRelay) {
+            Address address = openOwnRelay();
+            if (listed == null || !listed.address().equals(address)) {
+                return Commands.addUnsharedRelay(
+                        directory, signer.asn(), signer.keys(), new HostRecord(address, fingerprint));
+            }
+            relayIndexes = new int[] {ownIndex};
+        } else {
+            if (shared.containsKey(ownIndex)) {
+                openOwnRelay();
+            }
+            relayIndexes = chooseShared(shared, published);
+        }
+        HostRoute expected = new HostRoute(peers.getOwnKeys().getPublicKey(), relayIndexes);
+        if (!expected.equals(published)) {
+            LOGGER.atLevel(usesOwnRelay ? Level.DEBUG : Level.INFO)
+                    .log(
+                            "using the relays {}",
+                            Arrays.stream(relayIndexes)
+                                    .mapToObj(directory::findRelay)
+                                    .map(relay -> relay == null ? "" : relay.address())
+                                    .toList());
+            return Commands.setHostRoute(directory, signer.asn(), signer.keys(), fingerprint, expected);
+        }
+        if (!usesOwnRelay && listed != null && !listed.isShared()) {
+            return Commands.removeUnsharedRelay(directory, signer.asn(), signer.keys(), fingerprint);
+        }
+        if (listed == null) {
+            close();
+        }
+        return null;
+    }
+
+    private int[] chooseShared(Map<Integer, RelayRecord> shared, @Nullable HostRoute published)
+            throws IOException, InterruptedException {
+        if (settings.addresses().isEmpty()) {
+            return RelayChooser.chooseNearest(
+                    shared, published == null ? new int[0] : published.relayIndexes(), transport);
+        }
+        int[] configured = RelayChooser.findConfigured(shared, settings.addresses());
+        if (configured.length == 0) {
+            throw new IOException("the directory lists none of the configured relays " + settings.addresses());
+        }
+        return configured;
+    }
+
+    private Address openOwnRelay() throws IOException {
+        Relay relay = ownRelay;
+        if (relay == null) {
+            relay = new Relay(transport, settings.ownListen(), identity, peers::getDirectory, budget);
+            ownRelay = relay;
+        }
+        return settings.ownAddress() != null ? settings.ownAddress() : relay.getAddress();
+    }
+
+    /** Drains the host's own relay, if it runs one. Thread-safe. */
+    void startDrain() {
+        Relay relay = ownRelay;
+        if (relay != null) {
+            relay.startDrain();
+        }
+    }
+
+    @Override
+    public void close() {
+        Relay relay = ownRelay;
+        if (relay != null) {
+            relay.close();
+            ownRelay = null;
+        }
+    }
+}

@@ -1,0 +1,158 @@
+package org.hopproof.verifier;
+
+import io.netty.channel.EventLoop;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
+import java.util.function.IntFunction;
+import org.hopproof.core.commitment.OwnCommitment;
+import org.hopproof.core.policy.Policy;
+import org.hopproof.verifier.cache.AnswerCache;
+import org.hopproof.verifier.evaluation.OwnPolicy;
+import org.hopproof.verifier.fetch.Querier;
+import org.hopproof.verifier.fetch.SubjectLimit;
+import org.hopproof.verifier.watch.NeighborScan;
+import org.hopproof.verifier.watch.NeighborScan.NeighborRole;
+import org.hopproof.verifier.watch.PolicyPreview;
+import org.hopproof.verifier.watch.RouteTable;
+import org.hopproof.verifier.watch.WatchScheduler;
+import org.jspecify.annotations.Nullable;
+
+/** The state that one network's sessions share, and that no other network sees. Thread-safe. */
+public final class NetworkVerifier implements Verifier, WatchedTable {
+    final OwnPolicy ownPolicy;
+    final List<Listener> leakListeners = new CopyOnWriteArrayList<>();
+    private final int asn;
+    private final VerifierGroup group;
+
+    // Created at first use, because most networks of a lab never verify.
+    private @Nullable List<EventLoop> eventLoops;
+    private @Nullable AnswerCache cache;
+    private @Nullable Map<String, SubjectLimit> routerLimits;
+
+    NetworkVerifier(int asn, IntFunction<@Nullable OwnCommitment> commitmentsByEpoch, VerifierGroup group) {
+        this.asn = asn;
+        this.group = group;
+        ownPolicy = new OwnPolicy(asn, commitmentsByEpoch);
+    }
+
+    @Override
+    public EventLoop getEventLoop() {
+        return getEventLoops().get(0);
+    }
+
+    @Override
+    public synchronized List<EventLoop> getEventLoops() {
+        if (eventLoops == null) {
+            eventLoops = group.rotateEventLoops();
+        }
+        return eventLoops;
+    }
+
+    @Override
+    public VerifierSession openSession(VerdictListener listener) {
+        return createClient("").openSession(getEventLoop(), listener);
+    }
+
+    @Override
+    public VerifierClient createClient(String name) {
+        return createClient(name, new SubjectLimit(group.subjectMemory));
+    }
+
+    @Override
+    public synchronized VerifierClient createRouterClient(String name) {
+        if (routerLimits == null) {
+            routerLimits = new HashMap<>();
+        }
+        return createClient(name, routerLimits.computeIfAbsent(name, unused -> {
+            SubjectLimit limit = new SubjectLimit(group.subjectMemory);
+            limit.addHolderCount(1);
+            return limit;
+        }));
+    }
+
+    private synchronized VerifierClient createClient(String name, SubjectLimit subjectLimit) {
+        if (cache == null) {
+            cache = new AnswerCache(group.answerMemory);
+        }
+        Querier querier = new Querier(asn, cache, subjectLimit, null);
+        return (eventLoop, listener) -> new Session(this, querier, name, group.getLoop(eventLoop), listener);
+    }
+
+    @Override
+    public synchronized boolean isCold() {
+        return cache == null || cache.getWriteCount() == 0;
+    }
+
+    /** Forgets half of the cached answers, as a full cache would. */
+    public synchronized void evictAnswers() {
+        if (cache != null) {
+            cache.evictLinks();
+        }
+    }
+
+    @Override
+    public void addListener(Listener listener) {
+        leakListeners.add(listener);
+    }
+
+    @Override
+    public void removeListener(Listener listener) {
+        leakListeners.remove(listener);
+    }
+
+    @Override
+    public CompletableFuture<Preview> previewPolicy(Policy proposed, int maxChangeCount) {
+        AtomicLong changeCount = new AtomicLong();
+        ConcurrentLinkedQueue<RouteChange> changes = new ConcurrentLinkedQueue<>();
+        PolicyPreview.ChangeListener listener = (route, before, after) -> {
+            if (changeCount.getAndIncrement() < maxChangeCount) {
+                changes.add(new RouteChange(route.copy(), before, after));
+            }
+        };
+        return visitTables((table, watcher) -> new PolicyPreview(table, watcher, proposed, listener).start())
+                .thenApply(routeCounts -> new Preview(
+                        routeCounts.stream().mapToLong(Long::longValue).sum(),
+                        changeCount.get(),
+                        List.copyOf(changes)));
+    }
+
+    @Override
+    public CompletableFuture<List<NeighborCount>> countRoutesByNeighbor() {
+        return visitTables((table, watcher) -> new NeighborScan(table, watcher).start())
+                .thenApply(tableCounts -> {
+                    Map<NeighborRole, Long> sums = new HashMap<>();
+                    tableCounts.forEach(counts -> counts.forEach((key, count) -> sums.merge(key, count, Long::sum)));
+                    List<NeighborCount> result = new ArrayList<>();
+                    sums.forEach((key, count) -> result.add(new NeighborCount(key.neighbor(), key.role(), count)));
+                    return result;
+                });
+    }
+
+    /** Calls {@code visitor} for each of this network's route tables, on the table's event loop. */
+    private <T> CompletableFuture<List<T>> visitTables(
+            BiFunction<RouteTable, WatchScheduler, CompletableFuture<T>> visitor) {
+        List<CompletableFuture<List<T>>> loopResults = group.loops.stream()
+                .map(loop -> CompletableFuture.supplyAsync(
+                                () -> loop.watcher.findTables(ownPolicy).stream()
+                                        .map(table -> visitor.apply(table, loop.watcher))
+                                        .toList(),
+                                loop.eventLoop)
+                        .thenCompose(NetworkVerifier::joinAll))
+                .toList();
+        return joinAll(loopResults)
+                .thenApply(lists -> lists.stream().flatMap(List::stream).toList());
+    }
+
+    private static <T> CompletableFuture<List<T>> joinAll(List<CompletableFuture<T>> futures) {
+        return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
+                .thenApply(
+                        unused -> futures.stream().map(CompletableFuture::join).toList());
+    }
+}

@@ -1,0 +1,191 @@
+package org.hopproof.verifier;
+
+import java.util.concurrent.atomic.AtomicLong;
+import org.hopproof.core.path.Update;
+import org.hopproof.core.verdict.Reason;
+import org.hopproof.core.verdict.Result;
+import org.hopproof.verifier.evaluation.PathRequest;
+import org.hopproof.verifier.evaluation.RequestSource;
+import org.hopproof.verifier.fetch.EvidenceCollector;
+import org.hopproof.verifier.fetch.LogReader;
+import org.hopproof.verifier.fetch.Querier;
+import org.hopproof.verifier.watch.RouteTable;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Connects one listener to a partition of the verifier. An exception from a listener, or its lack of direct memory, is logged and affects no other
+ * route or session. Confined to its event loop.
+ */
+final class Session extends RequestSource implements VerifierSession, RouteTable.Listener {
+    private static final Logger LOG = LoggerFactory.getLogger(Session.class);
+    private static final AtomicLong LAST_ID = new AtomicLong();
+
+    private final long id = LAST_ID.incrementAndGet();
+    private final NetworkVerifier verifier;
+    private final String clientName;
+    private final VerifierLoop loop;
+    private final VerdictListener listener;
+    private @Nullable RouteTable table;
+    private boolean isInBatch;
+    private long arrivalMillis;
+    private boolean isFlushPending;
+    private boolean isClosed;
+
+    Session(NetworkVerifier verifier, Querier querier, String clientName, VerifierLoop loop, VerdictListener listener) {
+        super(verifier.ownPolicy, querier);
+        this.verifier = verifier;
+        this.clientName = clientName;
+        this.loop = loop;
+        this.listener = listener;
+        querier.subjectLimit().addHolderCount(1);
+    }
+
+    @Override
+    public void verify(long requestId, Update update, boolean withEvidence) {
+        recordArrival();
+        PathRequest request = loop.scheduler.createRequest(this);
+        request.requestId = requestId;
+        String error = request.path.loadUpdate(update, querier.asn());
+        if (error != null) {
+            completeRequest(request, Result.refuse(Reason.MALFORMED_PATH, error));
+            loop.scheduler.releaseRequest(request);
+            return;
+        }
+        if (withEvidence) {
+            request.querier = EvidenceCollector.createQuerier(request.path, querier);
+        }
+        loop.scheduler.submitRequest(request, arrivalMillis, update);
+    }
+
+    @Override
+    public void announce(long routeId, Update update) {
+        if (isClosed) {
+            return;
+        }
+        recordArrival();
+        if (table == null) {
+            table = new RouteTable(ownPolicy, querier, loop.watcher, this, listener.getPrefixSource());
+        }
+        table.announceRoute(routeId, update, arrivalMillis);
+    }
+
+    @Override
+    public void beginBatch(long arrivalNanos) {
+        isInBatch = true;
+        loop.scheduler.beginBatch();
+        arrivalMillis = Math.min(LogReader.toMillis(arrivalNanos), loop.log.getNowMillis());
+    }
+
+    @Override
+    public void prefetchUpdate(Update update) {
+        loop.scheduler.prefetchUpdate(this, update);
+    }
+
+    @Override
+    public void endBatch() {
+        isInBatch = false;
+    }
+
+    @Override
+    public void withdraw(long routeId) {
+        if (table != null) {
+            table.withdrawRoute(routeId);
+        }
+    }
+
+    @Override
+    public void close() {
+        querier.subjectLimit().addHolderCount(isClosed ? 0 : -1);
+        isClosed = true;
+        if (table != null) {
+            table.close();
+            table = null;
+        }
+    }
+
+    @Override
+    protected void completeRequest(PathRequest request, Result result) {
+        if (!isClosed) {
+            loop.counters.lookupCounts[result.verdict.ordinal()]++;
+            sendResult(request.requestId, result, true);
+        }
+    }
+
+    @Override
+    public void onRouteResult(long routeId, Result result, boolean isFirstResult) {
+        loop.counters.verdictCounts[result.verdict.ordinal()]++;
+        loop.counters.reasonCounts[result.reason.ordinal()]++;
+        loop.counters.pushedChangeCount += isFirstResult ? 0 : 1;
+        sendResult(routeId, result, isFirstResult);
+    }
+
+    @Override
+    public void onLeakStart(long routeId, Update route, Result result, boolean isNew) {
+        loop.counters.provenLeakCount += isNew ? 1 : 0;
+        loop.counters.leakingRouteCount += isNew ? 1 : 0;
+        WatchedTable.RouteReport leak = new WatchedTable.RouteReport(id, clientName, routeId, route, result);
+        verifier.leakListeners.forEach(leakListener -> runGuarded(() -> leakListener.onLeakStart(leak)));
+    }
+
+    @Override
+    public void onLeakEnd(long routeId) {
+        loop.counters.leakingRouteCount--;
+        verifier.leakListeners.forEach(leakListener -> runGuarded(() -> leakListener.onLeakEnd(id, routeId)));
+    }
+
+    @Override
+    public void onTableClose(int leakCount) {
+        loop.counters.leakingRouteCount -= leakCount;
+        verifier.leakListeners.forEach(leakListener -> runGuarded(() -> leakListener.onSessionEnd(id)));
+    }
+
+    @Override
+    public void onMalformedRoute(long routeId, Update route, Result result) {
+        WatchedTable.RouteReport report = new WatchedTable.RouteReport(id, clientName, routeId, route, result);
+        verifier.leakListeners.forEach(leakListener -> runGuarded(() -> leakListener.onMalformedRoute(report)));
+    }
+
+    void flushResults() {
+        isFlushPending = false;
+        if (!isClosed) {
+            runGuarded(listener::onFlush);
+        }
+    }
+
+    private void recordArrival() {
+        if (!isInBatch) {
+            loop.log.refresh();
+            arrivalMillis = loop.log.getNowMillis();
+        }
+    }
+
+    private void sendResult(long requestId, Result result, boolean isFirstResult) {
+        if (!isFlushPending) {
+            isFlushPending = true;
+            loop.scheduleFlush(this);
+        }
+        try {
+            if (isFirstResult) {
+                listener.onVerdict(requestId, result);
+            } else {
+                listener.onVerdictChange(requestId, result);
+            }
+        } catch (RuntimeException | OutOfMemoryError e) {
+            logListenerFailure(e);
+        }
+    }
+
+    private void runGuarded(Runnable call) {
+        try {
+            call.run();
+        } catch (RuntimeException | OutOfMemoryError e) {
+            logListenerFailure(e);
+        }
+    }
+
+    private void logListenerFailure(Throwable cause) {
+        LOG.error("a listener of the client '{}' failed", clientName, cause);
+    }
+}

@@ -1,0 +1,24 @@
+package org.hopproof.verifier;
+
+import org.hopproof.core.verdict.Result;
+import org.hopproof.verifier.watch.PrefixSource;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Receives a session's results on the session's event loop. It must not block or call back into a session. The
+ * result is reused after the call.
+ */
+public interface VerdictListener {
+    void onVerdict(long requestId, Result result);
+
+    /** Reports that the verdict, the reason or a flag of a watched route differs from the last one reported. */
+    default void onVerdictChange(long routeId, Result result) {}
+
+    /** Follows each burst of results, so that the listener can send what it has buffered. */
+    default void onFlush() {}
+
+    /** Returns the store that has the prefixes of the announced routes, or null if each update has its own. */
+    default @Nullable PrefixSource getPrefixSource() {
+        return null;
+    }
+}

@@ -1,0 +1,49 @@
+package org.hopproof.verifier;
+
+import io.netty.channel.EventLoop;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.hopproof.core.path.Update;
+import org.hopproof.core.policy.Policy;
+import org.hopproof.core.verdict.Verdict;
+
+/** One network's verifier. It has a partition on each event loop with a session, and they share its answers. Thread-safe. */
+public interface Verifier {
+    /** A watched route whose verdict a proposed policy would change. */
+    record RouteChange(Update route, Verdict before, Verdict after) {}
+
+    /** The outcome of a dry run: the number of routes that would change, and the first of them. */
+    record Preview(long watchedRouteCount, long changedRouteCount, List<RouteChange> changes) {}
+
+    /** Returns the home event loop, which a caller with a single session should use. */
+    EventLoop getEventLoop();
+
+    /** Returns the event loops on which sessions may be opened, the home loop first. */
+    default List<EventLoop> getEventLoops() {
+        return List.of(getEventLoop());
+    }
+
+    /** Returns whether this verifier has asked no question since the host started. */
+    default boolean isCold() {
+        return true;
+    }
+
+    /** Opens the only session of an unnamed client, on the home event loop. */
+    VerifierSession openSession(VerdictListener listener);
+
+    /**
+     * Like {@link #createClient}, for a configured router. Its limit on questions without a token is kept under {@code
+     * name} for as long as the host runs, so a reconnect starts no new one.
+     */
+    default VerifierClient createRouterClient(String name) {
+        return createClient(name);
+    }
+
+    /** Returns a source of routes that is reported as {@code name}. It holds no resources besides its sessions. */
+    default VerifierClient createClient(String name) {
+        return (eventLoop, listener) -> openSession(listener);
+    }
+
+    /** Evaluates the watched routes as if {@code proposed} were this network's committed policy. */
+    CompletableFuture<Preview> previewPolicy(Policy proposed, int maxChangeCount);
+}

@@ -1,0 +1,128 @@
+package org.hopproof.verifier;
+
+import io.netty.channel.EventLoop;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import org.hopproof.core.Labels;
+import org.hopproof.core.commitment.OwnCommitment;
+import org.hopproof.core.policy.AspaRecords;
+import org.hopproof.core.verdict.Reason;
+import org.hopproof.core.verdict.Verdict;
+import org.hopproof.log.client.LogView;
+import org.hopproof.net.Clock;
+import org.hopproof.transport.QuestionSender;
+import org.hopproof.verifier.cache.MemoryLimit;
+import org.hopproof.verifier.evaluation.RequestScheduler;
+import org.hopproof.verifier.fetch.LogReader;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The verifiers of one host. Each may use every event loop. Their home loops are assigned in the order of first use,
+ * so that the routers that connect together are spread evenly. Thread-safe.
+ */
+public final class VerifierGroup {
+    private static final double ANSWER_HEAP_SHARE = 0.25;
+    private static final double ROUTE_HEAP_SHARE = 0.35;
+    private static final double SUBJECT_HEAP_SHARE = 0.03;
+
+    private static final List<Reason> QUESTION_FAILURES =
+            List.of(Reason.UNREACHABLE, Reason.TIMEOUT, Reason.BAD_PROOF, Reason.BUDGET_EXCEEDED, Reason.OVERLOADED);
+
+    final List<VerifierLoop> loops = new CopyOnWriteArrayList<>();
+    final MemoryLimit answerMemory = createLimit(ANSWER_HEAP_SHARE);
+    final MemoryLimit subjectMemory = createLimit(SUBJECT_HEAP_SHARE);
+    private final MemoryLimit routeMemory = createLimit(ROUTE_HEAP_SHARE);
+    private final List<EventLoop> eventLoops;
+    private final AtomicInteger assignedCount = new AtomicInteger();
+    private volatile AspaRecords aspaRecords = AspaRecords.EMPTY;
+
+    public VerifierGroup(
+            List<EventLoop> eventLoops,
+            QuestionSender.Factory senderFactory,
+            Supplier<LogView> viewSupplier,
+            Clock clock) {
+        this.eventLoops = List.copyOf(eventLoops);
+        if (eventLoops.size() > RequestScheduler.MAX_LOOP_COUNT) {
+            throw new IllegalArgumentException(
+                    "threads is " + eventLoops.size() + "; the limit is " + RequestScheduler.MAX_LOOP_COUNT);
+        }
+        for (EventLoop eventLoop : eventLoops) {
+            loops.add(new VerifierLoop(
+                    eventLoop,
+                    loops,
+                    eventLoops.size(),
+                    new LogReader(viewSupplier, clock),
+                    senderFactory,
+                    () -> aspaRecords,
+                    routeMemory));
+        }
+    }
+
+    /** Creates the verifier of {@code asn}. {@code commitmentsByEpoch} gives that network's own commitments. */
+    public NetworkVerifier createVerifier(int asn, IntFunction<@Nullable OwnCommitment> commitmentsByEpoch) {
+        return new NetworkVerifier(asn, commitmentsByEpoch, this);
+    }
+
+    /** Replaces the public records that stand in for non-members. Watched routes follow within about a second. */
+    public void setAspaRecords(AspaRecords records) {
+        aspaRecords = records;
+    }
+
+    public VerifierStatistics getStatistics(int connectedHostCount) {
+        List<Verdict> verdicts = List.of(Verdict.values());
+        List<Reason> reasons = List.of(Reason.values()).subList(Reason.NONE.ordinal() + 1, Reason.values().length);
+        return new VerifierStatistics(
+                sumByLabel(verdicts, loop -> loop.counters.verdictCounts),
+                sumByLabel(reasons, loop -> loop.counters.reasonCounts),
+                sumCounter(loop -> loop.scheduler.getCounters().sentQuestionCount),
+                sumCounter(loop -> loop.scheduler.getCounters().verifiedAnswerCount),
+                sumByLabel(QUESTION_FAILURES, loop -> loop.scheduler.getCounters().failedQuestionCounts),
+                sumCounter(loop -> loop.watcher.getWatchedRouteCount()),
+                sumCounter(loop -> loop.counters.pushedChangeCount),
+                answerMemory.getUsedBytes(),
+                routeMemory.getUsedBytes(),
+                connectedHostCount,
+                sumByLabel(verdicts, loop -> loop.counters.lookupCounts),
+                sumCounter(loop -> loop.counters.provenLeakCount),
+                sumCounter(loop -> loop.counters.leakingRouteCount));
+    }
+
+    /** Returns all event loops, starting at the next home loop. */
+    List<EventLoop> rotateEventLoops() {
+        List<EventLoop> rotated = new ArrayList<>(eventLoops);
+        Collections.rotate(rotated, -assignedCount.getAndIncrement());
+        return List.copyOf(rotated);
+    }
+
+    VerifierLoop getLoop(EventLoop eventLoop) {
+        int index = eventLoops.indexOf(eventLoop);
+        if (index < 0) {
+            throw new IllegalArgumentException("eventLoop is not one of the verifier's event loops");
+        }
+        return loops.get(index);
+    }
+
+    private static MemoryLimit createLimit(double heapShare) {
+        return new MemoryLimit((long) (Runtime.getRuntime().maxMemory() * heapShare));
+    }
+
+    private long sumCounter(ToLongFunction<VerifierLoop> counter) {
+        return loops.stream().mapToLong(counter).sum();
+    }
+
+    private Map<String, Long> sumByLabel(List<? extends Enum<?>> labels, Function<VerifierLoop, long[]> counts) {
+        Map<String, Long> sums = new LinkedHashMap<>();
+        labels.forEach(
+                label -> sums.put(Labels.format(label), sumCounter(loop -> counts.apply(loop)[label.ordinal()])));
+        return sums;
+    }
+}

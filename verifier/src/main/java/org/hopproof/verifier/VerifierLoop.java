@@ -1,0 +1,102 @@
+package org.hopproof.verifier;
+
+import io.netty.channel.EventLoop;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Supplier;
+import org.hopproof.core.policy.AspaRecords;
+import org.hopproof.transport.QuestionSender;
+import org.hopproof.verifier.cache.MemoryLimit;
+import org.hopproof.verifier.evaluation.RequestScheduler;
+import org.hopproof.verifier.fetch.AnswerRequest;
+import org.hopproof.verifier.fetch.LogReader;
+import org.hopproof.verifier.watch.WatchScheduler;
+
+/** What the verifiers on one event loop share: transport, timers and scratch space, and no answer. Confined to that loop. */
+final class VerifierLoop {
+    private static final double WAITING_HEAP_SHARE = 0.1;
+
+    final EventLoop eventLoop;
+    final LogReader log;
+    final RequestScheduler scheduler;
+    final WatchScheduler watcher;
+    final VerifierCounters counters = new VerifierCounters();
+    private final List<VerifierLoop> loops;
+
+    /** By the index of another loop, the handles of its requests to resume. */
+    private final LongArrayList[] outboxes;
+
+    private final Queue<Session> unflushedSessions = new ArrayDeque<>();
+    private final Runnable flushTask = this::flushOutput;
+    private boolean isFlushScheduled;
+
+    /** {@code loops} gets one element for each of the {@code loopCount} loops before any is used. This one is next. */
+    VerifierLoop(
+            EventLoop eventLoop,
+            List<VerifierLoop> loops,
+            int loopCount,
+            LogReader log,
+            QuestionSender.Factory senderFactory,
+            Supplier<AspaRecords> aspaSupplier,
+            MemoryLimit routeMemory) {
+        this.eventLoop = eventLoop;
+        this.loops = loops;
+        this.log = log;
+        outboxes = new LongArrayList[loopCount];
+        scheduler = new RequestScheduler(new RequestScheduler.Dependencies(
+                loops.size(),
+                eventLoop,
+                log,
+                listener -> senderFactory.createSender(eventLoop, listener),
+                aspaSupplier,
+                this::forwardHandle,
+                (long) (Runtime.getRuntime().maxMemory() * WAITING_HEAP_SHARE / loopCount)));
+        watcher = new WatchScheduler(eventLoop, log, scheduler, aspaSupplier, routeMemory);
+    }
+
+    void scheduleFlush(Session session) {
+        unflushedSessions.add(session);
+        scheduleFlush();
+    }
+
+    private void scheduleFlush() {
+        if (!isFlushScheduled && !eventLoop.isShuttingDown()) {
+            isFlushScheduled = true;
+            eventLoop.execute(flushTask);
+        }
+    }
+
+    private void forwardHandle(long handle) {
+        int index = AnswerRequest.getLoopIndex(handle);
+        if (outboxes[index] == null) {
+            outboxes[index] = new LongArrayList();
+        }
+        outboxes[index].add(handle);
+        scheduleFlush();
+    }
+
+    private void flushOutput() {
+        isFlushScheduled = false;
+        for (int index = 0; index < outboxes.length; index++) {
+            if (outboxes[index] != null && !outboxes[index].isEmpty()) {
+                long[] handles = outboxes[index].toLongArray();
+                outboxes[index].clear();
+                VerifierLoop target = loops.get(index);
+                target.eventLoop.execute(() -> target.resumeRequests(handles));
+            }
+        }
+        // A listener's flush may submit more work, which is flushed by the next task.
+        for (int count = unflushedSessions.size(); count > 0; count--) {
+            unflushedSessions.remove().flushResults();
+        }
+    }
+
+    private void resumeRequests(long[] handles) {
+        log.refresh();
+        for (long handle : handles) {
+            scheduler.resumeRequest(handle);
+        }
+    }
+}

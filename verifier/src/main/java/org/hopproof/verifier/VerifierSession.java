@@ -1,0 +1,46 @@
+package org.hopproof.verifier;
+
+import org.hopproof.core.path.Update;
+import org.hopproof.verifier.evaluation.RequestScheduler;
+
+/**
+ * One client's requests and watched routes. Every method must be called on its event loop. The
+ * update is not retained. Each request gets exactly one {@link VerdictListener#onVerdict} by the deadline: during
+ * the call when the answers are cached, otherwise later and in any order.
+ */
+public interface VerifierSession {
+    /** The time from the arrival of an update to its result. */
+    int TIME_LIMIT_MILLIS = RequestScheduler.TIME_LIMIT_MILLIS;
+
+    /** See {@link #prefetchUpdate}. */
+    int PREFETCH_COUNT = 32;
+
+    /** Verifies one path. With {@code withEvidence} the cache is bypassed and the result carries its proofs. */
+    void verify(long requestId, Update update, boolean withEvidence);
+
+    /**
+     * Verifies a route and watches it, replacing any route with the same {@code routeId}. The first result has
+     * {@code routeId} as its request id, and is dropped if the route is replaced or withdrawn before it is ready.
+     */
+    void announce(long routeId, Update update);
+
+    /**
+     * Starts a batch of calls for updates that were read at {@code arrivalNanos} on the monotonic clock. Their deadline
+     * counts from then, and the time and the log are read once for all. {@link #endBatch} must follow in the same task.
+     * An update that has waited too long is refused as overloaded; a watched route's verdict then follows as a change.
+     */
+    default void beginBatch(long arrivalNanos) {}
+
+    default void endBatch() {}
+
+    /**
+     * A hint that {@code update} will be verified or announced in this task. A caller that gives it for about {@link
+     * #PREFETCH_COUNT} updates before it submits the first, to any sessions of the event loop, waits less for memory.
+     */
+    default void prefetchUpdate(Update update) {}
+
+    void withdraw(long routeId);
+
+    /** Drops the watched routes. The listener is not called afterwards. */
+    void close();
+}

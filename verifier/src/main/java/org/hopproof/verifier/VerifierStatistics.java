@@ -1,0 +1,28 @@
+package org.hopproof.verifier;
+
+import java.util.Map;
+
+/**
+ * The totals of a host's verifiers since its start. The maps are keyed by the labels of verdicts and reasons.
+ *
+ * @param verdicts first results and changes of watched routes, by verdict
+ * @param lookups results of paths that are not watched, by verdict
+ * @param provenLeaks how often a watched route began to have a proven leak
+ * @param leakingRoutes the watched routes that have one now
+ * @param reasons those of {@code verdicts} that are not Valid, by reason; {@code timeout} counts the missed deadlines
+ * @param watchedRouteBytes an upper bound on the memory of the watched routes
+ */
+public record VerifierStatistics(
+        Map<String, Long> verdicts,
+        Map<String, Long> reasons,
+        long sentQuestions,
+        long verifiedAnswers,
+        Map<String, Long> failedQuestions,
+        long watchedRoutes,
+        long pushedChanges,
+        long answerCacheBytes,
+        long watchedRouteBytes,
+        int connectedHosts,
+        Map<String, Long> lookups,
+        long provenLeaks,
+        long leakingRoutes) {}

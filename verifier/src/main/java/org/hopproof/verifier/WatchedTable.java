@@ -1,0 +1,42 @@
+package org.hopproof.verifier;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.hopproof.core.path.Role;
+import org.hopproof.core.path.Update;
+import org.hopproof.core.verdict.Result;
+
+/** The watched routes of all of one network's sessions. Thread-safe. */
+public interface WatchedTable {
+    /**
+     * A watched route and its result. {@code route} and {@code result} are reused after the listener returns.
+     *
+     * @param sessionId unique on the host; with {@code routeId} it identifies the route
+     * @param route the prefix, the role and the path without prepends
+     */
+    record RouteReport(long sessionId, String clientName, long routeId, Update route, Result result) {}
+
+    /** The number of watched routes whose path starts with {@code neighbor} and that state {@code role}. */
+    record NeighborCount(int neighbor, Role role, long routeCount) {}
+
+    /** Called on the event loop of the route's session, so from several threads at once. It must not block. */
+    interface Listener {
+        /** Reports a new leak, or replaces the report of the same route. */
+        void onLeakStart(RouteReport leak);
+
+        /** Reports that the leak was retracted, or the route withdrawn or replaced. */
+        void onLeakEnd(long sessionId, long routeId);
+
+        /** Reports that a session with leaks was closed, which ends them all. */
+        void onSessionEnd(long sessionId);
+
+        /** Reports an announcement that was refused for its path, which is given as received. It is not watched. */
+        default void onMalformedRoute(RouteReport route) {}
+    }
+
+    void addListener(Listener listener);
+
+    void removeListener(Listener listener);
+
+    CompletableFuture<List<NeighborCount>> countRoutesByNeighbor();
+}

@@ -1,0 +1,71 @@
+package org.hopproof.verifier.cache;
+
+import org.hopproof.core.verdict.Answer;
+import org.hopproof.core.verdict.Reason;
+import org.hopproof.log.directory.Directory;
+
+/**
+ * Encodes what is known about one end of a link in a {@code long}: epoch (32 bits), directory index (20), flags (6),
+ * the last failure (4) and the answer (2). Each word is a fact by itself, so a reader needs no lock. An answer counts
+ * only while its epoch is the current one, so an epoch change needs no sweep.
+ */
+public final class LinkEnd {
+    /** The end's peer claim was tried together with the other end's. */
+    public static final int PAIRED = 1 << 6;
+
+    /** That attempt failed, because neither end had accepted a link token. */
+    public static final int WITHHELD = 1 << 7;
+
+    /** The last failure was that of a question without link tokens, so it says nothing about one with them. */
+    public static final int FAILED_WITHOUT_TOKEN = 1 << 8;
+
+    /** The last failure was this node's own limit on subjects, so it says nothing about the witness of a leak. */
+    public static final int FAILED_AT_SUBJECT_LIMIT = 1 << 9;
+
+    private static final int ANSWER_MASK = 3;
+    private static final int FAILURE_SHIFT = 2;
+    private static final int FAILURE_MASK = 15;
+    private static final int INDEX_SHIFT = 12;
+    private static final Answer[] ANSWERS = Answer.values();
+    private static final Reason[] REASONS = Reason.values();
+
+    private LinkEnd() {}
+
+    public static long create(int index, int epoch, Answer answer) {
+        return (long) epoch << 32 | (long) index << INDEX_SHIFT | answer.ordinal();
+    }
+
+    public static int getIndex(long word) {
+        return (int) word >>> INDEX_SHIFT;
+    }
+
+    public static int getEpoch(long word) {
+        return (int) (word >>> 32);
+    }
+
+    /** Returns the ordinal of the answer, or that of {@link Answer#NONE} when it is not from the current epoch. */
+    public static int getCurrentAnswerCode(long word, Directory directory) {
+        int answer = (int) word & ANSWER_MASK;
+        // Without an answer it reads index 0, which costs neither a branch nor a cache miss.
+        int index = getIndex(word) & -answer >> 31;
+        // Another event loop may have written the word from a larger directory.
+        int difference = index < directory.getSize() ? directory.getEpoch(index) ^ getEpoch(word) : 1;
+        return answer & ~((difference | -difference) >> 31);
+    }
+
+    public static Answer getCurrentAnswer(long word, Directory directory) {
+        return ANSWERS[getCurrentAnswerCode(word, directory)];
+    }
+
+    /** Returns why the last question failed, in any epoch. */
+    public static Reason getFailure(long word) {
+        return REASONS[(int) word >> FAILURE_SHIFT & FAILURE_MASK];
+    }
+
+    /** Returns {@code word} with a failure in {@code epoch}, and no flag of an earlier one. An answer from the same epoch stays. */
+    public static long addFailure(long word, int epoch, Reason reason) {
+        long base = getEpoch(word) == epoch ? word : create(getIndex(word), epoch, Answer.NONE);
+        return (base & ~(FAILURE_MASK << FAILURE_SHIFT | FAILED_WITHOUT_TOKEN | FAILED_AT_SUBJECT_LIMIT))
+                | reason.ordinal() << FAILURE_SHIFT;
+    }
+}

@@ -1,0 +1,233 @@
+package org.hopproof.verifier.evaluation;
+
+import java.util.function.Supplier;
+import org.hopproof.core.path.NormalizedPath;
+import org.hopproof.core.path.Role;
+import org.hopproof.core.policy.AspaRecords;
+import org.hopproof.core.policy.Relation;
+import org.hopproof.core.verdict.Answer;
+import org.hopproof.core.verdict.HopType;
+import org.hopproof.core.verdict.Reason;
+import org.hopproof.core.verdict.Result;
+import org.hopproof.core.verdict.Verdict;
+import org.hopproof.core.verdict.VerdictRules;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.verifier.cache.AnswerCache;
+import org.hopproof.verifier.cache.LinkEnd;
+import org.hopproof.verifier.fetch.EvidenceCollector;
+import org.hopproof.verifier.fetch.LogReader;
+
+/**
+ * Reads a path's answers from the cache into a result, and decides it. Confined to one event loop.
+ *
+ * <p>The proven up-ramp from the origin and the proven down-ramp to the neighbor leave a gap, and only answers about
+ * hops in the gap can change the verdict or prove a leak. All answers are read against one directory and only for its
+ * current epochs, so a verdict never mixes two epochs of a network. The fields describe the path that was read last.
+ */
+final class PathEvaluator {
+    /** The code of a hop in {@link Result#hopCodes}, by its two answers. */
+    private static final byte[] HOP_CODES = computeHopCodes();
+
+    private static final int PROVIDER = Answer.PROVIDER.ordinal();
+    private static final Relation[] RELATIONS = Relation.values();
+
+    final Result result = new Result();
+
+    /** The {@link LinkEnd} words of each hop's sender and receiver. */
+    final long[] words = new long[2 * NormalizedPath.MAX_LENGTH];
+
+    int gapStart;
+    int gapEnd;
+
+    /** Whether only the downstream procedure applies. */
+    boolean isDownstream;
+
+    private final LogReader log;
+    private final Supplier<AspaRecords> aspaSupplier;
+    private int relationOrdinal;
+
+    PathEvaluator(LogReader log, Supplier<AspaRecords> aspaSupplier) {
+        this.log = log;
+        this.aspaSupplier = aspaSupplier;
+    }
+
+    /** Returns true when {@link #result} is final, and false when answers in the gap may change it. */
+    boolean readPath(PathRequest request) {
+        NormalizedPath path = request.path;
+        int hopCount = path.getHopCount();
+        AnswerCache cache = request.querier.cache();
+        request.isRetryable = false;
+        request.lacksLinkToken = false;
+        if (!log.isUsable()) {
+            return setUnproven(request, Reason.STALE_LOG);
+        }
+        Directory directory = log.getDirectory();
+        Relation relation = Relation.NONE;
+        if (path.getRole() == Role.OBSERVER) {
+            result.reset(hopCount);
+        } else {
+            OwnPolicy.Snapshot own = request.source.ownPolicy.findSnapshot(directory);
+            if (own == null) {
+                return setUnproven(request, Reason.NO_COMMITMENT);
+            }
+            result.reset(hopCount + 1);
+            relation = readOwnHop(request, own, directory);
+        }
+        relationOrdinal = relation.ordinal();
+        isDownstream = !VerdictRules.selectsUpstream(path.getRole(), relation);
+        cache.loadWords(path.asns, hopCount, words);
+        readHops(path.asns, hopCount, directory);
+        boolean isFinal = gapStart == gapEnd
+                || (isDownstream && gapEnd - gapStart == 1 && result.getHopType(gapStart) == HopType.PEER);
+        if (isFinal) {
+            decidePath(request, Reason.NONE);
+        }
+        return isFinal;
+    }
+
+    /** Decides the path that was read last. {@code missingCause} is why answers in its gap are missing, if any are. */
+    void decidePath(PathRequest request, Reason missingCause) {
+        NormalizedPath path = request.path;
+        if (missingCause != Reason.NONE) {
+            citeAspaRecords(path);
+        }
+        VerdictRules.decidePath(result, path.getHopCount(), RELATIONS[relationOrdinal], path.getRole(), missingCause);
+        if (result.verdict.isDecided()) {
+            request.isRetryable = false;
+        } else if (result.reason == Reason.PEERING_UNCONFIRMED && missingCause != Reason.NONE) {
+            // Both ends have answered, but their claims could not be fetched together.
+            result.reason = missingCause;
+        }
+        result.lacksLinkToken = request.lacksLinkToken
+                && (result.reason == Reason.PEERING_UNCONFIRMED || result.reason == Reason.BUDGET_EXCEEDED);
+        EvidenceCollector evidence = request.querier.evidence();
+        if (evidence != null) {
+            result.evidence = evidence.getProofs(result);
+        }
+    }
+
+    /** Returns whether a leak must also be proven under the downstream procedure. */
+    boolean mayBeDownstream(NormalizedPath path) {
+        return VerdictRules.selectsDownstream(path.getRole(), RELATIONS[relationOrdinal]);
+    }
+
+    /** Returns whether the end at {@code endIndex} says, or may yet say, that the other end is not its provider. */
+    boolean mayEndRamp(NormalizedPath path, int endIndex) {
+        int hop = endIndex >> 1;
+        int side = endIndex & 1;
+        Answer answer = side == 0 ? result.getSenderAnswer(hop) : result.getReceiverAnswer(hop);
+        if (answer != Answer.NONE) {
+            return answer != Answer.PROVIDER;
+        }
+        int asn = path.asns[hop + side];
+        int index = log.getDirectory().findIndex(asn);
+        return (index >= 0 && log.getDirectory().getEpoch(index) != 0)
+                || findAspaAnswer(aspaSupplier.get(), asn, path.asns[hop + 1 - side]) == Answer.NOT_PROVIDER;
+    }
+
+    private static byte[] computeHopCodes() {
+        Result hop = new Result();
+        byte[] codes = new byte[16];
+        for (Answer sender : Answer.values()) {
+            for (Answer receiver : Answer.values()) {
+                hop.setHop(0, VerdictRules.getHopType(sender, receiver), sender, 0, receiver, 0);
+                codes[receiver.ordinal() << 2 | sender.ordinal()] = hop.hopCodes[0];
+            }
+        }
+        return codes;
+    }
+
+    private void readHops(int[] asns, int hopCount, Directory directory) {
+        byte[] codes = result.hopCodes;
+        int[] epochs = result.epochs;
+        int[] resultAsns = result.asns;
+        resultAsns[0] = asns[0];
+        // The ramps are found without a branch, since the position of a path's apex cannot be predicted.
+        int start = 0;
+        int end = 0;
+        int upRampBit = 1;
+        int mutualTransitBit = 0;
+        for (int hop = 0; hop < hopCount; hop++) {
+            long sender = words[2 * hop];
+            long receiver = words[2 * hop + 1];
+            int senderAnswer = LinkEnd.getCurrentAnswerCode(sender, directory);
+            int receiverAnswer = LinkEnd.getCurrentAnswerCode(receiver, directory);
+            codes[hop] = HOP_CODES[receiverAnswer << 2 | senderAnswer];
+            epochs[2 * hop] = LinkEnd.getEpoch(sender);
+            epochs[2 * hop + 1] = LinkEnd.getEpoch(receiver);
+            resultAsns[hop + 1] = asns[hop + 1];
+            int upBit = (1 << PROVIDER) >> senderAnswer & 1;
+            int downBit = (1 << PROVIDER) >> receiverAnswer & 1;
+            upRampBit &= upBit;
+            start += upRampBit;
+            end += (hop + 1 - end) & (downBit - 1);
+            mutualTransitBit |= upBit & downBit;
+        }
+        end = isDownstream ? Math.max(start, end) : hopCount;
+        // A mutual-transit hop reads as up, except on the down-ramp.
+        for (int hop = end; mutualTransitBit != 0 && hop < hopCount; hop++) {
+            result.setHopType(hop, HopType.DOWN);
+        }
+        gapStart = start;
+        gapEnd = end;
+    }
+
+    /** Fills the last hop of the result, and returns what the neighbor is to the verifier. */
+    private Relation readOwnHop(PathRequest request, OwnPolicy.Snapshot own, Directory directory) {
+        int neighbor = request.path.getNeighbor();
+        int code = own.getNeighborCode(neighbor, directory);
+        Relation relation = request.proposedPolicy != null
+                ? request.proposedPolicy.getRelation(neighbor)
+                : OwnPolicy.Snapshot.getRelation(code);
+        int hop = result.hopCount - 1;
+        result.asns[hop + 1] = request.querier.asn();
+        if (!OwnPolicy.Snapshot.hasLeaf(code)) {
+            result.setHop(hop, HopType.UNPROVEN, Answer.NONE, 0, Answer.NONE, 0);
+            return relation;
+        }
+        if (relation == Relation.PROVIDER) {
+            result.setHop(hop, HopType.DOWN, Answer.NONE, 0, Answer.PROVIDER, own.getEpoch());
+        } else if (relation == Relation.PEER) {
+            result.setHop(hop, HopType.PEER, Answer.NONE, 0, Answer.PEER, own.getEpoch());
+        } else {
+            boolean isCustomer = relation == Relation.CUSTOMER || request.path.getRole() == Role.CUSTOMER;
+            HopType type = isCustomer ? HopType.UP : HopType.UNLISTED;
+            result.setHop(hop, type, Answer.NONE, 0, Answer.NOT_PROVIDER, own.getEpoch());
+        }
+        EvidenceCollector evidence = request.querier.evidence();
+        if (evidence != null) {
+            evidence.addProof(own.createProof(neighbor, directory));
+        }
+        return relation;
+    }
+
+    private void citeAspaRecords(NormalizedPath path) {
+        AspaRecords records = aspaSupplier.get();
+        for (int hop = gapStart; hop < gapEnd && records.getSize() > 0; hop++) {
+            int sender = path.asns[hop];
+            int receiver = path.asns[hop + 1];
+            result.setAspaAnswers(
+                    hop, findAspaAnswer(records, sender, receiver), findAspaAnswer(records, receiver, sender));
+        }
+    }
+
+    /** A member speaks for itself, even when it is silent. */
+    private Answer findAspaAnswer(AspaRecords records, int asn, int subject) {
+        int index = log.getDirectory().findIndex(asn);
+        return index >= 0 && log.getDirectory().isMember(index) ? Answer.NONE : records.getAnswer(asn, subject);
+    }
+
+    private boolean setUnproven(PathRequest request, Reason reason) {
+        NormalizedPath path = request.path;
+        result.reset(path.getHopCount());
+        System.arraycopy(path.asns, 0, result.asns, 0, path.length);
+        for (int hop = 0; hop < result.hopCount; hop++) {
+            result.setHop(hop, HopType.UNPROVEN, Answer.NONE, 0, Answer.NONE, 0);
+        }
+        result.verdict = Verdict.UNKNOWN;
+        result.rampCheck = Verdict.UNKNOWN;
+        result.reason = reason;
+        request.isRetryable = true;
+        return true;
+    }
+}

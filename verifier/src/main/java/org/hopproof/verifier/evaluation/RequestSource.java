@@ -1,0 +1,26 @@
+package org.hopproof.verifier.evaluation;
+
+import org.hopproof.core.verdict.Result;
+import org.hopproof.verifier.fetch.Querier;
+
+/** Submits requests on behalf of one network, and receives their results. Confined to one event loop. */
+public abstract class RequestSource {
+    protected final OwnPolicy ownPolicy;
+    protected final Querier querier;
+
+    /** The requests that have not ended yet. */
+    int waitingCount;
+
+    protected RequestSource(OwnPolicy ownPolicy, Querier querier) {
+        this.ownPolicy = ownPolicy;
+        this.querier = querier;
+    }
+
+    /** Receives the one result of a request. Both arguments are reused after the call. */
+    protected abstract void completeRequest(PathRequest request, Result result);
+
+    /** Loads what {@link #completeRequest} will read, and returns a value that depends on it. */
+    protected long prefetchCompletion(PathRequest request) {
+        return 0;
+    }
+}

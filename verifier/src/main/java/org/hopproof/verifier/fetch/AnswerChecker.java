@@ -1,0 +1,70 @@
+package org.hopproof.verifier.fetch;
+
+import java.util.Arrays;
+import org.hopproof.core.commitment.OpeningVerifier;
+import org.hopproof.core.commitment.PeerClaimOpener;
+import org.hopproof.core.verdict.Answer;
+import org.hopproof.core.verdict.Evidence;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.transport.AnswerListener;
+import org.hopproof.verifier.cache.LinkEnd;
+import org.hopproof.verifier.cache.LinkState;
+
+/** Verifies proofs, and writes what they prove to a query's link. Nothing else writes an answer. Not thread-safe. */
+final class AnswerChecker {
+    private final OpeningVerifier openingVerifier = new OpeningVerifier();
+    private final PeerClaimOpener claimOpener = new PeerClaimOpener();
+
+    /** Returns false, and stores nothing, if the opening does not match the prover's root in {@code directory}. */
+    boolean storeAnswer(LinkQuery query, int end, Directory directory, byte[] bytes, int offset, int openingLength) {
+        LinkState link = query.link;
+        LinkQuery.End asked = query.getEnd(end);
+        int index = link.getIndex(end);
+        int openingOffset = offset + AnswerListener.PEER_FIELDS_LENGTH;
+        if (!openingVerifier.verifyOpening(
+                link.getAsn(end),
+                asked.epoch,
+                link.getAsn(1 - end),
+                link.getIndex(1 - end),
+                asked.leafCount,
+                directory.getRoot(index),
+                bytes,
+                openingOffset,
+                openingLength)) {
+            return false;
+        }
+        EvidenceCollector evidence = query.querier.evidence();
+        if (evidence != null) {
+            byte[] opening = Arrays.copyOfRange(bytes, openingOffset, openingOffset + openingLength);
+            evidence.addProof(new Evidence(link.getAsn(end), asked.epoch, link.getAsn(1 - end), opening, null));
+        }
+        Answer answer = Answer.PROVIDER;
+        if (!OpeningVerifier.isProvider(bytes, openingOffset)) {
+            asked.storeClaim(bytes, offset);
+            // A claim that was opened stays open for its epoch.
+            boolean wasOpened = LinkEnd.getCurrentAnswer(link.getWord(end), directory) == Answer.PEER;
+            answer = wasOpened ? Answer.PEER : Answer.NOT_PROVIDER;
+        }
+        link.setWord(end, LinkEnd.create(index, asked.epoch, answer));
+        return true;
+    }
+
+    /** Opens the claims of both ends, which must name the same pair of epochs. */
+    void openClaims(LinkQuery query) {
+        LinkState link = query.link;
+        int opened =
+                claimOpener.openClaims(link.getAsn(0), query.getEnd(0).claim, link.getAsn(1), query.getEnd(1).claim);
+        int flags = LinkEnd.PAIRED | (opened == PeerClaimOpener.WITHHELD ? LinkEnd.WITHHELD : 0);
+        EvidenceCollector evidence = query.querier.evidence();
+        for (int end = 0; end < 2; end++) {
+            long word = link.getWord(end) & ~LinkEnd.WITHHELD;
+            if ((opened & PeerClaimOpener.FIRST_IS_PEER << end) != 0) {
+                word = LinkEnd.create(link.getIndex(end), query.getEnd(end).epoch, Answer.PEER);
+                if (evidence != null) {
+                    evidence.addPeerKey(link.getAsn(end), link.getAsn(1 - end), claimOpener.copyPeerKey(end));
+                }
+            }
+            link.setWord(end, word | flags);
+        }
+    }
+}

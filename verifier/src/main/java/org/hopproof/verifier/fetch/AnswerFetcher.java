@@ -1,0 +1,603 @@
+package org.hopproof.verifier.fetch;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.function.Function;
+import org.hopproof.core.path.NormalizedPath;
+import org.hopproof.core.verdict.Answer;
+import org.hopproof.core.verdict.Reason;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.transport.AnswerListener;
+import org.hopproof.transport.Question;
+import org.hopproof.transport.QuestionSender;
+import org.hopproof.verifier.cache.LinkEnd;
+import org.hopproof.verifier.cache.LinkState;
+
+/**
+ * Sends hop questions and stores their outcomes in the querier's cache. Confined to one event loop.
+ *
+ * <p>The event loop that first needs a link claims it and opens a {@link LinkQuery}; requests on other loops wait for
+ * that query. A not_provider answer leaves its hop unproven, so the query asks the other end at once.
+ *
+ * <p>A question with link tokens tells the prover to refuse unless one is valid, so a forged token spends no budget.
+ * The query then sends a question without a token, which the {@link SubjectLimit} must grant.
+ * Candidates that could occupy the link for longer pass a {@link TokenSearcher} first.
+ */
+public final class AnswerFetcher implements AnswerListener {
+    /** The requests that wait for answers, on any event loop. */
+    public interface Waiters {
+        /** Reports that one of a request's questions has ended. */
+        void resumeRequest(long handle);
+
+        /** Like {@link #resumeRequest}, but the request, which is of this event loop, does not wait for its other questions. */
+        void interruptRequest(long handle);
+
+        /** Loads what resuming these requests of this event loop will read, and returns a value that depends on it. */
+        long prefetchRequests(long[] handles, int count);
+    }
+
+    /** The bits of a link's owner that hold the id of its query, plus one. The loop's index is above them. */
+    private static final int QUERY_BITS = 23;
+
+    /** Bounds the memory of the questions in flight, whatever the transport accepts. */
+    private static final int MAX_QUERY_COUNT = 1 << 15;
+
+    /** How long a failed question is not repeated. Longer than the deadline, so that no request asks in a loop. */
+    static final int FAILURE_CACHE_MILLIS = 250;
+
+    /** A network has one neighbor on each side of it. */
+    private static final int MAX_SUBJECTS_PER_PROVER = 2;
+
+    private final int loopIndex;
+    private final LogReader log;
+    private final QuestionSender sender;
+    private final TokenSearcher searcher;
+    private final Waiters waiters;
+    private final FetchCounters counters = new FetchCounters();
+    private final Pool<LinkQuery> queries = new Pool<>(LinkQuery::new);
+    private final AnswerChecker checker = new AnswerChecker();
+    private final Question question = new Question();
+    private final LinkState loadedLink = new LinkState();
+    private final LongArrayList linkTokens = new LongArrayList();
+    private final LongArrayList readyWaiters = new LongArrayList();
+    private SubjectLimit.Decision limitDecision = SubjectLimit.Decision.GRANTED;
+
+    @SuppressWarnings("unused") // Written so that the compiler keeps the loads.
+    private long prefetchSink;
+
+    public AnswerFetcher(
+            int loopIndex, LogReader log, Function<AnswerListener, QuestionSender> senderFactory, Waiters waiters) {
+        this.loopIndex = loopIndex;
+        this.log = log;
+        this.waiters = waiters;
+        sender = senderFactory.apply(this);
+        searcher = new TokenSearcher(log, sender, waiters, counters);
+    }
+
+    public FetchCounters getCounters() {
+        return counters;
+    }
+
+    public int getQueueDelayMillis() {
+        return sender.getQueueDelayMillis();
+    }
+
+    /** Returns the round trip to the network at {@code index}, or 0 if it cannot be asked. */
+    public int getRoundTripMillis(int index) {
+        Directory directory = log.getDirectory();
+        return index < directory.getSize() ? sender.getRoundTripMillis(directory, index) : 0;
+    }
+
+    /**
+     * Makes {@code request} wait for the answer of the end at {@code endIndex}. Returns why that answer is missing, or
+     * {@link Reason#NONE} when the request waits or has a flag that says why not. Without {@code mayWait}, an answer
+     * that could be asked for is missing with {@link Reason#TIMEOUT}.
+     *
+     * @param words gets the hop's {@link LinkEnd} words, if the link was not cached
+     * @param needsClaim whether a cached answer is not enough, because its peer claim is needed
+     */
+    public Reason fetchAnswer(AnswerRequest request, int endIndex, long[] words, boolean needsClaim) {
+        Directory directory = log.getDirectory();
+        int prover = request.path.asns[(endIndex + 1) >> 1];
+        int subject = request.path.asns[((endIndex ^ 1) + 1) >> 1];
+        int end = LinkState.getEnd(prover, subject);
+        LinkState link = loadedLink;
+        if (!request.querier.cache().loadLink(LinkState.getKey(prover, subject), link)) {
+            int proverIndex = directory.findIndex(prover);
+            int subjectIndex = directory.findIndex(subject);
+            if (proverIndex < 0 || subjectIndex < 0) {
+                return Reason.NO_COMMITMENT;
+            }
+            link.reset(
+                    LinkState.getKey(prover, subject),
+                    end == 0 ? proverIndex : subjectIndex,
+                    end == 0 ? subjectIndex : proverIndex);
+            words[endIndex] = link.getWord(end);
+            words[endIndex ^ 1] = link.getWord(1 - end);
+        }
+        if (!hasLeaf(link, end)) {
+            return Reason.NO_COMMITMENT;
+        }
+        if (!isSubjectAllowed(request.path, endIndex)) {
+            return Reason.BUDGET_EXCEEDED;
+        }
+        boolean isOwnQuery = link.owner != LinkState.NO_OWNER && link.owner >>> QUERY_BITS == loopIndex;
+        LinkQuery query = isOwnQuery ? queries.get((link.owner & (1 << QUERY_BITS) - 1) - 1) : null;
+        if (query != null && query.getEnd(end).isInFlight) {
+            if (!request.mayWait) {
+                return reportFailure(request, Reason.TIMEOUT);
+            }
+            offerEnd(query, 1 - end, request, endIndex ^ 1);
+            return awaitAnswer(request, query, end);
+        }
+        loadLinkTokens(request.path, endIndex, link, end, linkTokens);
+        boolean hasNewTokens = !linkTokens.isEmpty() && hashTokens(linkTokens) != link.getTokenHash(end);
+        if (needsClaim && query != null && query.getEnd(end).hasClaim && !hasNewTokens) {
+            return Reason.NONE;
+        }
+        if (!needsClaim && LinkEnd.getCurrentAnswer(link.getWord(end), directory) != Answer.NONE) {
+            request.isOutdated = true;
+            return Reason.NONE;
+        }
+        boolean mayUseReserve = request.isLeakWitness && (link.getWord(end) & LinkEnd.FAILED_AT_SUBJECT_LIMIT) != 0;
+        Reason failure = mayUseReserve ? Reason.NONE : getRecentFailure(link, end);
+        boolean mayTokensPass = hasNewTokens && hasFailedForLackOfToken(link.getWord(end));
+        if (request.mayWait && (failure == Reason.NONE || mayTokensPass) && needsSearch(link, end, linkTokens)) {
+            TokenSearcher.Search search = searcher.awaitSearch(request, link, end, linkTokens);
+            if (search == null) {
+                return Reason.NONE;
+            }
+            if (search.failure != Reason.NONE) {
+                return reportFailure(request, search.failure);
+            }
+            mayTokensPass &= search.acceptedTokens.length > 0;
+        }
+        if (failure != Reason.NONE && !mayTokensPass) {
+            request.lacksLinkToken |= failure == Reason.BUDGET_EXCEEDED && (linkTokens.isEmpty() || hasNewTokens);
+            return reportFailure(request, failure);
+        }
+        if (!request.mayWait) {
+            return reportFailure(request, Reason.TIMEOUT);
+        }
+        if (query == null && link.owner != LinkState.NO_OWNER) {
+            if (request.querier.cache().addWaiter(link, request.handle)) {
+                request.awaitedAnswerCount++;
+            } else {
+                request.isOutdated = true;
+            }
+            return Reason.NONE;
+        }
+        if (!request.maySend || queries.getAcquiredCount() >= MAX_QUERY_COUNT) {
+            request.isBlocked = true;
+            return Reason.NONE;
+        }
+        if (query == null) {
+            query = queries.acquire();
+            query.reset(request.querier, link);
+            query.link.owner = loopIndex << QUERY_BITS | query.id + 1;
+            if (!request.querier.cache().claimLink(query.link)) {
+                queries.release(query.id);
+                request.isOutdated = true;
+                return Reason.NONE;
+            }
+        }
+        return startQuestion(request, endIndex, query, end);
+    }
+
+    /**
+     * Returns whether the path has link tokens for {@code hop} that the link's last questions did not carry and that
+     * may be valid. It may make {@code request} wait for a search of them.
+     */
+    public boolean hasNewLinkTokens(AnswerRequest request, int hop) {
+        int sender = request.path.asns[hop];
+        int receiver = request.path.asns[hop + 1];
+        if (request.path.tokenCount == 0
+                || !request.querier.cache().loadLink(LinkState.getKey(sender, receiver), loadedLink)) {
+            return false;
+        }
+        for (int side = 0; side < 2; side++) {
+            int end = LinkState.getEnd(sender, receiver) ^ side;
+            loadLinkTokens(request.path, 2 * hop + side, loadedLink, end, linkTokens);
+            if (!linkTokens.isEmpty() && hashTokens(linkTokens) != loadedLink.getTokenHash(end)) {
+                if (!request.mayWait || !needsSearch(loadedLink, end, linkTokens)) {
+                    return true;
+                }
+                TokenSearcher.Search search = searcher.awaitSearch(request, loadedLink, end, linkTokens);
+                if (search != null && (search.acceptedTokens.length > 0 || search.failure != Reason.NONE)) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    @Override
+    public void prefetchOutcomes(int[] tags, int count) {
+        Directory directory = log.getDirectory();
+        long[] handles = new long[count];
+        int handleCount = 0;
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            if (TokenSearcher.isSearchTag(tags[index])) {
+                continue;
+            }
+            LinkQuery query = queries.get(tags[index] >> 1);
+            LinkQuery.End asked = query.getEnd(tags[index] & 1);
+            sum += query.link.key + query.getEnd(~tags[index] & 1).epoch;
+            handles[handleCount] = asked.getWaiter(0);
+            handleCount += Math.min(1, asked.waiterCount);
+        }
+        for (int index = 0; index < count; index++) {
+            if (TokenSearcher.isSearchTag(tags[index])) {
+                continue;
+            }
+            LinkQuery query = queries.get(tags[index] >> 1);
+            int proverIndex = query.link.getIndex(tags[index] & 1);
+            byte[] root = directory.getRoot(proverIndex);
+            sum += directory.getEpoch(proverIndex);
+            sum += root.length == 0 ? 0 : root[root.length - 1];
+        }
+        sum += waiters.prefetchRequests(handles, handleCount);
+        for (int index = 0; index < count; index++) {
+            if (!TokenSearcher.isSearchTag(tags[index])) {
+                LinkQuery query = queries.get(tags[index] >> 1);
+                sum += query.querier.cache().prefetchDetails(query.link.key);
+            }
+        }
+        prefetchSink = sum;
+    }
+
+    @Override
+    public void onAnswer(int tag, long answerToken, byte[] bytes, int offset, int openingLength) {
+        if (TokenSearcher.isSearchTag(tag)) {
+            searcher.handleOutcome(tag, Reason.NONE);
+            return;
+        }
+        LinkQuery query = queries.get(tag >> 1);
+        int end = tag & 1;
+        LinkQuery.End asked = endQuestion(query, end);
+        try {
+            Directory directory = log.getDirectory();
+            if (directory.getEpoch(query.link.getIndex(end)) != asked.epoch) {
+                // Superseded in flight: the waiting requests ask again.
+                return;
+            }
+            if (!checker.storeAnswer(query, end, directory, bytes, offset, openingLength)) {
+                storeFailure(query, end, Reason.BAD_PROOF);
+                return;
+            }
+            counters.verifiedAnswerCount++;
+            query.link.setAnswerToken(end, answerToken);
+            query.link.setTokenHash(end, asked.tokenHash);
+            if (asked.hasClaim) {
+                completeClaims(query, end);
+            }
+        } finally {
+            publishOutcome(query, end);
+        }
+    }
+
+    @Override
+    public void onFailure(int tag, Reason reason) {
+        if (TokenSearcher.isSearchTag(tag)) {
+            searcher.handleOutcome(tag, reason);
+            return;
+        }
+        LinkQuery query = queries.get(tag >> 1);
+        int end = tag & 1;
+        LinkQuery.End asked = endQuestion(query, end);
+        try {
+            int flags = 0;
+            if (reason == Reason.BUDGET_EXCEEDED && asked.requiresToken) {
+                asked.wereTokensRefused = true;
+                // A remembered link token that was refused is forgotten.
+                query.link.setAnswerToken(end, query.link.getAnswerToken(end));
+                Reason failure = hasLeaf(query.link, end) ? sendQuestion(query, end) : Reason.NO_COMMITMENT;
+                if (failure == Reason.NONE) {
+                    return;
+                }
+                flags = failure == Reason.BUDGET_EXCEEDED ? LinkEnd.FAILED_AT_SUBJECT_LIMIT : 0;
+            }
+            storeFailure(query, end, reason);
+            query.link.setWord(end, query.link.getWord(end) | flags);
+        } finally {
+            publishOutcome(query, end);
+        }
+    }
+
+    /**
+     * Returns whether the path may cause the question at {@code endIndex}. A network that a loop repeats is asked only
+     * about the two subjects nearest to the verifier.
+     */
+    static boolean isSubjectAllowed(NormalizedPath path, int endIndex) {
+        int position = (endIndex + 1) >> 1;
+        int[] asns = path.asns;
+        int lastPosition = path.length - 1;
+        while (asns[lastPosition] != asns[position]) {
+            lastPosition--;
+        }
+        if (lastPosition == position) {
+            return true;
+        }
+        int subject = asns[((endIndex ^ 1) + 1) >> 1];
+        int subjectCount = 0;
+        int previousSubject = 0;
+        for (int index = 2 * path.getHopCount() - 1; subjectCount < MAX_SUBJECTS_PER_PROVER; index--) {
+            int candidate = asns[((index ^ 1) + 1) >> 1];
+            if (asns[(index + 1) >> 1] == asns[position] && candidate != previousSubject) {
+                if (candidate == subject) {
+                    return true;
+                }
+                previousSubject = candidate;
+                subjectCount++;
+            }
+        }
+        return false;
+    }
+
+    private static void loadLinkTokens(
+            NormalizedPath path, int endIndex, LinkState link, int end, LongArrayList candidates) {
+        candidates.clear();
+        for (int index = 0; index < path.tokenCount; index++) {
+            if (path.getTokenEnd(index) == endIndex) {
+                candidates.add(path.getToken(index));
+            }
+        }
+        if (candidates.isEmpty() && link.getLinkToken(end) != 0) {
+            candidates.add(link.getLinkToken(end));
+        }
+    }
+
+    /** Returns 0 only for no tokens. A collision needs knowledge of the real token, or costs one attempt. */
+    private static int hashTokens(LongArrayList tokens) {
+        return tokens.isEmpty() ? 0 : (int) mixTokens(0, tokens) | 1;
+    }
+
+    static long mixTokens(long seed, LongArrayList tokens) {
+        long hash = seed;
+        for (int index = 0; index < tokens.size(); index++) {
+            hash = HashCommon.mix(hash + tokens.getLong(index));
+        }
+        return hash;
+    }
+
+    private static Reason reportFailure(AnswerRequest request, Reason reason) {
+        request.isRetryable = true;
+        return reason;
+    }
+
+    private static Reason awaitAnswer(AnswerRequest request, LinkQuery query, int end) {
+        query.getEnd(end).addWaiter(request.handle);
+        query.getEnd(end).isLeakWitness |= request.isLeakWitness;
+        request.awaitedAnswerCount++;
+        return Reason.NONE;
+    }
+
+    /** Returns whether {@code end} has a commitment with a leaf for the other end. */
+    private boolean hasLeaf(LinkState link, int end) {
+        Directory directory = log.getDirectory();
+        int index = link.getIndex(end);
+        return index < directory.getSize()
+                && directory.getEpoch(index) != 0
+                && link.getIndex(1 - end) < directory.getLeafCount(index);
+    }
+
+    private Reason getRecentFailure(LinkState link, int end) {
+        long word = link.getWord(end);
+        Reason failure = LinkEnd.getFailure(word);
+        // The absolute value, because another event loop may have read the clock later than this one.
+        return failure != Reason.NONE
+                        && Math.abs((long) ((int) log.getNowMillis() - link.failureMillis)) < FAILURE_CACHE_MILLIS
+                        && LinkEnd.getEpoch(word) == log.getDirectory().getEpoch(LinkEnd.getIndex(word))
+                ? failure
+                : Reason.NONE;
+    }
+
+    private static boolean hasFailedForLackOfToken(long word) {
+        return LinkEnd.getFailure(word) == Reason.BUDGET_EXCEEDED || (word & LinkEnd.FAILED_WITHOUT_TOKEN) != 0;
+    }
+
+    /** Returns whether {@code candidates} exceed one question, or the link has already been asked with invalid ones. */
+    private static boolean needsSearch(LinkState link, int end, LongArrayList candidates) {
+        if (candidates.size() > Question.LINK_TOKEN_COUNT) {
+            return true;
+        }
+        long word = link.getWord(end);
+        boolean hadInvalidTokens = (word & LinkEnd.WITHHELD) != 0
+                ? link.getTokenHash(0) != 0 || link.getTokenHash(1) != 0
+                : link.getTokenHash(end) != 0 && hasFailedForLackOfToken(word);
+        return hadInvalidTokens && !candidates.isEmpty();
+    }
+
+    /** Lets the query ask {@code end} by itself, with the tokens of the first request that has usable ones. */
+    private void offerEnd(LinkQuery query, int end, AnswerRequest request, int endIndex) {
+        LinkQuery.End offered = query.getEnd(end);
+        if (offered.isInFlight || offered.linkTokenCount > 0 || !isSubjectAllowed(request.path, endIndex)) {
+            return;
+        }
+        loadLinkTokens(request.path, endIndex, query.link, end, linkTokens);
+        if (needsSearch(query.link, end, linkTokens)) {
+            TokenSearcher.Search search = searcher.findSearch(query.querier, query.link, end, linkTokens);
+            if (search == null || !search.isFinished() || search.failure != Reason.NONE) {
+                return;
+            }
+            offered.setLinkTokens(search.acceptedTokens, search.acceptedTokens.length);
+        } else {
+            offered.setLinkTokens(linkTokens.elements(), linkTokens.size());
+        }
+        offered.isAllowed = true;
+        offered.tokenHash = hashTokens(linkTokens);
+        if (offered.linkTokenCount > 0) {
+            query.link.offerLinkToken(end, offered.getLinkToken(0));
+        }
+    }
+
+    private Reason startQuestion(AnswerRequest request, int endIndex, LinkQuery query, int end) {
+        LinkQuery.End asked = query.getEnd(end);
+        asked.linkTokenCount = 0;
+        asked.tokenHash = 0;
+        asked.wereTokensRefused = false;
+        offerEnd(query, end, request, endIndex);
+        offerEnd(query, 1 - end, request, endIndex ^ 1);
+        asked.isLeakWitness |= request.isLeakWitness;
+        Reason failure;
+        try {
+            failure = sendQuestion(query, end);
+            if (failure == Reason.UNREACHABLE) {
+                storeFailure(query, end, failure);
+            }
+        } finally {
+            if (!asked.isInFlight) {
+                storeLink(query);
+            }
+        }
+        if (failure == Reason.NONE) {
+            return awaitAnswer(request, query, end);
+        }
+        if (failure == Reason.OVERLOADED) {
+            request.isBlocked = true;
+            return Reason.NONE;
+        }
+        if (failure == Reason.UNREACHABLE) {
+            return reportFailure(request, failure);
+        }
+        if (limitDecision == SubjectLimit.Decision.BUSY) {
+            request.isThrottled = true;
+            return Reason.NONE;
+        }
+        request.lacksLinkToken = true;
+        return failure;
+    }
+
+    /** Sends the candidates unless they were refused. {@link Reason#BUDGET_EXCEEDED} means the subject limit. */
+    private Reason sendQuestion(LinkQuery query, int end) {
+        Directory directory = log.getDirectory();
+        LinkState link = query.link;
+        LinkQuery.End asked = query.getEnd(end);
+        int tokenCount = asked.wereTokensRefused ? 0 : asked.linkTokenCount;
+        LinkQuery.describeQuestion(question, query.querier, link, end, directory);
+        question.answerToken = link.getAnswerToken(end);
+        question.requiresToken = tokenCount > 0;
+        for (int index = 0; index < Question.LINK_TOKEN_COUNT; index++) {
+            question.linkTokens[index] = index < tokenCount ? asked.getLinkToken(index) : 0;
+        }
+        // A subject that the prover has answered before is free.
+        if (tokenCount == 0 && question.answerToken == 0 && !asked.hasReservation && !isCorroborated(query)) {
+            SubjectLimit limit = query.querier.subjectLimit();
+            limitDecision =
+                    limit.reserveSubject(question.prover, question.subject, asked.isLeakWitness, log.getNowMillis());
+            if (limitDecision != SubjectLimit.Decision.GRANTED) {
+                return Reason.BUDGET_EXCEEDED;
+            }
+            asked.hasReservation = true;
+        }
+        asked.epoch = question.proverEpoch;
+        Reason failure = sender.sendQuestion(directory, link.getIndex(end), question, query.id << 1 | end);
+        if (failure == Reason.NONE) {
+            asked.leafCount = directory.getLeafCount(link.getIndex(end));
+            asked.subjectEpoch = question.subjectEpoch;
+            asked.requiresToken = tokenCount > 0;
+            asked.wasSentWithoutToken |= tokenCount == 0;
+            asked.hasClaim = false;
+            asked.isInFlight = true;
+            counters.sentQuestionCount++;
+        }
+        return failure;
+    }
+
+    /** Returns whether an answer shows that the link exists. */
+    private boolean isCorroborated(LinkQuery query) {
+        for (int end = 0; end < 2; end++) {
+            Answer answer = LinkEnd.getCurrentAnswer(query.link.getWord(end), log.getDirectory());
+            if (answer == Answer.PROVIDER
+                    || answer == Answer.PEER
+                    || query.getEnd(end).isReleased()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private LinkQuery.End endQuestion(LinkQuery query, int end) {
+        LinkQuery.End asked = query.getEnd(end);
+        asked.isInFlight = false;
+        counters.endedQuestionCount++;
+        log.refresh();
+        return asked;
+    }
+
+    /** Continues after a not_provider answer, until the claims of both ends have been tried together. */
+    private void completeClaims(LinkQuery query, int end) {
+        LinkQuery.End asked = query.getEnd(end);
+        LinkQuery.End other = query.getEnd(1 - end);
+        if (LinkEnd.getCurrentAnswer(query.link.getWord(1 - end), log.getDirectory()) == Answer.PROVIDER) {
+            return;
+        }
+        if (other.hasClaim && other.epoch == asked.subjectEpoch && other.subjectEpoch == asked.epoch) {
+            checker.openClaims(query);
+        } else if (!other.isInFlight
+                && other.isAllowed
+                && hasLeaf(query.link, 1 - end)
+                && getRecentFailure(query.link, 1 - end) == Reason.NONE) {
+            other.wereTokensRefused = false;
+            if (sendQuestion(query, 1 - end) == Reason.UNREACHABLE) {
+                storeFailure(query, 1 - end, Reason.UNREACHABLE);
+            }
+        }
+    }
+
+    private void storeFailure(LinkQuery query, int end, Reason reason) {
+        counters.failedQuestionCounts[reason.ordinal()]++;
+        LinkQuery.End asked = query.getEnd(end);
+        long word = LinkEnd.addFailure(query.link.getWord(end), asked.epoch, reason);
+        word |= asked.linkTokenCount == 0 || asked.wereTokensRefused ? LinkEnd.FAILED_WITHOUT_TOKEN : 0;
+        query.link.setWord(end, word);
+        if (hasFailedForLackOfToken(word)) {
+            query.link.setTokenHash(end, asked.tokenHash);
+        }
+        query.link.failureMillis = (int) log.getNowMillis();
+    }
+
+    private void publishOutcome(LinkQuery query, int end) {
+        LinkQuery.End asked = query.getEnd(end);
+        // A resumed request may reuse this query, so the waiters are moved out first.
+        readyWaiters.clear();
+        if (!asked.isInFlight) {
+            for (int index = 0; index < asked.waiterCount; index++) {
+                readyWaiters.add(asked.getWaiter(index));
+            }
+            asked.waiterCount = 0;
+        }
+        storeLink(query);
+        for (int index = 0; index < readyWaiters.size(); index++) {
+            waiters.resumeRequest(readyWaiters.getLong(index));
+        }
+    }
+
+    /** Writes the query's link to the cache, and closes the query if it has no question in flight. */
+    private void storeLink(LinkQuery query) {
+        if (query.isIdle()) {
+            settleReservation(query, 0);
+            settleReservation(query, 1);
+            query.link.owner = LinkState.NO_OWNER;
+            queries.release(query.id);
+        }
+        LongArrayList otherLoopsWaiters = query.querier.cache().storeLink(query.link);
+        for (int index = 0; otherLoopsWaiters != null && index < otherLoopsWaiters.size(); index++) {
+            waiters.resumeRequest(otherLoopsWaiters.getLong(index));
+        }
+    }
+
+    private void settleReservation(LinkQuery query, int end) {
+        LinkQuery.End asked = query.getEnd(end);
+        if (asked.hasReservation) {
+            asked.hasReservation = false;
+            SubjectLimit limit = query.querier.subjectLimit();
+            limit.settleSubject(
+                    query.link.getAsn(end),
+                    query.link.getAsn(1 - end),
+                    isCorroborated(query),
+                    asked.wasSentWithoutToken);
+        }
+    }
+}

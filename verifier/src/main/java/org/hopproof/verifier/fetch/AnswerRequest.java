@@ -1,0 +1,50 @@
+package org.hopproof.verifier.fetch;
+
+import org.hopproof.core.path.NormalizedPath;
+
+/**
+ * A path for which answers are fetched. An end of one of its hops has the index {@code 2 * hop} for the sender and
+ * {@code 2 * hop + 1} for the receiver. Confined to one event loop.
+ */
+@SuppressWarnings("NullAway.Init")
+public class AnswerRequest {
+    public final NormalizedPath path = new NormalizedPath();
+    public Querier querier;
+
+    /** What {@link AnswerFetcher.Waiters} gets when an awaited question ends. Bits 24 to 31 are the loop's index. */
+    public long handle;
+
+    // Set by the caller of AnswerFetcher.fetchAnswer.
+
+    /** Whether the request may wait for a question. */
+    public boolean mayWait;
+
+    /** Whether it may also send one. */
+    public boolean maySend;
+
+    /** Whether the answer that is fetched could complete the proof of a leak. */
+    public boolean isLeakWitness;
+
+    // Set by the fetcher, and cleared by the caller.
+
+    public int awaitedAnswerCount;
+
+    /** Whether a question was left out for lack of {@link #maySend}, or for the transport's back pressure. */
+    public boolean isBlocked;
+
+    /** Whether a question was left out until others of the same client to its prover have ended. */
+    public boolean isThrottled;
+
+    /** Whether another event loop changed a link after the caller read it. */
+    public boolean isOutdated;
+
+    /** Whether a missing answer might be given to a later attempt. */
+    public boolean isRetryable;
+
+    /** Whether an answer is missing that a valid link token would have got. */
+    public boolean lacksLinkToken;
+
+    public static int getLoopIndex(long handle) {
+        return (int) handle >>> 24;
+    }
+}

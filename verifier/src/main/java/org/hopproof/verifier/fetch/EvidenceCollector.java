@@ -1,0 +1,70 @@
+package org.hopproof.verifier.fetch;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.hopproof.core.path.NormalizedPath;
+import org.hopproof.core.verdict.Answer;
+import org.hopproof.core.verdict.Evidence;
+import org.hopproof.core.verdict.Result;
+import org.hopproof.verifier.cache.AnswerCache;
+import org.hopproof.verifier.cache.LinkEnd;
+import org.hopproof.verifier.cache.LinkState;
+
+/** Keeps the openings of a request for proofs, for which every answer is fetched again. Not thread-safe. */
+public final class EvidenceCollector {
+    private record Citation(int asn, int subject) {}
+
+    private final Map<Citation, Evidence> proofs = new HashMap<>();
+
+    private EvidenceCollector() {}
+
+    /** Returns a querier with a private cache that has the tokens of {@code source}, so that it spends no budget. */
+    public static Querier createQuerier(NormalizedPath path, Querier source) {
+        AnswerCache cache = new AnswerCache(null);
+        LinkState link = new LinkState();
+        for (int hop = 0; hop < path.getHopCount(); hop++) {
+            if (source.cache().loadLink(LinkState.getKey(path.asns[hop], path.asns[hop + 1]), link)) {
+                link.owner = LinkState.NO_OWNER;
+                for (int end = 0; end < 2; end++) {
+                    link.setWord(end, LinkEnd.create(link.getIndex(end), 0, Answer.NONE));
+                    link.setTokenHash(end, 0);
+                }
+                cache.claimLink(link);
+            }
+        }
+        return new Querier(source.asn(), cache, source.subjectLimit(), new EvidenceCollector());
+    }
+
+    /** Adds {@code proof}, unless one of the same epoch is present: that one may hold the peer key. */
+    public void addProof(Evidence proof) {
+        proofs.merge(
+                new Citation(proof.asn(), proof.subject()),
+                proof,
+                (old, added) -> old.epoch() == added.epoch() ? old : added);
+    }
+
+    void addPeerKey(int asn, int subject, byte[] peerKey) {
+        proofs.computeIfPresent(
+                new Citation(asn, subject),
+                (unused, proof) -> new Evidence(asn, proof.epoch(), subject, proof.opening(), peerKey));
+    }
+
+    /** Returns the proof of each citation of {@code result}, in hop order. */
+    public List<Evidence> getProofs(Result result) {
+        List<Evidence> cited = new ArrayList<>();
+        for (int hop = 0; hop < result.hopCount; hop++) {
+            addCited(cited, result.getSenderAnswer(hop), result.asns[hop], result.asns[hop + 1]);
+            addCited(cited, result.getReceiverAnswer(hop), result.asns[hop + 1], result.asns[hop]);
+        }
+        return cited;
+    }
+
+    private void addCited(List<Evidence> cited, Answer answer, int asn, int subject) {
+        Evidence proof = proofs.get(new Citation(asn, subject));
+        if (answer != Answer.NONE && proof != null) {
+            cited.add(proof);
+        }
+    }
+}

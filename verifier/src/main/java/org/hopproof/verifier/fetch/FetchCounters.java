@@ -1,0 +1,11 @@
+package org.hopproof.verifier.fetch;
+
+import org.hopproof.core.verdict.Reason;
+
+/** One event loop's totals. Only that loop writes them; other threads read them without synchronization. */
+public final class FetchCounters {
+    public final long[] failedQuestionCounts = new long[Reason.values().length];
+    public long sentQuestionCount;
+    public long verifiedAnswerCount;
+    public long endedQuestionCount;
+}

@@ -1,0 +1,55 @@
+package org.hopproof.verifier.watch;
+
+import static org.hopproof.verifier.watch.WatchedPaths.NO_ROUTE;
+
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.Arrays;
+
+/**
+ * Maps a client's route ids to routes. Ids that count up from 0, as those of BGP and BMP sessions do, are held in an
+ * array, which saves a cache miss for each route. The array grows only while it is at least half full and no id is in
+ * the hash map, so each id has one location. Not thread-safe.
+ */
+final class RouteIndex {
+    private final Long2IntOpenHashMap sparseRoutes = new Long2IntOpenHashMap(4);
+    private int[] denseRoutes = {NO_ROUTE, NO_ROUTE};
+    private int denseCount;
+
+    RouteIndex() {
+        sparseRoutes.defaultReturnValue(NO_ROUTE);
+    }
+
+    int size() {
+        return denseCount + sparseRoutes.size();
+    }
+
+    boolean containsKey(long routeId) {
+        return isDense(routeId) ? denseRoutes[(int) routeId] != NO_ROUTE : sparseRoutes.containsKey(routeId);
+    }
+
+    /** Returns the replaced route, or {@link WatchedPaths#NO_ROUTE}. */
+    int put(long routeId, int route) {
+        int length = denseRoutes.length;
+        if (routeId >= length && routeId < 2L * length && denseCount >= length / 2 && sparseRoutes.isEmpty()) {
+            denseRoutes = Arrays.copyOf(denseRoutes, 2 * length);
+            Arrays.fill(denseRoutes, length, 2 * length, NO_ROUTE);
+        }
+        return isDense(routeId) ? replaceDense((int) routeId, route) : sparseRoutes.put(routeId, route);
+    }
+
+    /** Returns the removed route, or {@link WatchedPaths#NO_ROUTE}. */
+    int remove(long routeId) {
+        return isDense(routeId) ? replaceDense((int) routeId, NO_ROUTE) : sparseRoutes.remove(routeId);
+    }
+
+    private boolean isDense(long routeId) {
+        return routeId >= 0 && routeId < denseRoutes.length;
+    }
+
+    private int replaceDense(int routeId, int route) {
+        int previous = denseRoutes[routeId];
+        denseRoutes[routeId] = route;
+        denseCount += (route == NO_ROUTE ? 0 : 1) - (previous == NO_ROUTE ? 0 : 1);
+        return previous;
+    }
+}

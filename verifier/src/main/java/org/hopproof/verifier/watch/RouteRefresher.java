@@ -1,0 +1,268 @@
+package org.hopproof.verifier.watch;
+
+import static org.hopproof.verifier.watch.WatchedPaths.DEFERRED;
+import static org.hopproof.verifier.watch.WatchedPaths.EVALUATING;
+import static org.hopproof.verifier.watch.WatchedPaths.FREE;
+import static org.hopproof.verifier.watch.WatchedPaths.LACKS_TOKEN;
+import static org.hopproof.verifier.watch.WatchedPaths.POSTPONED;
+import static org.hopproof.verifier.watch.WatchedPaths.RETRY;
+
+import it.unimi.dsi.fastutil.ints.IntCollection;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntConsumer;
+import org.hopproof.verifier.cache.AnswerCache;
+import org.hopproof.verifier.cache.LinkState;
+import org.hopproof.verifier.evaluation.OwnPolicy;
+import org.hopproof.verifier.fetch.LogReader;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when one session's watched paths are evaluated again. Confined to the session's event loop.
+ *
+ * <p>A new epoch invalidates a network's answers at every verifier at once, so the refreshes are spread out. A path
+ * that goes up or down through the network needs one of its few provider answers, and is refreshed at a random time
+ * in a short window. A path that rests on one of its peerings may need any of thousands of answers. It is deferred to
+ * a window sized so that the network would get {@link #TARGET_QUESTIONS_PER_SECOND} if every member needed as many
+ * answers as this session. Both windows use public data only. The work is a scan of the paths in small slices.
+ */
+final class RouteRefresher {
+    private static final int TARGET_QUESTIONS_PER_SECOND = 200_000;
+
+    /** The provider answers of one network that a verifier is assumed to need. */
+    private static final int ASSUMED_PROVIDER_COUNT = 5;
+
+    private static final int MAX_SHORT_WINDOW_MILLIS = 1_000;
+    private static final int MAX_DEFERRED_WINDOW_MILLIS = 14_000;
+    private static final int RETRY_INTERVAL_MILLIS = 1_000;
+    private static final int TOKEN_RETRY_INTERVAL_MILLIS = 3_000;
+
+    /** The time that a refresh gets before the old verdict expires. */
+    private static final int REFRESH_MARGIN_MILLIS = 2_000;
+
+    private static final int MAX_TRACKED_CHANGES = 4_096;
+    private static final int SCAN_COST = 1;
+    private static final int EVALUATION_COST = 16;
+
+    /** A time at which a scan is due. */
+    private static final class Timer {
+        boolean isSet;
+        int dueMillis;
+
+        void set(int millis) {
+            isSet = true;
+            dueMillis = millis;
+        }
+
+        void setIfEarlier(int millis) {
+            if (!isSet || millis - dueMillis < 0) {
+                set(millis);
+            }
+        }
+
+        boolean isDue(int nowMillis) {
+            return isSet && nowMillis - dueMillis >= 0;
+        }
+
+        boolean resetIfDue(int nowMillis) {
+            boolean wasDue = isDue(nowMillis);
+            isSet &= !wasDue;
+            return wasDue;
+        }
+    }
+
+    /** The networks with a new epoch, and when verdicts that rest on the old epochs expire. */
+    private static final class Changes {
+        final IntSet asns = new IntOpenHashSet(4);
+        final int expiryMillis;
+        boolean affectsAllPaths;
+
+        Changes(int expiryMillis) {
+            this.expiryMillis = expiryMillis;
+        }
+    }
+
+    private final WatchedPaths paths;
+    private final OwnPolicy ownPolicy;
+    private final AnswerCache cache;
+    private final LogReader log;
+    private final IntConsumer pathRefresher;
+    private final Timer changeTimer = new Timer();
+    private final Timer deferredTimer = new Timer();
+    private final Timer retryTimer = new Timer();
+    private final Timer postponedTimer = new Timer();
+    private final Timer tokenTimer = new Timer();
+    private @Nullable Changes waitingChanges;
+    private @Nullable Changes scannedChanges;
+    private @Nullable LongSet deferredLinks;
+    private OwnPolicy.@Nullable Snapshot lastSnapshot;
+    private int lastWriteCount;
+    private boolean wasLogUsable;
+    private int scannedFlags;
+
+    /** The next path of the running scan, or 0. */
+    private int cursor;
+
+    RouteRefresher(
+            WatchedPaths paths, OwnPolicy ownPolicy, AnswerCache cache, LogReader log, IntConsumer pathRefresher) {
+        this.paths = paths;
+        this.ownPolicy = ownPolicy;
+        this.cache = cache;
+        this.log = log;
+        this.pathRefresher = pathRefresher;
+        lastSnapshot = ownPolicy.findSnapshot(log.getDirectory());
+        wasLogUsable = log.isUsable();
+    }
+
+    /** Notes new epochs. Verdicts that rest on the old ones may stand until {@code expiryMillis}. */
+    void addChanges(IntCollection asns, int expiryMillis) {
+        Changes changes = openChanges(expiryMillis, getDelayMillis(ASSUMED_PROVIDER_COUNT, MAX_SHORT_WINDOW_MILLIS));
+        changes.affectsAllPaths |= changes.asns.size() + asns.size() > MAX_TRACKED_CHANGES;
+        if (!changes.affectsAllPaths) {
+            changes.asns.addAll(asns);
+        }
+    }
+
+    /** Evaluates every path again at once. */
+    void refreshAllPaths() {
+        openChanges(getNowMillis() + REFRESH_MARGIN_MILLIS, 0).affectsAllPaths = true;
+    }
+
+    /** Retries the paths that lack a link token, once the cache has an answer that another route may have got. */
+    void scheduleTokenRetry() {
+        tokenTimer.setIfEarlier(getNowMillis() + TOKEN_RETRY_INTERVAL_MILLIS);
+    }
+
+    void scheduleRetry() {
+        retryTimer.setIfEarlier(getNowMillis() + RETRY_INTERVAL_MILLIS);
+    }
+
+    /** Retries the postponed paths once none has been refused for a while, so that they do not prolong an overload. */
+    void postponeRetry() {
+        postponedTimer.set(getNowMillis() + RETRY_INTERVAL_MILLIS);
+    }
+
+    /** Returns the expiry for a verdict whose renewal failed before a scan reached its path. */
+    int getExpiryMillis() {
+        Changes oldest = scannedChanges != null ? scannedChanges : waitingChanges;
+        return oldest != null ? oldest.expiryMillis : getNowMillis() + REFRESH_MARGIN_MILLIS;
+    }
+
+    /** Starts a scan if one is due and none is running. */
+    @SuppressWarnings("ReferenceEquality")
+    void startScanIfDue() {
+        int nowMillis = getNowMillis();
+        OwnPolicy.Snapshot snapshot = ownPolicy.findSnapshot(log.getDirectory());
+        if (snapshot != lastSnapshot || (wasLogUsable && !log.isUsable())) {
+            refreshAllPaths();
+        }
+        lastSnapshot = snapshot;
+        wasLogUsable = log.isUsable();
+        if (cursor != 0) {
+            return;
+        }
+        if (changeTimer.resetIfDue(nowMillis)) {
+            scannedChanges = waitingChanges;
+            waitingChanges = null;
+        }
+        scannedFlags = (deferredTimer.resetIfDue(nowMillis) ? DEFERRED : 0)
+                | (wasLogUsable && retryTimer.resetIfDue(nowMillis) ? RETRY : 0)
+                | (wasLogUsable && postponedTimer.resetIfDue(nowMillis) ? POSTPONED : 0);
+        if (tokenTimer.isDue(nowMillis) && cache.getWriteCount() != lastWriteCount) {
+            tokenTimer.resetIfDue(nowMillis);
+            lastWriteCount = cache.getWriteCount();
+            scannedFlags |= LACKS_TOKEN;
+        }
+        if (scannedChanges != null || scannedFlags != 0) {
+            cursor = WatchedPaths.FIRST_ID;
+        }
+    }
+
+    boolean isScanning() {
+        return cursor != 0;
+    }
+
+    /** Continues the scan for about {@code workUnits} paths. */
+    void continueScan(int workUnits) {
+        int remainingUnits = workUnits;
+        while (remainingUnits > 0 && cursor < paths.getEndId()) {
+            int pathId = cursor;
+            cursor = paths.getNextId(pathId);
+            remainingUnits -= SCAN_COST;
+            // An open request ends on the newest view, so its path needs nothing.
+            if (!paths.hasFlag(pathId, FREE | EVALUATING)
+                    && (markIfChanged(pathId) || paths.hasFlag(pathId, scannedFlags))) {
+                pathRefresher.accept(pathId);
+                remainingUnits -= EVALUATION_COST;
+            }
+        }
+        if (cursor >= paths.getEndId()) {
+            finishScan();
+        }
+    }
+
+    /** Returns whether the path must be refreshed now. A path that only rests on a changed peering is deferred. */
+    private boolean markIfChanged(int pathId) {
+        Changes changes = scannedChanges;
+        if (changes == null) {
+            return false;
+        }
+        int peeringHop = paths.getPeeringHop(pathId);
+        boolean isDue = changes.affectsAllPaths;
+        boolean isDeferred = false;
+        for (int position = paths.getLength(pathId) - 1; position >= 0 && !isDue; position--) {
+            if (changes.asns.contains(paths.getAsn(pathId, position))) {
+                isDeferred = peeringHop >= 0 && (position == peeringHop || position == peeringHop + 1);
+                isDue = !isDeferred;
+            }
+        }
+        if (isDue || isDeferred) {
+            paths.startExpiry(pathId, changes.expiryMillis);
+        }
+        if (isDeferred) {
+            paths.setFlags(pathId, DEFERRED, true);
+            if (deferredLinks == null) {
+                deferredLinks = new LongOpenHashSet();
+            }
+            deferredLinks.add(LinkState.getKey(paths.getAsn(pathId, peeringHop), paths.getAsn(pathId, peeringHop + 1)));
+        }
+        return isDue;
+    }
+
+    private void finishScan() {
+        if (scannedChanges != null && deferredLinks != null) {
+            // A running window is kept, so that a network that changes every second is refreshed once per window.
+            if (!deferredTimer.isSet) {
+                deferredTimer.setIfEarlier(
+                        getNowMillis() + getDelayMillis(deferredLinks.size(), MAX_DEFERRED_WINDOW_MILLIS));
+            }
+            deferredTimer.setIfEarlier(scannedChanges.expiryMillis - REFRESH_MARGIN_MILLIS);
+        }
+        deferredLinks = null;
+        scannedChanges = null;
+        cursor = 0;
+    }
+
+    private Changes openChanges(int expiryMillis, int delayMillis) {
+        if (waitingChanges == null || delayMillis == 0) {
+            changeTimer.setIfEarlier(getNowMillis() + delayMillis);
+        }
+        if (waitingChanges == null) {
+            waitingChanges = new Changes(expiryMillis);
+        }
+        return waitingChanges;
+    }
+
+    private int getDelayMillis(int questionCount, int maxWindowMillis) {
+        long windowMillis = 1_000L * questionCount * log.getDirectory().getMemberCount() / TARGET_QUESTIONS_PER_SECOND;
+        return ThreadLocalRandom.current().nextInt(1 + (int) Math.min(windowMillis, maxWindowMillis));
+    }
+
+    /** Wraps, so only differences have a meaning. */
+    private int getNowMillis() {
+        return (int) log.getNowMillis();
+    }
+}

@@ -1,0 +1,263 @@
+package org.hopproof.verifier.watch;
+
+import static org.hopproof.verifier.watch.WatchedPaths.DECIDED;
+import static org.hopproof.verifier.watch.WatchedPaths.DEFERRED;
+import static org.hopproof.verifier.watch.WatchedPaths.EVALUATING;
+import static org.hopproof.verifier.watch.WatchedPaths.LACKS_TOKEN;
+import static org.hopproof.verifier.watch.WatchedPaths.MIXED;
+import static org.hopproof.verifier.watch.WatchedPaths.NO_ROUTE;
+import static org.hopproof.verifier.watch.WatchedPaths.POSTPONED;
+import static org.hopproof.verifier.watch.WatchedPaths.RETRY;
+
+import org.hopproof.core.path.NormalizedPath;
+import org.hopproof.core.path.Update;
+import org.hopproof.core.verdict.HopType;
+import org.hopproof.core.verdict.Reason;
+import org.hopproof.core.verdict.Result;
+import org.hopproof.core.verdict.Verdict;
+import org.hopproof.verifier.evaluation.OwnPolicy;
+import org.hopproof.verifier.evaluation.PathRequest;
+import org.hopproof.verifier.evaluation.RequestSource;
+import org.hopproof.verifier.fetch.Querier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One session's watched routes and the results that they were told. Routes with the same path and tokens share one
+ * evaluation. Confined to the session's event loop.
+ */
+public final class RouteTable extends RequestSource {
+    /** Receives what happens to the routes. It must not call back into the table, or keep an argument. */
+    public interface Listener {
+        void onRouteResult(long routeId, Result result, boolean isFirstResult);
+
+        /** {@code isNew} is false when the route had another result with a proven leak. */
+        void onLeakStart(long routeId, Update route, Result result, boolean isNew);
+
+        void onLeakEnd(long routeId);
+
+        /** Ends all leaks in one call. Not called for a table without a leak. */
+        void onTableClose(int leakCount);
+
+        void onMalformedRoute(long routeId, Update route, Result result);
+    }
+
+    /** Sixteen full tables. */
+    private static final int MAX_ROUTE_COUNT = 16_000_000;
+
+    private static final Result TABLE_FULL =
+            Result.refuse(Reason.OVERLOADED, "the route is not watched: the node holds its limit of watched routes");
+    private static final long MEMORY_REPORT_BYTES = 16 * 1024;
+
+    /** What a listener keeps of a leak once it has reached its own memory limit. */
+    private static final long BYTES_PER_LEAK = 64;
+
+    final WatchedPaths paths = new WatchedPaths();
+    final WatchedRoutes routes;
+    final RouteRefresher refresher;
+    private final WatchScheduler watcher;
+    private final Listener listener;
+    private int leakCount;
+    private long reportedBytes;
+    private boolean isClosed;
+
+    /** The log must have been refreshed since the last task of the event loop. */
+    public RouteTable(
+            OwnPolicy ownPolicy,
+            Querier querier,
+            WatchScheduler watcher,
+            Listener listener,
+            @Nullable PrefixSource prefixSource) {
+        super(ownPolicy, querier);
+        routes = new WatchedRoutes(paths, prefixSource);
+        this.watcher = watcher;
+        this.listener = listener;
+        refresher = new RouteRefresher(paths, ownPolicy, querier.cache(), watcher.log, this::refreshPath);
+        watcher.addTable(this);
+    }
+
+    public void announceRoute(long routeId, Update update, long arrivalMillis) {
+        PathRequest request = watcher.scheduler.createRequest(this);
+        String error = request.path.loadUpdate(update, querier.asn());
+        if (error == null) {
+            request.path.loadTokens(update);
+        }
+        if (error != null || !hasCapacity(routeId, request.path)) {
+            watcher.scheduler.releaseRequest(request);
+            withdrawRoute(routeId);
+            listener.onRouteResult(
+                    routeId, error != null ? reportMalformedRoute(routeId, update, error) : TABLE_FULL, true);
+            return;
+        }
+        int pathId = paths.internPath(request.path);
+        int oldSize = routes.getSize();
+        endLeak(routeId, routes.putRoute(routeId, pathId, update));
+        watcher.watchedRouteCount += routes.getSize() - oldSize;
+        reportMemory();
+        if (paths.hasFlag(pathId, EVALUATING)) {
+            watcher.scheduler.releaseRequest(request);
+        } else {
+            submitRequest(request, pathId, arrivalMillis);
+        }
+    }
+
+    public void withdrawRoute(long routeId) {
+        int oldSize = routes.getSize();
+        endLeak(routeId, routes.removeRoute(routeId));
+        watcher.watchedRouteCount += routes.getSize() - oldSize;
+    }
+
+    /** Ends every leak. The listener is not called afterwards. */
+    public void close() {
+        isClosed = true;
+        watcher.removeTable(this);
+        watcher.watchedRouteCount -= routes.getSize();
+        watcher.routeMemory.addUsage(-reportedBytes);
+        if (leakCount > 0) {
+            listener.onTableClose(leakCount);
+        }
+    }
+
+    OwnPolicy getOwnPolicy() {
+        return ownPolicy;
+    }
+
+    Querier getQuerier() {
+        return querier;
+    }
+
+    @Override
+    protected void completeRequest(PathRequest request, Result result) {
+        if (isClosed) {
+            return;
+        }
+        int pathId = (int) request.requestId;
+        int resultCode = ResultCodes.encodeResult(result);
+        boolean keepsOldResult = keepsOldResult(request, result, pathId);
+        boolean updatesAllRoutes =
+                !keepsOldResult && (resultCode != paths.getResultCode(pathId) || paths.hasFlag(pathId, MIXED));
+        if (keepsOldResult) {
+            paths.setFlags(pathId, EVALUATING | DEFERRED, false);
+            paths.setFlags(pathId, MIXED, true);
+        } else {
+            paths.setResult(pathId, resultCode, findPeeringHop(result, request.path.getHopCount()));
+            paths.setFlags(pathId, DECIDED, result.verdict == Verdict.VALID || result.leakProven);
+        }
+        scheduleRetry(request, result, pathId);
+        // The routes that await their first result are the newest, and so come first.
+        for (int route = paths.getFirstRoute(pathId); route != NO_ROUTE; route = routes.getNext(route)) {
+            int oldCode = routes.getResultCode(route);
+            if (oldCode != ResultCodes.AWAITING && !updatesAllRoutes) {
+                break;
+            }
+            if (oldCode != resultCode) {
+                routes.setResultCode(route, resultCode);
+                if (result.leakProven) {
+                    startLeak(route, request.path, result, !ResultCodes.isLeakProven(oldCode));
+                } else {
+                    endLeak(routes.getRouteId(route), oldCode);
+                }
+                listener.onRouteResult(routes.getRouteId(route), result, oldCode == ResultCodes.AWAITING);
+            }
+        }
+        paths.freeIfUnused(pathId);
+    }
+
+    @Override
+    protected long prefetchCompletion(PathRequest request) {
+        int route = paths.getFirstRoute((int) request.requestId);
+        return route == NO_ROUTE ? 0 : routes.getRouteId(route);
+    }
+
+    private boolean hasCapacity(long routeId, NormalizedPath path) {
+        return (routes.getSize() < MAX_ROUTE_COUNT && !watcher.routeMemory.isExhausted())
+                || (routes.containsRoute(routeId) && (paths.hasCapacity(path) || !watcher.routeMemory.isExhausted()));
+    }
+
+    /**
+     * Valid and a proven leak outlast a failed renewal while their epochs are usable, so that a slow prover causes no
+     * flap. Answers that contradict them end them at once.
+     */
+    private boolean keepsOldResult(PathRequest request, Result result, int pathId) {
+        boolean isRefused = result.verdict == Verdict.REFUSED;
+        if (!paths.hasFlag(pathId, DECIDED)) {
+            return isRefused;
+        }
+        if (!(request.isRetryable || isRefused) || result.reason == Reason.STALE_LOG) {
+            return false;
+        }
+        boolean hadLeak = ResultCodes.isLeakProven(paths.getResultCode(pathId));
+        if (hadLeak ? result.rampCheck == Verdict.VALID : result.leakProven) {
+            return false;
+        }
+        paths.startExpiry(pathId, refresher.getExpiryMillis());
+        return paths.getExpiryMillis(pathId) - (int) watcher.log.getNowMillis() > 0;
+    }
+
+    private void scheduleRetry(PathRequest request, Result result, int pathId) {
+        if (result.verdict == Verdict.REFUSED && !paths.hasFlag(pathId, DECIDED)) {
+            paths.setFlags(pathId, RETRY, false);
+            paths.setFlags(pathId, POSTPONED, true);
+            refresher.postponeRetry();
+        } else if (request.isRetryable || result.verdict == Verdict.REFUSED) {
+            paths.setFlags(pathId, RETRY, true);
+            refresher.scheduleRetry();
+        } else if (request.lacksLinkToken && !result.verdict.isDecided()) {
+            paths.setFlags(pathId, LACKS_TOKEN, true);
+            refresher.scheduleTokenRetry();
+        }
+    }
+
+    private Result reportMalformedRoute(long routeId, Update update, String error) {
+        Result refusal = Result.refuse(Reason.MALFORMED_PATH, error);
+        Update route = update.copy();
+        if (routes.prefixSource != null) {
+            routes.prefixSource.readPrefix(routeId, route);
+        }
+        listener.onMalformedRoute(routeId, route, refusal);
+        return refusal;
+    }
+
+    private void startLeak(int route, NormalizedPath path, Result result, boolean isNew) {
+        routes.loadPrefix(route, watcher.leakedRoute);
+        path.storeUpdate(watcher.leakedRoute);
+        leakCount += isNew ? 1 : 0;
+        listener.onLeakStart(routes.getRouteId(route), watcher.leakedRoute, result, isNew);
+    }
+
+    private void endLeak(long routeId, int oldCode) {
+        if (ResultCodes.isLeakProven(oldCode)) {
+            leakCount--;
+            listener.onLeakEnd(routeId);
+        }
+    }
+
+    private static int findPeeringHop(Result result, int hopCount) {
+        for (int hop = 0; hop < hopCount && result.verdict == Verdict.VALID; hop++) {
+            if (result.getHopType(hop) == HopType.PEER) {
+                return hop;
+            }
+        }
+        return -1;
+    }
+
+    private void refreshPath(int pathId) {
+        PathRequest request = watcher.scheduler.createRequest(this);
+        paths.loadPath(pathId, request.path);
+        request.isBackground = true;
+        submitRequest(request, pathId, watcher.log.getNowMillis());
+    }
+
+    private void submitRequest(PathRequest request, int pathId, long arrivalMillis) {
+        request.requestId = pathId;
+        paths.setFlags(pathId, EVALUATING, true);
+        watcher.scheduler.submitRequest(request, arrivalMillis, null);
+    }
+
+    private void reportMemory() {
+        long growthBytes = paths.getByteCount() + routes.getByteCount() + BYTES_PER_LEAK * leakCount - reportedBytes;
+        if (growthBytes >= MEMORY_REPORT_BYTES) {
+            watcher.routeMemory.addUsage(growthBytes);
+            reportedBytes += growthBytes;
+        }
+    }
+}

@@ -1,0 +1,158 @@
+package org.hopproof.verifier.watch;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntCollection;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.hopproof.core.path.Update;
+import org.hopproof.core.policy.AspaRecords;
+import org.hopproof.log.client.LogView;
+import org.hopproof.verifier.cache.MemoryLimit;
+import org.hopproof.verifier.evaluation.OwnPolicy;
+import org.hopproof.verifier.evaluation.RequestScheduler;
+import org.hopproof.verifier.fetch.LogReader;
+
+/**
+ * Keeps the route tables of one event loop current: notifies them of changes, and runs their scans in slices.
+ * Without a table it schedules no task. Confined to that event loop.
+ */
+public final class WatchScheduler {
+    private static final int TICK_MILLIS = 50;
+
+    /** A refresh leaves most of the event loop to new updates, also while its code is not compiled. */
+    private static final long SLICE_NANOS = TimeUnit.MICROSECONDS.toNanos(300);
+
+    private static final int SLICE_PAUSE_MICROS = 500;
+    private static final int WORK_UNITS_PER_STEP = 128;
+
+    /** The usability window, less the time for one more attempt and its push. */
+    private static final int OLD_VERDICT_LIFETIME_MILLIS = 23_000;
+
+    final ScheduledExecutorService eventLoop;
+    final LogReader log;
+    final RequestScheduler scheduler;
+    final MemoryLimit routeMemory;
+
+    /** Reused for each leak that a table reports. */
+    final Update leakedRoute = new Update();
+
+    long watchedRouteCount;
+    private final Supplier<AspaRecords> aspaSupplier;
+    private final Set<RouteTable> tables = new ObjectLinkedOpenHashSet<>();
+    private final ObjectLinkedOpenHashSet<RouteTable> scanningTables = new ObjectLinkedOpenHashSet<>();
+    private AspaRecords aspaRecords = AspaRecords.EMPTY;
+    private boolean isTickScheduled;
+    private boolean isSliceScheduled;
+
+    public WatchScheduler(
+            ScheduledExecutorService eventLoop,
+            LogReader log,
+            RequestScheduler scheduler,
+            Supplier<AspaRecords> aspaSupplier,
+            MemoryLimit routeMemory) {
+        this.eventLoop = eventLoop;
+        this.log = log;
+        this.scheduler = scheduler;
+        this.aspaSupplier = aspaSupplier;
+        this.routeMemory = routeMemory;
+        log.setChangeListener(this::handleDirectoryChange);
+    }
+
+    /** May be read from any thread. */
+    public long getWatchedRouteCount() {
+        return watchedRouteCount;
+    }
+
+    /** Returns the tables of the network with {@code ownPolicy}. */
+    @SuppressWarnings("ReferenceEquality")
+    public List<RouteTable> findTables(OwnPolicy ownPolicy) {
+        return tables.stream()
+                .filter(table -> table.getOwnPolicy() == ownPolicy)
+                .toList();
+    }
+
+    void addTable(RouteTable table) {
+        if (tables.isEmpty()) {
+            aspaRecords = aspaSupplier.get();
+        }
+        tables.add(table);
+        scheduleTick();
+    }
+
+    void removeTable(RouteTable table) {
+        tables.remove(table);
+        scanningTables.remove(table);
+    }
+
+    private void handleDirectoryChange(LogView previous, LogView current) {
+        if (tables.isEmpty()) {
+            return;
+        }
+        addChanges(
+                current.directory().findChangedAsns(previous.directory()),
+                LogReader.toMillis(previous.syncSendMonotonicNanos()) + OLD_VERDICT_LIFETIME_MILLIS);
+        // The record of a new member stops counting before that member has an epoch.
+        if (aspaRecords.getSize() > 0
+                && current.directory().getMemberCount() != previous.directory().getMemberCount()) {
+            tables.forEach(table -> table.refresher.refreshAllPaths());
+        }
+    }
+
+    private void addChanges(IntCollection asns, long expiryMillis) {
+        if (!asns.isEmpty()) {
+            tables.forEach(table -> table.refresher.addChanges(asns, (int) expiryMillis));
+        }
+    }
+
+    private void scheduleTick() {
+        if (!isTickScheduled && !tables.isEmpty()) {
+            isTickScheduled = true;
+            eventLoop.schedule(this::runTick, TICK_MILLIS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private void runTick() {
+        isTickScheduled = false;
+        scheduleTick();
+        log.refresh();
+        AspaRecords newest = aspaSupplier.get();
+        if (newest != aspaRecords) {
+            addChanges(IntArrayList.wrap(newest.findChangedCustomers(aspaRecords)), log.getNowMillis());
+            aspaRecords = newest;
+        }
+        for (RouteTable table : tables) {
+            table.refresher.startScanIfDue();
+            if (table.refresher.isScanning()) {
+                scanningTables.add(table);
+            }
+        }
+        scheduleSlice();
+    }
+
+    private void scheduleSlice() {
+        if (!isSliceScheduled && !scanningTables.isEmpty()) {
+            isSliceScheduled = true;
+            eventLoop.schedule(this::runSlice, SLICE_PAUSE_MICROS, TimeUnit.MICROSECONDS);
+        }
+    }
+
+    /** After a failure, the next tick continues the scans. */
+    private void runSlice() {
+        isSliceScheduled = false;
+        long endNanos = log.readNanos() + SLICE_NANOS;
+        while (!scanningTables.isEmpty() && scheduler.acceptsBackgroundRequest() && endNanos - log.readNanos() > 0) {
+            log.refresh();
+            RouteTable table = scanningTables.removeFirst();
+            table.refresher.continueScan(WORK_UNITS_PER_STEP);
+            if (table.refresher.isScanning()) {
+                scanningTables.add(table);
+            }
+        }
+        scheduleSlice();
+    }
+}

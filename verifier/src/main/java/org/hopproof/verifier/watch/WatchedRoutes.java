@@ -1,0 +1,168 @@
+package org.hopproof.verifier.watch;
+
+import java.util.Arrays;
+import org.hopproof.core.path.Update;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One session's watched routes in fixed-size pages, so that growth copies nothing. The routes of one path form a doubly
+ * linked list, newest first. A route has 24 bytes, and 16 more for its prefix unless the client stores that. Not thread-safe.
+ */
+final class WatchedRoutes {
+    private static final int NO_ROUTE = WatchedPaths.NO_ROUTE;
+    private static final int PAGE_SHIFT = 6;
+    private static final int ROUTE_ID = 0;
+
+    /** The next route (upper half) and the previous one. */
+    private static final int LINKS = 1;
+
+    /** Path id (32 bits), IP version (8), prefix length (8), result code (8). */
+    private static final int STATE = 2;
+
+    /** These two words are absent with a {@link PrefixSource}. */
+    private static final int PREFIX_HIGH = 3;
+
+    private static final int PREFIX_LOW = 4;
+
+    /** A hash map slot has 12 bytes, and the map is at least three eighths full. */
+    private static final int MAX_INDEX_BYTES_PER_ROUTE = 32;
+
+    private final WatchedPaths paths;
+    final @Nullable PrefixSource prefixSource;
+    private final int stride;
+    private final RouteIndex routesById = new RouteIndex();
+    private long[][] pages = new long[1][];
+    private int allocatedCount;
+    private int firstFreeRoute = NO_ROUTE;
+
+    WatchedRoutes(WatchedPaths paths, @Nullable PrefixSource prefixSource) {
+        this.paths = paths;
+        this.prefixSource = prefixSource;
+        stride = (prefixSource == null ? PREFIX_LOW : STATE) + 1;
+    }
+
+    int getSize() {
+        return routesById.size();
+    }
+
+    boolean containsRoute(long routeId) {
+        return routesById.containsKey(routeId);
+    }
+
+    /**
+     * Adds a route on {@code pathId} that awaits its first result. Returns the result code of the route with the same
+     * id that it replaced, or {@link ResultCodes#AWAITING}.
+     */
+    int putRoute(long routeId, int pathId, Update update) {
+        int route = allocateRoute();
+        int next = paths.getFirstRoute(pathId);
+        write(route, ROUTE_ID, routeId);
+        long state = (long) pathId << 32 | ResultCodes.AWAITING;
+        if (prefixSource == null) {
+            write(route, PREFIX_HIGH, update.prefixHigh);
+            write(route, PREFIX_LOW, update.prefixLow);
+            state |= (update.ipVersion & 0xFF) << 16 | (update.prefixLength & 0xFF) << 8;
+        }
+        write(route, STATE, state);
+        setLinks(route, next, NO_ROUTE);
+        if (next != NO_ROUTE) {
+            setLinks(next, getNext(next), route);
+        }
+        paths.setFirstRoute(pathId, route);
+        paths.addRouteCount(pathId, 1);
+        return freeRoute(routesById.put(routeId, route));
+    }
+
+    /** Returns the result code of the removed route, or {@link ResultCodes#AWAITING}. */
+    int removeRoute(long routeId) {
+        return freeRoute(routesById.remove(routeId));
+    }
+
+    /** Returns the next route on the same path, or {@link WatchedPaths#NO_ROUTE}. */
+    int getNext(int route) {
+        return (int) (read(route, LINKS) >> 32);
+    }
+
+    long getRouteId(int route) {
+        return read(route, ROUTE_ID);
+    }
+
+    int getResultCode(int route) {
+        return (int) read(route, STATE) & 0xFF;
+    }
+
+    void setResultCode(int route, int resultCode) {
+        write(route, STATE, (read(route, STATE) & ~0xFFL) | resultCode);
+    }
+
+    void loadPrefix(int route, Update update) {
+        if (prefixSource != null) {
+            prefixSource.readPrefix(getRouteId(route), update);
+            return;
+        }
+        int state = (int) read(route, STATE);
+        update.ipVersion = state >> 16;
+        update.prefixLength = state >> 8 & 0xFF;
+        update.prefixHigh = read(route, PREFIX_HIGH);
+        update.prefixLow = read(route, PREFIX_LOW);
+    }
+
+    /** Returns an upper bound on the memory of the routes. */
+    long getByteCount() {
+        return (long) allocatedCount * (stride * Long.BYTES + MAX_INDEX_BYTES_PER_ROUTE);
+    }
+
+    private int allocateRoute() {
+        if (firstFreeRoute != NO_ROUTE) {
+            int route = firstFreeRoute;
+            firstFreeRoute = getNext(route);
+            return route;
+        }
+        int page = allocatedCount >> PAGE_SHIFT;
+        if (page == pages.length) {
+            pages = Arrays.copyOf(pages, 2 * page);
+        }
+        if (pages[page] == null) {
+            pages[page] = new long[stride << PAGE_SHIFT];
+        }
+        return allocatedCount++;
+    }
+
+    private int freeRoute(int route) {
+        if (route == NO_ROUTE) {
+            return ResultCodes.AWAITING;
+        }
+        int pathId = (int) (read(route, STATE) >> 32);
+        int next = getNext(route);
+        int previous = getPrevious(route);
+        if (previous == NO_ROUTE) {
+            paths.setFirstRoute(pathId, next);
+        } else {
+            setLinks(previous, next, getPrevious(previous));
+        }
+        if (next != NO_ROUTE) {
+            setLinks(next, getNext(next), previous);
+        }
+        setLinks(route, firstFreeRoute, NO_ROUTE);
+        firstFreeRoute = route;
+        paths.addRouteCount(pathId, -1);
+        paths.freeIfUnused(pathId);
+        return getResultCode(route);
+    }
+
+    private int getPrevious(int route) {
+        return (int) read(route, LINKS);
+    }
+
+    private void setLinks(int route, int next, int previous) {
+        write(route, LINKS, (long) next << 32 | Integer.toUnsignedLong(previous));
+    }
+
+    private long read(int route, int field) {
+        return pages[route >> PAGE_SHIFT][(route & ((1 << PAGE_SHIFT) - 1)) * stride + field];
+    }
+
+    private void write(int route, int field, long value) {
+        pages[route >> PAGE_SHIFT][(route & ((1 << PAGE_SHIFT) - 1)) * stride + field] = value;
+    }
+}

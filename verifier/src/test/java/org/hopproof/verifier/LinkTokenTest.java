@@ -1,0 +1,263 @@
+package org.hopproof.verifier;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.hopproof.verifier.SimulatedFederation.createTaggedPath;
+import static org.hopproof.verifier.fetch.SubjectLimit.MAX_ORDINARY_COUNT;
+import static org.hopproof.verifier.fetch.SubjectLimit.MAX_SUBJECT_COUNT;
+
+import java.util.stream.IntStream;
+import org.hopproof.core.path.LinkTokens;
+import org.hopproof.core.path.Update;
+import org.hopproof.core.policy.Policy;
+import org.hopproof.core.verdict.Reason;
+import org.hopproof.core.verdict.Result;
+import org.hopproof.core.verdict.Verdict;
+import org.hopproof.verifier.SimulatedProver.Behavior;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LinkTokenTest extends SimulationTestBase {
+    @Test
+    void peeringWithoutATokenIsAskedAgainWhenARouteBringsOne() {
+        Result result = router.announceRoute(1, createPath(PEERING_PATH));
+        assertThat(result.reason).isEqualTo(Reason.PEERING_UNCONFIRMED);
+        assertThat(result.lacksLinkToken).isTrue();
+        int questionCount = federation.questions.size();
+        federation.advanceTime(10_000);
+        assertThat(federation.questions).hasSize(questionCount);
+
+        assertThat(router.announceRoute(2, createTaggedPath(PEERING_PATH)).verdict)
+                .isEqualTo(Verdict.VALID);
+
+        federation.advanceTime(5_000);
+        assertThat(router.results.get(1L).verdict).isEqualTo(Verdict.VALID);
+    }
+
+    @Test
+    void routeWithTokensIsDecidedRightAfterARefusalAndBesideOneInFlight() {
+        exhaustBudgets();
+        Result result = router.verifyUpdate(createPath(PEERING_PATH));
+        assertThat(result.reason).isEqualTo(Reason.BUDGET_EXCEEDED);
+        assertThat(result.lacksLinkToken).isTrue();
+        assertThat(router.verifyUpdate(createTaggedPath(PEERING_PATH)).verdict).isEqualTo(Verdict.VALID);
+
+        router.session.verify(7, createPath(LEAKED_PATH), false);
+        assertThat(router.verifyUpdate(createTaggedPath(LEAKED_PATH)).verdict).isEqualTo(Verdict.INVALID);
+    }
+
+    @Test
+    void routeWithTokensIsDecidedRightAfterAFloodHasFailedOneWithout() {
+        federation.provers.values().forEach(prover -> prover.behavior = Behavior.FLOODED);
+        assertThat(router.verifyUpdate(createPath(PEERING_PATH)).verdict).isEqualTo(Verdict.UNKNOWN);
+        assertThat(router.verifyUpdate(createTaggedPath(PEERING_PATH)).verdict).isEqualTo(Verdict.VALID);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 1", "1, 0", "3, 3", "20, 20", "30, 0"})
+    void realTokenIsUsedAmongForgedOnes(int countBefore, int countAfter) {
+        exhaustBudgets();
+        Update update = createPath(PEERING_PATH);
+        attachForgedTokens(update, countBefore);
+        Update tagged = createTaggedPath(PEERING_PATH);
+        for (int i = 0; i < 3 * tagged.communityCount; i += 3) {
+            update.addCommunity(tagged.communities[i], tagged.communities[i + 1], tagged.communities[i + 2]);
+        }
+        attachForgedTokens(update, countAfter);
+
+        assertThat(router.verifyUpdate(update).verdict).isEqualTo(Verdict.VALID);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "1, 512, EXHAUSTED, 0", "1, 512, EXHAUSTED, 1", "1, 512, ANSWERS, 0", "1, 512, ANSWERS, 1",
+        "100, 1, EXHAUSTED, 0", "100, 1, EXHAUSTED, 1", "100, 1, ANSWERS, 0", "100, 1, ANSWERS, 1",
+        "100, 1, FLOODED, 0", "100, 1, FLOODED, 1"
+    })
+    void forgedTokensDoNotDelayAnHonestRouteOverTheSameLink(
+            int routeCount, int tokenCount, Behavior behavior, int forgerLoopIndex) {
+        for (SimulatedProver prover : federation.provers.values()) {
+            prover.behavior = behavior;
+            prover.roundTripMillis = 15;
+        }
+        Router forger = new Router(verifier.createClient("forger"), forgerLoopIndex);
+        for (int route = 0; route < routeCount; route++) {
+            Update forged = createPath(PEERING_PATH);
+            for (int index = 0; index < tokenCount; index++) {
+                LinkTokens.attachToken(forged, WEST, LinkTokens.EXPORT_MARKER, 1 + route * tokenCount + index);
+            }
+            forger.session.verify(route, forged, false);
+        }
+        federation.advanceTime(1);
+
+        assertThat(router.verifyUpdate(createTaggedPath(PEERING_PATH)).verdict).isEqualTo(Verdict.VALID);
+    }
+
+    @Test
+    void leakWithTheMostForgedTokensIsProvenInTime() {
+        federation.provers.values().forEach(prover -> prover.roundTripMillis = 30);
+        Update leak = createPath(LEAKED_PATH);
+        attachForgedTokens(leak, 512 / (2 * LEAKED_PATH.length));
+
+        assertThat(router.verifyUpdate(leak).leakProven).isTrue();
+    }
+
+    @Test
+    void forgedTokensAloneNeitherHideALeakNorAreSentTwice() {
+        Update leak = createPath(LEAKED_PATH);
+        attachForgedTokens(leak, 1);
+        assertThat(router.verifyUpdate(leak).verdict).isEqualTo(Verdict.INVALID);
+
+        Update peering = createPath(PEERING_PATH);
+        attachForgedTokens(peering, 1);
+        assertThat(router.verifyUpdate(peering).lacksLinkToken).isTrue();
+        router.verifyUpdate(peering);
+        assertThat(router.latencyMillis).isZero();
+    }
+
+    @Test
+    void typedPathUsesTheTokensOfRoutes() {
+        exhaustBudgets();
+        router.announceRoute(1, createTaggedPath(PEERING_PATH));
+        router.announceRoute(2, createTaggedPath(WEST, LEAKER));
+        router.announceRoute(3, createTaggedPath(EAST, LEAKER));
+        router.session.close();
+        federation.commitPolicy(new Policy(WEST, NONE, listAsns(EAST), NONE));
+        Router operator = new Router(verifier.createClient("operator"), 1);
+
+        assertThat(operator.verifyUpdate(createPath(PEERING_PATH)).verdict).isEqualTo(Verdict.VALID);
+        // No route needed an answer of WEST or EAST about LEAKER.
+        assertThat(operator.verifyUpdate(createPath(LEAKED_PATH)).verdict).isEqualTo(Verdict.INVALID);
+    }
+
+    @Test
+    void loopedRouteAsksANetworkAboutTwoSubjectsAlsoInItsRetries() {
+        federation.provers.get(WEST).behavior = Behavior.EXHAUSTED;
+        int[] path = IntStream.range(0, STRANGER_COUNT / 2)
+                .flatMap(i -> IntStream.of(FIRST_STRANGER + 2 * i, WEST, FIRST_STRANGER + 2 * i + 1))
+                .toArray();
+
+        router.announceRoute(1, createPath(path));
+        federation.advanceTime(3_000);
+        federation.provers.get(WEST).behavior = Behavior.ANSWERS;
+        federation.advanceTime(3_000);
+
+        assertThat(countSubjectsWithoutToken(WEST)).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void burstOfForgedRoutesSpendsOnlyItsClientsShare(boolean hasForgedTokens) {
+        VerifierClient client = verifier.createClient("forger");
+        Router[] partitions = {new Router(client, 0), new Router(client, 1)};
+        for (int i = 0; i < STRANGER_COUNT; i++) {
+            Update update = createPath(EAST, WEST, FIRST_STRANGER + i);
+            attachForgedTokens(update, hasForgedTokens ? 1 : 0);
+            partitions[i % 2].session.announce(i, update);
+        }
+        federation.advanceTime(10_000);
+
+        assertThat(countSubjectsWithoutToken(WEST)).isBetween(1L, (long) MAX_ORDINARY_COUNT);
+        assertThat(partitions[0].verifyUpdate(createTaggedPath(PEERING_PATH)).verdict)
+                .isEqualTo(Verdict.VALID);
+        // The provider answers of LEAKER corroborate the questions that prove its leak.
+        assertThat(partitions[0].verifyUpdate(createPath(LEAKED_PATH)).verdict).isEqualTo(Verdict.INVALID);
+        assertThat(router.verifyUpdate(createPath(EAST, NON_MEMBER, WEST)).leakProven)
+                .isTrue();
+    }
+
+    @Test
+    void subjectLimitOfARouterOutlastsAReconnect() {
+        for (int i = 0; i < STRANGER_COUNT; i++) {
+            Router connection = new Router(verifier.createRouterClient("BGP session"), i % 2);
+            connection.announceRoute(1, createPath(WEST, FIRST_STRANGER + i));
+            connection.session.close();
+        }
+        assertThat(countSubjectsWithoutToken(WEST)).isEqualTo(MAX_ORDINARY_COUNT);
+
+        assertThat(router.verifyUpdate(createPath(WEST, FIRST_STRANGER + STRANGER_COUNT - 1)).reason)
+                .isEqualTo(Reason.PEERING_UNCONFIRMED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ANSWERS, 0", "ANSWERS, 1", "STALLS, 0", "STALLS, 1", "STALLS, 9", "DOWN, 0", "DOWN, 1", "BLOCKS, 0"})
+    void unconfirmedPeeringsLeaveAReserveForLeaksWithoutTokens(Behavior leakerBehavior, int forgedTokenCount) {
+        for (int i = 0; i < MAX_ORDINARY_COUNT; i++) {
+            router.verifyUpdate(createPath(WEST, FIRST_STRANGER + i));
+            router.verifyUpdate(createPath(EAST, FIRST_STRANGER + i));
+        }
+        assertThat(router.verifyUpdate(createPath(WEST, STUB)).reason).isEqualTo(Reason.BUDGET_EXCEEDED);
+
+        for (int leaker = FIRST_STRANGER + MAX_ORDINARY_COUNT; leaker < FIRST_STRANGER + MAX_SUBJECT_COUNT; leaker++) {
+            federation.provers.get(leaker).behavior = leakerBehavior;
+            Update leak = createPath(STUB, EAST, leaker, WEST, ORIGIN);
+            attachForgedTokens(leak, forgedTokenCount);
+            router.session.verify(leaker, leak, false);
+            federation.advanceTime(VerifierSession.TIME_LIMIT_MILLIS);
+
+            assertThat(router.results.get((long) leaker).leakProven).isTrue();
+        }
+    }
+
+    @Test
+    void forgedLeaksStopAtTheLimitAndAnotherClientStillProvesItsLeak() {
+        Router forger = new Router(verifier.createClient("forger"), 1);
+        for (int i = 0; i < STRANGER_COUNT; i++) {
+            forger.session.announce(i, createPath(EAST, FIRST_STRANGER + i, WEST));
+        }
+        federation.advanceTime(10_000);
+
+        assertThat(countSubjectsWithoutToken(WEST)).isEqualTo(MAX_SUBJECT_COUNT);
+        assertThat(countSubjectsWithoutToken(EAST)).isEqualTo(MAX_SUBJECT_COUNT);
+        assertThat(forger.verifyUpdate(createPath(LEAKED_PATH)).verdict).isEqualTo(Verdict.INVALID);
+        assertThat(router.verifyUpdate(createPath(EAST, NON_MEMBER, WEST)).leakProven)
+                .isTrue();
+    }
+
+    @Test
+    void pathsThroughNonMembersThatCannotBeProvenLeaksLeaveTheReserve() {
+        for (int i = 0; i < STRANGER_COUNT; i++) {
+            federation.revokeMember(FIRST_STRANGER + i);
+            router.announceRoute(2L * i, createPath(WEST, FIRST_STRANGER + i, NON_MEMBER));
+            router.announceRoute(2L * i + 1, createPath(NON_MEMBER, FIRST_STRANGER + i, WEST));
+        }
+
+        assertThat(router.verifyUpdate(createPath(EAST, NON_MEMBER, WEST)).leakProven)
+                .isTrue();
+    }
+
+    @Test
+    void burstOfHonestRoutesWithoutTokensIsNotLimited() {
+        for (int i = 0; i < STRANGER_COUNT; i++) {
+            federation.commitPolicy(new Policy(FIRST_STRANGER + i, listAsns(WEST), NONE, NONE));
+        }
+        // The first guess, that the sender is the customer, is wrong.
+        for (int i = 0; i < STRANGER_COUNT; i++) {
+            router.session.announce(i, createPath(FIRST_STRANGER + i, WEST));
+        }
+        federation.advanceTime(20);
+
+        assertThat(router.results.values()).hasSize(STRANGER_COUNT).allMatch(result -> result.verdict == Verdict.VALID);
+    }
+
+    private void exhaustBudgets() {
+        federation.provers.values().forEach(prover -> prover.behavior = Behavior.EXHAUSTED);
+    }
+
+    private long countSubjectsWithoutToken(int prover) {
+        return federation.questions.stream()
+                .filter(question -> question.prover == prover && !question.requiresToken)
+                .map(question -> question.subject)
+                .distinct()
+                .count();
+    }
+
+    private static void attachForgedTokens(Update update, int countPerEnd) {
+        for (int i = 0; i < countPerEnd * update.pathLength; i++) {
+            int network = update.path[i % update.pathLength];
+            LinkTokens.attachToken(update, network, LinkTokens.IMPORT_MARKER, 1 + update.communityCount);
+            LinkTokens.attachToken(update, network, LinkTokens.EXPORT_MARKER, 1 + update.communityCount);
+        }
+    }
+}

@@ -1,0 +1,104 @@
+package org.hopproof.verifier;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.hopproof.core.commitment.CommitmentTree;
+import org.hopproof.core.commitment.Leaves;
+import org.hopproof.core.commitment.PeerClaims;
+import org.hopproof.core.crypto.Sha256;
+import org.hopproof.core.policy.Policy;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.log.directory.NetworkKeys;
+import org.hopproof.transport.Question;
+
+/** A member with real proofs, predictable tokens, and a behavior that the test sets. */
+final class SimulatedProver {
+    enum Behavior {
+        ANSWERS,
+        /** Refuses questions without a token. */
+        EXHAUSTED,
+        /** Refuses them as overloaded. */
+        FLOODED,
+        BLOCKS,
+        STALLS,
+        DOWN
+    }
+
+    static final long INHERITING_TOKEN = -1;
+    static final long PLAIN_TOKEN = 1;
+
+    final NetworkKeys keys = NetworkKeys.generate();
+    Behavior behavior = Behavior.ANSWERS;
+    int roundTripMillis = 2;
+    private final Map<Integer, byte[]> openings = new HashMap<>();
+    private final PeerClaims claims = new PeerClaims();
+    private CommitmentTree tree;
+
+    static long getLinkToken(int asn, int neighbor) {
+        return (long) asn << 24 | neighbor;
+    }
+
+    static boolean hasValidToken(Question question) {
+        return question.answerToken == INHERITING_TOKEN
+                || Arrays.stream(question.linkTokens)
+                        .anyMatch(token -> token == getLinkToken(question.prover, question.subject));
+    }
+
+    /** Builds the next tree and returns its root. */
+    byte[] buildTree(Policy policy, int epoch, Directory directory) {
+        byte[] seed = ByteBuffer.allocate(Leaves.SEED_LENGTH)
+                .putInt(policy.asn())
+                .putInt(epoch)
+                .array();
+        tree = CommitmentTree.build(
+                new Leaves(
+                        policy.asn(),
+                        epoch,
+                        directory.getSize(),
+                        seed,
+                        findIndices(policy.providers(), directory),
+                        findIndices(policy.peers(), directory)),
+                directory::getAsn);
+        openings.clear();
+        return tree.getRoot();
+    }
+
+    /** Returns the peer fields followed by the opening. */
+    byte[] createAnswer(Question question, Directory directory) {
+        int index = directory.findIndex(question.subject);
+        byte[] opening = openings.computeIfAbsent(index, unused -> tree.createOpening(index, directory::getAsn));
+        byte[] peerKey = tree.findPeerKey(index);
+        byte[] claim = Arrays.copyOf(
+                Sha256.hash(ByteBuffer.allocate(Long.BYTES)
+                        .putLong((long) question.prover * question.subject)
+                        .array()),
+                PeerClaims.CLAIM_LENGTH);
+        if (peerKey != null) {
+            System.arraycopy(peerKey, 0, claim, PeerClaims.SECRET_LENGTH, PeerClaims.KEY_LENGTH);
+        }
+        byte[] answer = new byte[PeerClaims.FIELDS_LENGTH + opening.length];
+        claims.writePeerFields(
+                claim,
+                0,
+                question.querier,
+                question.prover,
+                question.proverEpoch,
+                question.subject,
+                question.subjectEpoch,
+                hasValidToken(question) ? PeerClaims.Release.SEED : PeerClaims.Release.NONE,
+                answer);
+        System.arraycopy(opening, 0, answer, PeerClaims.FIELDS_LENGTH, opening.length);
+        return answer;
+    }
+
+    private static int[] findIndices(int[] asns, Directory directory) {
+        return IntStream.of(asns)
+                .map(directory::findIndex)
+                .filter(index -> index >= 0)
+                .sorted()
+                .toArray();
+    }
+}
