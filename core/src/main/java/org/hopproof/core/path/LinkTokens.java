@@ -3,6 +3,9 @@ package org.hopproof.core.path;
 /**
  * The encoding of a link token in a large community: {@code network:(marker << 24 | token >>> 32):(low 32 bits)}.
  * The token has 56 bits, and 0 means none. The marker indicates which neighbor on the path the token is about.
+ *
+ * <p>A second community of the same shape has the token's second half. A live question needs only the first half,
+ * and a sealed answer needs both.
  */
 public final class LinkTokens {
     /** Attached on import: the subject is the neighbor towards the origin. */
@@ -10,6 +13,12 @@ public final class LinkTokens {
 
     /** Attached on export: the subject is the neighbor towards the verifier. */
     public static final int EXPORT_MARKER = 0xE9;
+
+    /** Like {@link #IMPORT_MARKER}, for the second half. */
+    public static final int IMPORT_SECOND_MARKER = 0xEA;
+
+    /** Like {@link #EXPORT_MARKER}, for the second half. */
+    public static final int EXPORT_SECOND_MARKER = 0xEB;
 
     public static final long TOKEN_MASK = (1L << 56) - 1;
 
