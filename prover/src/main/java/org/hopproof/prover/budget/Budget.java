@@ -185,6 +185,11 @@ public final class Budget {
                 : state.createLinkTokens(asn, new int[] {neighbor})[0];
     }
 
+    /** Returns the second half of the token of {@link #findLinkToken}, or 0 if the policy does not list {@code neighbor}. */
+    public long findSecondHalf(int neighbor) {
+        return findLinkToken(neighbor) == 0 ? 0 : state.createSecondHalves(asn, new int[] {neighbor})[0];
+    }
+
     /** Returns the current link token of each neighbor. */
     public LinkTokenList exportLinkTokens() {
         BudgetState state = this.state;
@@ -193,6 +198,7 @@ public final class Budget {
                 asn,
                 neighbors,
                 state.createLinkTokens(asn, neighbors),
+                state.createSecondHalves(asn, neighbors),
                 isInOverlap(state) ? state.overlapEndMillis : 0);
     }
 

@@ -138,11 +138,19 @@ public final class BudgetState {
         return Arrays.copyOf(buffer.array(), buffer.position());
     }
 
-    /** Returns the current link token of network {@code asn} for each of {@code neighbors}. */
+    /** Returns the first half of the current link token of network {@code asn} for each of {@code neighbors}. */
     public long[] createLinkTokens(int asn, int[] neighbors) {
         Tokens tokens = new Tokens();
         return Arrays.stream(neighbors)
                 .mapToLong(neighbor -> tokens.createLinkToken(tokenKey, asn, neighbor))
+                .toArray();
+    }
+
+    /** Returns the second halves of the tokens of {@link #createLinkTokens}. Only sealed answers need them. */
+    public long[] createSecondHalves(int asn, int[] neighbors) {
+        Tokens tokens = new Tokens();
+        return Arrays.stream(neighbors)
+                .mapToLong(neighbor -> tokens.createSecondHalf(tokenKey, asn, neighbor))
                 .toArray();
     }
 

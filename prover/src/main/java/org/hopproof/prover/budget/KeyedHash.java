@@ -14,7 +14,8 @@ final class KeyedHash {
     enum Purpose {
         LINK_TOKEN,
         ANSWER_TOKEN,
-        SUBJECT
+        SUBJECT,
+        LINK_TOKEN_SECOND_HALF
     }
 
     private final Sha256 sha256 = new Sha256();

@@ -14,10 +14,18 @@ import org.jspecify.annotations.Nullable;
  * @param overlapEnd when the tokens of the previous key stop working (RFC 3339), or null if none works
  */
 public record LinkTokenList(long asn, @Nullable String overlapEnd, List<Link> links) {
-    /** The communities to attach to routes received from, and sent to, one neighbor. */
-    public record Link(long neighbor, String importCommunity, String exportCommunity) {}
+    /**
+     * The communities to attach to routes received from, and sent to, one neighbor. The second halves are null in the
+     * reply of a node of version 0.2.0.
+     */
+    public record Link(
+            long neighbor,
+            String importCommunity,
+            String exportCommunity,
+            @Nullable String importSecondCommunity,
+            @Nullable String exportSecondCommunity) {}
 
-    static LinkTokenList of(int asn, int[] neighbors, long[] tokens, long overlapEndMillis) {
+    static LinkTokenList of(int asn, int[] neighbors, long[] firstHalves, long[] secondHalves, long overlapEndMillis) {
         return new LinkTokenList(
                 Asn.toLong(asn),
                 overlapEndMillis == 0
@@ -26,8 +34,10 @@ public record LinkTokenList(long asn, @Nullable String overlapEnd, List<Link> li
                 IntStream.range(0, neighbors.length)
                         .mapToObj(index -> new Link(
                                 Asn.toLong(neighbors[index]),
-                                formatCommunity(asn, LinkTokens.IMPORT_MARKER, tokens[index]),
-                                formatCommunity(asn, LinkTokens.EXPORT_MARKER, tokens[index])))
+                                formatCommunity(asn, LinkTokens.IMPORT_MARKER, firstHalves[index]),
+                                formatCommunity(asn, LinkTokens.EXPORT_MARKER, firstHalves[index]),
+                                formatCommunity(asn, LinkTokens.IMPORT_SECOND_MARKER, secondHalves[index]),
+                                formatCommunity(asn, LinkTokens.EXPORT_SECOND_MARKER, secondHalves[index])))
                         .sorted(Comparator.comparingLong(Link::neighbor))
                         .toList());
     }

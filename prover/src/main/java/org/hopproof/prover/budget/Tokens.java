@@ -22,6 +22,10 @@ final class Tokens {
         return hash.compute(key, Purpose.LINK_TOKEN, network, neighbor, 0, 0);
     }
 
+    long createSecondHalf(byte[] key, int network, int neighbor) {
+        return hash.compute(key, Purpose.LINK_TOKEN_SECOND_HALF, network, neighbor, 0, 0);
+    }
+
     boolean hasLinkToken(byte[] key, Question question) {
         if (question.linkTokens[0] == 0) {
             return false;

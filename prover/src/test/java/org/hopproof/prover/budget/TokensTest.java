@@ -32,6 +32,23 @@ class TokensTest extends BudgetTestBase {
     }
 
     @Test
+    void secondHalfIsIndependentOfTheFirstAndOpensNoLiveQuestion() throws IOException {
+        BudgetState state = BudgetState.derive(new byte[32]);
+        int[] neighbors = IntStream.rangeClosed(1, 1000).toArray();
+        assertThat(state.createSecondHalves(7, neighbors))
+                .doesNotHaveDuplicates()
+                .doesNotContain(state.createLinkTokens(7, neighbors))
+                .doesNotContain(state.rotateTokenKey(0).createSecondHalves(7, neighbors));
+
+        fixture.start(BudgetSettings.DEFAULT);
+        fixture.spendBudget();
+        long secondHalf = fixture.budget.findSecondHalf(PEER);
+        assertThat(secondHalf).isPositive();
+        assertThat(fixture.sendQuestion(QUERIER, PEER, secondHalf, 0).isAnswered())
+                .isFalse();
+    }
+
+    @Test
     void answerTokenIsBoundToQuerierAndSubject() throws IOException {
         fixture.start(BudgetSettings.DEFAULT);
         long token = fixture.sendQuestion(QUERIER, PEER).answerToken();
