@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -60,6 +61,7 @@ public final class RemoteLogClient implements LogClient {
     private final EventLoop eventLoop;
     private final Map<HostRecord, RpcClient> connections = new HashMap<>();
     private final Set<Request<?>> pending = ConcurrentHashMap.newKeySet();
+    private final SnapshotCheck snapshotCheck = new SnapshotCheck(this::createConnection);
     private volatile Federation federation;
     private volatile @Nullable Path federationFile;
     private int replicaRevision;
@@ -143,20 +145,32 @@ public final class RemoteLogClient implements LogClient {
 
     @Override
     public CompletableFuture<Directory> sync(Directory known) {
-        return callAny(Method.SYNC, Binary.encode(known.getHead()::writeTo), SyncResponse::readFrom)
-                .thenComposeAsync(response -> applyResponse(known, response), eventLoop);
+        Request<SyncResponse> request =
+                startRequest(Method.SYNC, Binary.encode(known.getHead()::writeTo), SyncResponse::readFrom);
+        return request.result.thenComposeAsync(
+                response -> applyResponse(known, response, Objects.requireNonNull(request.server)), eventLoop);
     }
 
-    private CompletableFuture<Directory> applyResponse(Directory known, SyncResponse response) {
+    private CompletableFuture<Directory> applyResponse(Directory known, SyncResponse response, HostRecord server) {
         if (!response.ancestor().equals(known.getHead())) {
             return CompletableFuture.failedFuture(new ForkException(known.getHead(), response.ancestor()));
         }
         Directory directory = response.applyTo(known);
-        if (directory.getReplicaRevision() > replicaRevision) {
-            replicaRevision = directory.getReplicaRevision();
-            adoptFederation(directory.getFederation());
-        }
-        return CompletableFuture.completedFuture(directory);
+        return snapshotCheck
+                .checkDirectory(directory, server, response.snapshot().length > 0, federation.replicas())
+                .whenComplete((ignored, failure) -> {
+                    if (failure != null) {
+                        selectNextReplica();
+                    } else if (directory.getReplicaRevision() > replicaRevision) {
+                        replicaRevision = directory.getReplicaRevision();
+                        adoptFederation(directory.getFederation());
+                    }
+                })
+                .thenApply(ignored -> directory);
+    }
+
+    private void selectNextReplica() {
+        replicaCursor = (replicaCursor + 1) & Integer.MAX_VALUE;
     }
 
     private void adoptFederation(Federation next) {
@@ -187,8 +201,11 @@ public final class RemoteLogClient implements LogClient {
     }
 
     private RpcClient getConnection(HostRecord replica) {
-        return connections.computeIfAbsent(
-                replica, ignored -> new RpcClient(transport, identity, replica, this::signGrant));
+        return connections.computeIfAbsent(replica, this::createConnection);
+    }
+
+    private RpcClient createConnection(HostRecord replica) {
+        return new RpcClient(transport, identity, replica, this::signGrant);
     }
 
     private SessionGrant signGrant() {
@@ -197,6 +214,10 @@ public final class RemoteLogClient implements LogClient {
     }
 
     private <T> CompletableFuture<T> callAny(Method method, byte[] payload, Function<ByteBuf, T> reader) {
+        return startRequest(method, payload, reader).result;
+    }
+
+    private <T> Request<T> startRequest(Method method, byte[] payload, Function<ByteBuf, T> reader) {
         Request<T> request = new Request<>(method, payload, reader);
         pending.add(request);
         request.result.whenComplete((value, failure) -> pending.remove(request));
@@ -205,7 +226,7 @@ public final class RemoteLogClient implements LogClient {
         } catch (RejectedExecutionException e) {
             request.result.completeExceptionally(new IOException("the log client is closed"));
         }
-        return request.result;
+        return request;
     }
 
     @Override
@@ -220,6 +241,7 @@ public final class RemoteLogClient implements LogClient {
         private final byte[] payload;
         private final Function<ByteBuf, T> reader;
         private final long startNanos = System.nanoTime();
+        private @Nullable HostRecord server;
         private int failureCount;
         private int denialCount;
 
@@ -236,24 +258,21 @@ public final class RemoteLogClient implements LogClient {
             }
             int cursor = replicaCursor;
             concurrentCount++;
-            getConnection(federation
-                            .replicas()
-                            .get(cursor % federation.replicas().size()))
-                    .call(method, payload, reader)
-                    .whenComplete((value, failure) -> {
-                        concurrentCount--;
-                        if (failure == null) {
-                            result.complete(value);
-                        } else {
-                            handleFailure(cursor, RpcException.from(failure));
-                        }
-                    });
+            server = federation.replicas().get(cursor % federation.replicas().size());
+            getConnection(server).call(method, payload, reader).whenComplete((value, failure) -> {
+                concurrentCount--;
+                if (failure == null) {
+                    result.complete(value);
+                } else {
+                    handleFailure(cursor, RpcException.from(failure));
+                }
+            });
         }
 
         private void handleFailure(int cursor, RpcException failure) {
             failureCount++;
             if (failure.getCode() == RpcException.Code.UNAVAILABLE && cursor == replicaCursor) {
-                replicaCursor = (cursor + 1) & Integer.MAX_VALUE;
+                selectNextReplica();
             } else if (failure.getCode() == RpcException.Code.DENIED) {
                 signerCursor = (signerCursor + 1) % signers.size();
                 denialCount++;

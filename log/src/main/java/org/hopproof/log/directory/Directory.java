@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import org.hopproof.core.BadInputException;
 import org.hopproof.net.Address;
 import org.hopproof.net.Fingerprint;
 import org.jspecify.annotations.Nullable;
@@ -306,7 +307,11 @@ public final class Directory {
 
     /** Reads a later snapshot of this log. The result shares the unchanged {@link HostRoute} objects with this one. */
     public Directory readSuccessor(ByteBuf input) {
-        return readSnapshot(input, hosts);
+        Directory successor = readSnapshot(input, hosts);
+        if (!Arrays.equals(successor.federation.publicKey(), federation.publicKey())) {
+            throw new BadInputException("the snapshot has another federation's public key");
+        }
+        return successor;
     }
 
     private static Directory readSnapshot(ByteBuf input, HostTable olderHosts) {

@@ -74,6 +74,10 @@ final class HostTable {
         return rows.size();
     }
 
+    List<Row> copyRows() {
+        return List.copyOf(rows);
+    }
+
     Row getRow(int hostIndex) {
         return rows.get(hostIndex);
     }

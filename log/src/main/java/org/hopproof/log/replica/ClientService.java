@@ -1,6 +1,7 @@
 package org.hopproof.log.replica;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -154,6 +155,21 @@ final class ClientService {
                         () -> authorizeWhenCurrent(client.key(), client.grant())
                                 .thenApply(ignored -> encodeChanges(known)))
                 .whenComplete((response, failure) -> (failure == null ? servedSyncCount : failedSyncCount).increment());
+    }
+
+    /** A height that another replica has served is committed, so the read barrier waits for it. */
+    CompletableFuture<ByteBuf> serveDigest(Client client, byte[] payload) {
+        long height = Binary.decode(payload, ByteBuf::readLong);
+        return serveRead(
+                client,
+                () -> barrier.waitUntilCurrent().thenApply(ignored -> {
+                    byte[] digest = feed.findDigest(height);
+                    if (digest == null) {
+                        throw new CompletionException(
+                                RpcException.createUnavailable("it has no digest for height " + height));
+                    }
+                    return Unpooled.wrappedBuffer(digest);
+                }));
     }
 
     private ByteBuf encodeChanges(ChainHead known) {

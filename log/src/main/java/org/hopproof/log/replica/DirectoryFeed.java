@@ -10,6 +10,7 @@ import org.hopproof.log.directory.Binary;
 import org.hopproof.log.directory.Block;
 import org.hopproof.log.directory.ChainHead;
 import org.hopproof.log.directory.Directory;
+import org.hopproof.log.directory.StateHasher;
 import org.hopproof.log.storage.HistoryFile;
 import org.hopproof.log.wire.RpcException;
 import org.hopproof.log.wire.SyncResponse;
@@ -34,6 +35,8 @@ final class DirectoryFeed {
     private final Object snapshotLock = new Object();
     private final NavigableMap<Long, RecentDelta> recentByPreviousHeight = new TreeMap<>();
     private final NavigableMap<Long, CompletableFuture<Void>> waitersByHeight = new TreeMap<>();
+    private final NavigableMap<Long, byte[]> digestsByHeight = new TreeMap<>();
+    private final StateHasher hasher = new StateHasher();
     private volatile Directory directory;
     private long endOffset;
     private Snapshot snapshot = new Snapshot(-1, NO_SNAPSHOT);
@@ -60,14 +63,24 @@ final class DirectoryFeed {
 
     synchronized void publishSnapshot(Directory next) {
         recentByPreviousHeight.clear();
+        digestsByHeight.clear();
         publishDirectory(next);
     }
 
     private void publishDirectory(Directory next) {
         directory = next;
+        digestsByHeight.put(next.getHeight(), hasher.computeDigest(next));
+        if (digestsByHeight.size() > MAX_RECENT_COUNT) {
+            digestsByHeight.pollFirstEntry();
+        }
         while (!waitersByHeight.isEmpty() && waitersByHeight.firstKey() <= next.getHeight()) {
             waitersByHeight.pollFirstEntry().getValue().complete(null);
         }
+    }
+
+    /** Returns the state digest at {@code height}, or null if this process has not recently been at that height. */
+    synchronized byte @Nullable [] findDigest(long height) {
+        return digestsByHeight.get(height);
     }
 
     /** Returns a future that completes, with this feed locked, once the directory has reached {@code height}. */

@@ -74,6 +74,7 @@ final class ReplicaSession implements RpcServer.Session {
             case SYNC -> clients.serveSync(opened, payload);
             case APPEND -> encodeResponse(clients.appendCommands(opened, payload), ReplicaSession::writeOutcomes);
             case READ_BLOCKS -> clients.serveRead(opened, () -> readBlocks(payload));
+            case READ_DIGEST -> clients.serveDigest(opened, payload);
             case STATUS -> clients.serveRead(opened, this::readStatus);
             default -> throw new RpcException(RpcException.Code.DENIED, "a client may not send " + method);
         };

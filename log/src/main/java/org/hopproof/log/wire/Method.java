@@ -23,9 +23,11 @@ public enum Method {
     PROBE,
     /** The response is the receiver's whole Raft state. */
     READ_IMAGE,
-    // The remaining methods are between the hosts of one network.
+    // The next two methods are between the hosts of one network.
     /** Copies of networks and of the sender's budget ledger. */
     REPLICATE,
     /** The response is every network that the two hosts share. */
-    READ_NETWORKS
+    READ_NETWORKS,
+    /** For clients. A height; the response is the replica's state digest at that height, which must be recent. */
+    READ_DIGEST
 }

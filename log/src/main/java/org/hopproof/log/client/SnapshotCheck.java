@@ -1,0 +1,82 @@
+package org.hopproof.log.client;
+
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.hopproof.core.crypto.Sha256;
+import org.hopproof.log.directory.Binary;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.log.directory.HostRecord;
+import org.hopproof.log.directory.StateHasher;
+import org.hopproof.log.wire.Method;
+import org.hopproof.log.wire.RpcClient;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Binds a snapshot to its chain head, which covers only blocks: a second replica must have the same state digest at
+ * that height. If no other replica responds, the snapshot is used, and checked again whenever the client changes its
+ * replica. Once a replica has contradicted it, every sync fails until one confirms. Confined to the client's thread.
+ */
+final class SnapshotCheck {
+    private final Function<HostRecord, RpcClient> connector;
+    private @Nullable HostRecord unconfirmedSource;
+    private @Nullable HostRecord lastServer;
+    private boolean isContradicted;
+
+    /** {@code connector} opens a new connection, whose futures complete on the client's thread. */
+    SnapshotCheck(Function<HostRecord, RpcClient> connector) {
+        this.connector = connector;
+    }
+
+    /** Fails if {@code directory}, which results from a response of {@code server}, must not be used. */
+    CompletableFuture<Void> checkDirectory(
+            Directory directory, HostRecord server, boolean hasSnapshot, List<HostRecord> replicas) {
+        boolean isDue = hasSnapshot || isContradicted || !server.equals(lastServer);
+        lastServer = server;
+        if (hasSnapshot) {
+            unconfirmedSource = server;
+        }
+        HostRecord source = unconfirmedSource;
+        if (source == null || !isDue) {
+            return CompletableFuture.completedFuture(null);
+        }
+        List<RpcClient> witnesses = replicas.stream()
+                .filter(replica -> !replica.equals(source))
+                .map(connector)
+                .toList();
+        byte[] expectedDigest = new StateHasher().computeDigest(directory);
+        byte[] request = Binary.encode(output -> output.writeLong(directory.getHeight()));
+        CompletableFuture<Void> result = new CompletableFuture<>();
+        CompletableFuture<?>[] responses = witnesses.stream()
+                .map(witness -> witness.call(Method.READ_DIGEST, request, SnapshotCheck::readDigest)
+                        .thenAccept(digest -> recordResponse(Arrays.equals(digest, expectedDigest), result)))
+                .toArray(CompletableFuture[]::new);
+        CompletableFuture.allOf(responses).whenComplete((ignored, failure) -> {
+            if (isContradicted) {
+                result.completeExceptionally(new IOException("the snapshot from replica " + source.address()
+                        + " differs from the other replicas' state at " + directory.getHead()
+                        + "; tell the federation operator, and restart this process if the failure persists"));
+            } else {
+                result.complete(null);
+            }
+        });
+        return result.whenComplete((ignored, failure) -> witnesses.forEach(RpcClient::close));
+    }
+
+    private void recordResponse(boolean isEqual, CompletableFuture<Void> result) {
+        if (!result.isDone()) {
+            isContradicted = !isEqual;
+            if (isEqual) {
+                unconfirmedSource = null;
+                result.complete(null);
+            }
+        }
+    }
+
+    private static byte[] readDigest(ByteBuf input) {
+        return Binary.readFixed(input, Sha256.LENGTH);
+    }
+}
