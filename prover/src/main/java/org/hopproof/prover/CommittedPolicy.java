@@ -113,6 +113,11 @@ public final class CommittedPolicy implements OwnCommitment {
     }
 
     @Override
+    public boolean excludesOutsideProviders() {
+        return Arrays.binarySearch(tree.getLeaves().providerIndices(), directory.findIndex(policy.asn())) >= 0;
+    }
+
+    @Override
     public byte[] createOpening(int subjectIndex) {
         if (subjectIndex >= leafCount) {
             return new byte[0];

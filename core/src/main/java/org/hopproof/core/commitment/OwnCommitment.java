@@ -14,6 +14,12 @@ public interface OwnCommitment {
 
     boolean hasRoot(byte[] expectedRoot);
 
+    /**
+     * Returns whether the network's own leaf holds 1, which claims that no subject at or past {@link #getLeafCount} is a
+     * provider. The opening of the network's own index proves it.
+     */
+    boolean excludesOutsideProviders();
+
     /** Returns a copy of the opening, which is empty if the subject was listed after this commitment. */
     byte[] createOpening(int subjectIndex);
 
