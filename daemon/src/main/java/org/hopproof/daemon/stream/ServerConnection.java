@@ -171,15 +171,20 @@ final class ServerConnection extends ByteToMessageDecoder {
             denySession(sessionId, "the credential is not valid for " + Asn.format(asn) + " on this host");
             return;
         }
-        if (!server.sessionRegistry.addSession(verifier)) {
+        if (!isAuthenticated) {
+            if (!server.connectionShares.tryAcquire(credential, flow, limits.maxConnectionCount())) {
+                denySession(sessionId, "the host already has " + limits.maxConnectionCount() + " connections");
+                return;
+            }
+            channel.closeFuture().addListener(ignored -> server.connectionShares.release(credential, flow, 1));
+            isAuthenticated = true;
+            server.removeUnauthenticated(channel);
+        }
+        if (!server.sessionRegistry.addSession(verifier, credential, flow)) {
             denySession(sessionId, "the host already has " + limits.maxSessionCount() + " sessions");
             return;
         }
         loginsBySession.put(sessionId, new Login(asn, credential, verifier));
-        if (!isAuthenticated) {
-            isAuthenticated = true;
-            server.removeUnauthenticated(channel);
-        }
         Frames.writeOpened(replies.getBuffer(), version, sessionId, !verifier.isCold());
     }
 
@@ -205,7 +210,8 @@ final class ServerConnection extends ByteToMessageDecoder {
     }
 
     private void releaseLogin(Login login) {
-        server.sessionRegistry.removeSession(login.verifier, login.partitioner.partitionCount());
+        server.sessionRegistry.removeSession(
+                login.verifier, login.credential, flow, login.partitioner.partitionCount());
     }
 
     /** Hashes the credentials only after a change, because a connection may have 100,000 sessions. */

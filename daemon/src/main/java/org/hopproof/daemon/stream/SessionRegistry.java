@@ -9,18 +9,20 @@ import org.hopproof.verifier.Verifier;
 final class SessionRegistry {
     private final int maxSessionCount;
     private final IdentityHashMap<Verifier, Integer> sessionCounts = new IdentityHashMap<>();
-    private int partitionCount;
+    private final CredentialShares shares = new CredentialShares("sessions");
+
+    /** The partitions of all sessions beyond their first. */
+    private int extraPartitionCount;
 
     SessionRegistry(int maxSessionCount) {
         this.maxSessionCount = maxSessionCount;
     }
 
     /** Counts a session of one partition. Returns false at the limit. */
-    synchronized boolean addSession(Verifier verifier) {
-        if (partitionCount >= maxSessionCount) {
+    synchronized boolean addSession(Verifier verifier, String credential, FlowControl connection) {
+        if (!shares.tryAcquire(credential, connection, maxSessionCount - extraPartitionCount)) {
             return false;
         }
-        partitionCount++;
         sessionCounts.merge(verifier, 1, Integer::sum);
         return true;
     }
@@ -31,15 +33,18 @@ final class SessionRegistry {
      */
     synchronized List<EventLoop> assignEventLoops(Verifier verifier) {
         List<EventLoop> loops = verifier.getEventLoops();
+        int partitionCount = shares.getTotalCount() + extraPartitionCount;
         if (sessionCounts.size() > loops.size() || partitionCount + loops.size() - 1 > maxSessionCount) {
             return loops.subList(0, 1);
         }
-        partitionCount += loops.size() - 1;
+        extraPartitionCount += loops.size() - 1;
         return loops;
     }
 
-    synchronized void removeSession(Verifier verifier, int sessionPartitionCount) {
-        partitionCount -= sessionPartitionCount;
+    synchronized void removeSession(
+            Verifier verifier, String credential, FlowControl connection, int sessionPartitionCount) {
+        shares.release(credential, connection, 1);
+        extraPartitionCount -= sessionPartitionCount - 1;
         sessionCounts.computeIfPresent(verifier, (key, count) -> count == 1 ? null : count - 1);
     }
 }

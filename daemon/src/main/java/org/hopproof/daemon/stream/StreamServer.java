@@ -50,6 +50,7 @@ public final class StreamServer implements AutoCloseable {
 
     final BufferBudget bufferBudget;
     final SessionRegistry sessionRegistry;
+    final CredentialShares connectionShares = new CredentialShares("connections");
     private final Authenticator authenticator;
     private final StreamLimits limits;
     private final SslContext tls;
@@ -81,10 +82,6 @@ public final class StreamServer implements AutoCloseable {
     }
 
     private void acceptConnection(Channel channel) {
-        if (connections.size() >= limits.maxConnectionCount()) {
-            channel.close();
-            return;
-        }
         addUnauthenticated(channel);
         channel.closeFuture().addListener(ignored -> removeUnauthenticated(channel));
         channel.pipeline()

@@ -266,4 +266,32 @@ class StreamServerTest {
             }
         }
     }
+
+    @ParameterizedTest
+    @CsvSource({"3, 100, 3 connections", "100, 3, 3 sessions"})
+    void admitsAnotherCredentialWhenOneHasEveryConnectionOrSession(
+            int maxConnectionCount, int maxSessionCount, String expectedText) throws Exception {
+        StreamLimits limits = new StreamLimits(maxConnectionCount, 8, 600, 3, maxSessionCount, 1 << 20, 600);
+        try (var fixture = new StreamFixture(limits);
+                var oldest = fixture.new RawClient();
+                var middle = fixture.new RawClient();
+                var newest = fixture.new RawClient();
+                var excess = fixture.new RawClient();
+                var other = fixture.new RawClient()) {
+            for (RawClient client : List.of(oldest, middle, newest)) {
+                client.openSession();
+            }
+            excess.greetServer();
+            excess.sendHex("02000010 00000007 00000001 7365637265742d31");
+            assertThat(readText(excess, 0x86)).contains("already has " + expectedText);
+
+            other.greetServer();
+            other.sendHex("02000010 00000007 00000002 7365637265742d32" + VERIFY);
+            readText(other, 0x82);
+            readText(other, 0x83);
+            assertClosed(newest);
+            oldest.sendHex(VERIFY);
+            readText(oldest, 0x83);
+        }
+    }
 }
