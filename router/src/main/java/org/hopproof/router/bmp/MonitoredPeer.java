@@ -1,10 +1,12 @@
 package org.hopproof.router.bmp;
 
+import java.util.Arrays;
 import java.util.function.IntPredicate;
 import org.hopproof.core.path.Asn;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.formats.bgp.ByteReader;
+import org.hopproof.formats.bgp.Family;
 import org.hopproof.formats.bgp.FirstPrefixReader;
 import org.hopproof.formats.bgp.OpenMessage;
 import org.hopproof.formats.bgp.PeeringRoles;
@@ -15,7 +17,7 @@ import org.hopproof.router.session.RouteStore;
 import org.hopproof.router.session.RouterConnection;
 
 /**
- * The routes that a monitored router received from one BGP peer. Where the router reports them both before and after
+ * The routes that a monitored router received from one BGP peer. Where the router reports a family both before and after
  * its import policy, only the former are watched, so that a leak is reported once. Runs on its session's event loop.
  */
 final class MonitoredPeer {
@@ -24,15 +26,20 @@ final class MonitoredPeer {
     private final RouterConnection connection;
     private final IntPredicate isListed;
     private final PeerEncoding encoding;
-    private RouteStore routes;
+
+    /** By {@link Family#ordinal}. */
+    private final RouteStore[] routesByFamily = new RouteStore[Family.values().length];
+
     private Role role = Role.UNSPECIFIED;
-    private boolean hasPrePolicyRoutes;
+
+    /** The set of families that have had a pre-policy route. */
+    private int prePolicyFamilies;
 
     MonitoredPeer(int ownAsn, int peerAsn, boolean isLocRib, IntPredicate isListed, RouterConnection connection) {
         this.ownAsn = ownAsn;
         this.peerAsn = peerAsn;
         this.connection = connection;
-        routes = createRoutes(connection);
+        Arrays.setAll(routesByFamily, index -> createRoutes(connection));
         this.isListed = isListed;
         encoding = new PeerEncoding(isLocRib, isLocRib || peerAsn == ownAsn);
     }
@@ -50,11 +57,13 @@ final class MonitoredPeer {
     /** Returns whether the slot of {@code update} is the first that awaits {@link #loadNotedSlots}. */
     boolean noteSlot(ByteReader update, FirstPrefixReader reader) {
         return reader.readPrefix(update, encoding.getAddPathFamilies())
-                && routes.getPrefixes().noteSlot(reader.getRoute());
+                && getRoutes(reader.getRoute()).getPrefixes().noteSlot(reader.getRoute());
     }
 
     void loadNotedSlots() {
-        routes.getPrefixes().loadNotedSlots();
+        for (RouteStore routes : routesByFamily) {
+            routes.getPrefixes().loadNotedSlots();
+        }
     }
 
     void parseUpdate(ByteReader message, int flags, UpdateParser parser) {
@@ -62,26 +71,30 @@ final class MonitoredPeer {
     }
 
     void applyUpdate(UpdateParser parser, boolean isPostPolicy) {
-        if (isPostPolicy && hasPrePolicyRoutes) {
-            return;
-        }
         Update route = parser.getRoute();
         while (parser.nextWithdrawal()) {
-            if (isPostPolicy || hasPrePolicyRoutes) {
+            if (isPostPolicy != Family.ofIpVersion(route.ipVersion).isIn(prePolicyFamilies)) {
                 withdrawRoute(route, parser.getPathId());
             }
         }
         boolean isVerified = parser.getAttributeError() == null && route.pathLength > 0;
-        if (isVerified && !encoding.isInternal() && !parser.hasConfederationSegment()) {
-            describeNeighbor(route);
-        }
+        boolean needsNeighbor = isVerified && !encoding.isInternal() && !parser.hasConfederationSegment();
         while (parser.nextAnnouncement()) {
-            if (!isPostPolicy && !hasPrePolicyRoutes) {
-                hasPrePolicyRoutes = true;
-                routes.close();
-                routes = createRoutes(connection);
+            Family family = Family.ofIpVersion(route.ipVersion);
+            if (isPostPolicy && family.isIn(prePolicyFamilies)) {
+                continue;
+            }
+            if (!isPostPolicy && !family.isIn(prePolicyFamilies)) {
+                prePolicyFamilies |= family.getMask();
+                routesByFamily[family.ordinal()].close();
+                routesByFamily[family.ordinal()] = createRoutes(connection);
+            }
+            if (needsNeighbor) {
+                needsNeighbor = false;
+                describeNeighbor(route);
             }
             if (isVerified) {
+                RouteStore routes = routesByFamily[family.ordinal()];
                 routes.watchRoute(routes.addRoute(route, parser.getPathId()), route);
             } else {
                 withdrawRoute(route, parser.getPathId());
@@ -113,7 +126,12 @@ final class MonitoredPeer {
         }
     }
 
+    private RouteStore getRoutes(Update route) {
+        return routesByFamily[Family.ofIpVersion(route.ipVersion).ordinal()];
+    }
+
     private void withdrawRoute(Update route, int pathId) {
+        RouteStore routes = getRoutes(route);
         int index = routes.getPrefixes().findRoute(route, pathId);
         if (index != PrefixIndex.ABSENT) {
             routes.removeRoute(index);
@@ -121,6 +139,8 @@ final class MonitoredPeer {
     }
 
     void close() {
-        routes.close();
+        for (RouteStore routes : routesByFamily) {
+            routes.close();
+        }
     }
 }

@@ -150,6 +150,17 @@ class BmpSessionTest {
     }
 
     @Test
+    void choosesPrePolicyOrPostPolicyRoutesForEachFamily() {
+        sendUpdate(POST_POLICY, 7, encodeUpdate("", encodePath(7, 8) + encodeIpv6Announcement(IPV6_PREFIX), PREFIX));
+        sendUpdate(0, 7, encodeUpdate("", encodePath(7, 9), PREFIX));
+        assertThat(verifier.getWatchedRoutes()).containsExactlyInAnyOrder("192.0.2.0/24 7 9", "2001:db8::/32 7 8");
+        sendUpdate(POST_POLICY, 7, encodeUpdate("", encodePath(7, 6) + encodeIpv6Announcement(IPV6_PREFIX), PREFIX));
+        assertThat(verifier.getWatchedRoutes()).containsExactlyInAnyOrder("192.0.2.0/24 7 9", "2001:db8::/32 7 6");
+        sendUpdate(POST_POLICY, 7, encodeUpdate(PREFIX, encodeAttribute(0x80, 15, "0002 01" + IPV6_PREFIX), ""));
+        assertThat(verifier.getWatchedRoutes()).containsExactly("192.0.2.0/24 7 9");
+    }
+
+    @Test
     void readsPathIdentifiersAndToleratesTheirOmission() {
         send(encodePeerUp(1, Role.UNSPECIFIED, Role.UNSPECIFIED, Family.ALL_MASK));
         send(encodePeerUp(2, Role.UNSPECIFIED, Role.UNSPECIFIED, Family.ALL_MASK));
