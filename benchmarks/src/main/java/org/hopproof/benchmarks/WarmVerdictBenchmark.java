@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.daemon.PrivateFederation;
+import org.hopproof.lab.cluster.LinkToken;
 import org.hopproof.lab.topology.Oracle;
 import org.hopproof.lab.topology.RoutePlanner;
 import org.hopproof.lab.topology.Topology;
@@ -17,6 +18,7 @@ import org.hopproof.lab.topology.UpdatePlan;
 import org.hopproof.lab.workload.LinkTokenSource;
 import org.hopproof.net.Environment;
 import org.hopproof.node.Host;
+import org.hopproof.prover.budget.Budget;
 import org.hopproof.verifier.VerdictListener;
 import org.hopproof.verifier.Verifier;
 import org.hopproof.verifier.VerifierSession;
@@ -87,8 +89,10 @@ public class WarmVerdictBenchmark extends Microbenchmark implements VerdictListe
     /** Verifies the table in small batches, and again if a pause made a question time out. */
     private void loadAnswers() {
         Host host = federation.getDaemon().getHost();
-        LinkTokenSource tokens = (asn, neighbor) ->
-                Objects.requireNonNull(host.findNode(asn)).getBudget().findLinkToken(neighbor);
+        LinkTokenSource tokens = (asn, neighbor) -> {
+            Budget budget = Objects.requireNonNull(host.findNode(asn)).getBudget();
+            return new LinkToken(budget.findLinkToken(neighbor), budget.findSecondHalf(neighbor));
+        };
         VerifierSession loadingSession = verifier.openSession((requestId, result) -> {
             onVerdict(requestId, result);
             loadedResults.release();

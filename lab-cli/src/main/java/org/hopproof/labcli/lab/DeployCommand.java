@@ -115,9 +115,9 @@ public final class DeployCommand {
         } else {
             output.println("Wrote %d hosts, %d relays and %d log replicas for %d machines to %s"
                     .formatted(
-                            deployment.roster().hosts().size(),
-                            deployment.roster().relays().size(),
-                            deployment.roster().replicas().size(),
+                            deployment.layout().hosts().size(),
+                            deployment.layout().relays().size(),
+                            deployment.layout().replicas().size(),
                             machines.size(),
                             common.directory));
         }

@@ -22,7 +22,4 @@ public interface Cluster {
 
     /** Returns the name of the host that runs the member {@code asn}, such as {@code host-0}. */
     String getHostName(int asn);
-
-    /** Returns the token that the routers of {@code asn} attach for {@code neighborAsn}, before any key rotation. */
-    long getLinkToken(int asn, int neighborAsn);
 }

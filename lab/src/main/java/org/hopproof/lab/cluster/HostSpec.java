@@ -84,8 +84,9 @@ public record HostSpec(
     }
 
     /** Returns the link token of {@code asn} for each of {@code neighborAsns}, before any key rotation. */
-    public long[] deriveLinkTokens(int asn, int... neighborAsns) {
-        return BudgetState.decode(createStoredNetwork(asn, null).budgetState()).createLinkTokens(asn, neighborAsns);
+    public LinkToken[] deriveLinkTokens(int asn, int... neighborAsns) {
+        return LinkToken.derive(
+                BudgetState.decode(createStoredNetwork(asn, null).budgetState()), asn, neighborAsns);
     }
 
     StoredNetwork createStoredNetwork(int asn, @Nullable Policy initialPolicy) {

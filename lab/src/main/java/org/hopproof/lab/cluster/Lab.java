@@ -31,7 +31,7 @@ public final class Lab implements Cluster, AutoCloseable {
     public static final String ANY_PROCESS = "*";
 
     private final LabFiles files;
-    private final Roster roster;
+    private final FederationLayout layout;
     private final ProcessGroup group;
     private final @Nullable Cleanup cleanup;
     private final Map<String, HostSpec> hosts = new LinkedHashMap<>();
@@ -43,7 +43,7 @@ public final class Lab implements Cluster, AutoCloseable {
         this.topology = topology;
         this.cleanup = cleanup;
         Manifest manifest = Manifest.load(files);
-        roster = manifest.roster();
+        layout = manifest.layout();
         group = new ProcessGroup(files, manifest);
         for (ProcessControl control : group.getControls()) {
             if (control.getKind() == ProcessKind.HOST) {
@@ -99,10 +99,11 @@ public final class Lab implements Cluster, AutoCloseable {
      * Makes {@code directory} a stopped lab that holds part of a federation: copies of the process directories {@code
      * names} from {@code source}. If it is a lab already, its data is kept and only the JVM options are renewed.
      */
-    public static Lab install(Path directory, Roster roster, Path source, List<String> names, LabOptions options)
+    public static Lab install(
+            Path directory, FederationLayout layout, Path source, List<String> names, LabOptions options)
             throws IOException {
         LabFiles files = LabFiles.of(directory);
-        new LabInstaller(files, options).installCopies(roster, source, names);
+        new LabInstaller(files, options).installCopies(layout, source, names);
         return new Lab(files, null, null);
     }
 
@@ -153,7 +154,7 @@ public final class Lab implements Cluster, AutoCloseable {
 
     @Override
     public int getHostCount() {
-        return roster.hosts().size();
+        return layout.hosts().size();
     }
 
     @Override
@@ -176,9 +177,14 @@ public final class Lab implements Cluster, AutoCloseable {
         return getHost(asn).name();
     }
 
-    @Override
+    /** Returns the token that the routers of {@code asn} attach for {@code neighborAsn}, before any key rotation. */
+    public LinkToken findLinkToken(int asn, int neighborAsn) {
+        return isLocal(asn) ? getHost(asn).deriveLinkTokens(asn, neighborAsn)[0] : LinkToken.NONE;
+    }
+
+    /** Returns the first half of {@link #findLinkToken}, which is what a live question carries. */
     public long getLinkToken(int asn, int neighborAsn) {
-        return isLocal(asn) ? getHost(asn).deriveLinkTokens(asn, neighborAsn)[0] : 0;
+        return findLinkToken(asn, neighborAsn).firstHalf();
     }
 
     /** Returns the names of the network's first host and of its standbys. */

@@ -92,7 +92,7 @@ record LabInstaller(LabFiles files, LabOptions options) {
                 .limit(options.relayCount)
                 .toList();
         TopologyFiles.writePolicies(topology, files.getTopologyFile());
-        Roster roster = new Provisioner(
+        FederationLayout layout = new Provisioner(
                         files.directory(),
                         topology,
                         options.standbyCount,
@@ -110,14 +110,14 @@ record LabInstaller(LabFiles files, LabOptions options) {
                                 ? relay.warmUpSeconds
                                 : 0)
                 .provision(hosts, replicas, RelayPlan.of(relays, hostCount));
-        saveManifest(roster, roster.listProcessNames());
+        saveManifest(layout, layout.listProcessNames());
     }
 
     private static Address takeAddress(PortBlock ports) {
         return new Address(LOOPBACK, ports.takePort());
     }
 
-    void installCopies(Roster roster, Path source, List<String> names) throws IOException {
+    void installCopies(FederationLayout layout, Path source, List<String> names) throws IOException {
         boolean isInstalled = Files.exists(files.getManifestFile());
         if (!isInstalled) {
             prepareDirectory();
@@ -132,7 +132,7 @@ record LabInstaller(LabFiles files, LabOptions options) {
                 throw new BadInputException(files.directory() + " holds the data of another deployment or machine");
             }
         }
-        saveManifest(roster, names);
+        saveManifest(layout, names);
     }
 
     private static int countProcesses(List<String> names, ProcessKind kind) {
@@ -140,7 +140,7 @@ record LabInstaller(LabFiles files, LabOptions options) {
                 names.stream().filter(name -> ProcessKind.ofName(name) == kind).count();
     }
 
-    private void saveManifest(Roster roster, List<String> names) throws IOException {
+    private void saveManifest(FederationLayout layout, List<String> names) throws IOException {
         int hostCount = countProcesses(names, ProcessKind.HOST);
         int relayCount = countProcesses(names, ProcessKind.RELAY);
         List<Launch> launches = new ArrayList<>();
@@ -148,7 +148,7 @@ record LabInstaller(LabFiles files, LabOptions options) {
             ProcessKind kind = ProcessKind.ofName(name);
             boolean isHost = kind == ProcessKind.HOST;
             int networkCount = isHost
-                    ? files.getProcessDirectory(name).readHostSpec().asns().length * (1 + roster.standbyCount())
+                    ? files.getProcessDirectory(name).readHostSpec().asns().length * (1 + layout.standbyCount())
                     : 0;
             int coreCount = Math.max(
                     1,
@@ -159,9 +159,9 @@ record LabInstaller(LabFiles files, LabOptions options) {
                     });
             launches.add(new Launch(
                     name,
-                    JvmOptions.createCommand(kind, networkCount, roster.listedAsnCount(), coreCount, options),
+                    JvmOptions.createCommand(kind, networkCount, layout.listedAsnCount(), coreCount, options),
                     options.isDetached));
         }
-        new Manifest(Manifest.FORMAT_VERSION, roster, launches).save(files);
+        new Manifest(Manifest.FORMAT_VERSION, layout, launches).save(files);
     }
 }

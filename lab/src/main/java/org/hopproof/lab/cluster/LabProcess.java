@@ -30,7 +30,7 @@ public final class LabProcess {
 
     private final LabFiles files;
     private final String name;
-    private final Roster roster;
+    private final FederationLayout layout;
     private final FaultInjector injector;
     private final ProcessId self = ProcessId.getCurrent();
     private volatile @Nullable NodeDaemon daemon;
@@ -44,8 +44,8 @@ public final class LabProcess {
     private LabProcess(LabFiles files, String name) throws IOException {
         this.files = files;
         this.name = name;
-        roster = Manifest.load(files).roster();
-        injector = new FaultInjector(name, roster.mapAllAddresses());
+        layout = Manifest.load(files).layout();
+        injector = new FaultInjector(name, layout.mapAllAddresses());
     }
 
     /** Takes the lab's directory and the name of the process. It never returns. */
@@ -131,7 +131,7 @@ public final class LabProcess {
         NodeDaemon host = daemon;
         LogReplica log = replica;
         if (host != null) {
-            if (committedCount < roster.memberCount()) {
+            if (committedCount < layout.memberCount()) {
                 Directory directory = host.getHost().getMirror().getView().directory();
                 committedCount = (int) IntStream.range(0, directory.getSize())
                         .filter(index -> directory.getLastEpoch(index) > 0)
@@ -139,10 +139,10 @@ public final class LabProcess {
             }
             isHostReady = isHostReady
                     || (hasStarted
-                            && committedCount >= roster.memberCount()
+                            && committedCount >= layout.memberCount()
                             && host.getHost().getProvers().isSettled());
             int connectedCount =
-                    host.getHost().countConnectedHosts(roster.hosts().size());
+                    host.getHost().countConnectedHosts(layout.hosts().size());
             int relayCount = (int) host.getHost().getRelayStatuses().stream()
                     .filter(RelayStatus::isConnected)
                     .count();

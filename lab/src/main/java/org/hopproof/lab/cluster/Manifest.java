@@ -1,5 +1,6 @@
 package org.hopproof.lab.cluster;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
@@ -8,8 +9,8 @@ import org.hopproof.log.directory.Binary;
 import org.hopproof.net.DurableFiles;
 import org.hopproof.net.Json;
 
-/** What a lab consists of. It holds no secret. On one machine of a deployment, it launches only part of the roster. */
-record Manifest(int version, Roster roster, List<Launch> launches) {
+/** What a lab consists of. It holds no secret. On one machine of a deployment, it launches only part of the layout. */
+record Manifest(int version, @JsonProperty("roster") FederationLayout layout, List<Launch> launches) {
     static final int FORMAT_VERSION = 2;
 
     /** How one process is started. {@code javaCommand} ends with the main class. */

@@ -22,12 +22,12 @@ final class ProcessGroup {
     private static final long PROGRESS_INTERVAL_NANOS = Duration.ofSeconds(3).toNanos();
 
     private final LabFiles files;
-    private final Roster roster;
+    private final FederationLayout layout;
     private final Map<String, ProcessControl> controls = new LinkedHashMap<>();
 
     ProcessGroup(LabFiles files, Manifest manifest) {
         this.files = files;
-        roster = manifest.roster();
+        layout = manifest.layout();
         manifest.launches().forEach(launch -> controls.put(launch.name(), new ProcessControl(files, launch)));
     }
 
@@ -68,7 +68,7 @@ final class ProcessGroup {
         return Optional.ofNullable(leader);
     }
 
-    /** Waits until every process is ready and connected to its relays, and each host reaches every host of the roster. */
+    /** Waits until every process is ready and connected to its relays, and each host reaches every host of the layout. */
     void awaitAllReady(Consumer<String> progress) throws IOException {
         long startNanos = System.nanoTime();
         long[] progressCount = {0};
@@ -80,7 +80,7 @@ final class ProcessGroup {
                     for (ProcessControl control : controls.values()) {
                         if (!control.checkReady()
                                 || !checkRelaysConnected(control)
-                                || !control.checkConnected(roster.hosts().size())) {
+                                || !control.checkConnected(layout.hosts().size())) {
                             pending.add(control);
                         }
                     }
@@ -94,7 +94,7 @@ final class ProcessGroup {
     }
 
     private boolean checkRelaysConnected(ProcessControl control) throws IOException {
-        int relayCount = roster.relays().size();
+        int relayCount = layout.relays().size();
         int expectedCount = switch (control.getKind()) {
             case HOST -> Math.min(relayCount, HostRoute.MAX_RELAY_COUNT);
             case RELAY -> relayCount - 1;
@@ -113,9 +113,9 @@ final class ProcessGroup {
                                 text,
                                 first.getName(),
                                 found.committedCount(),
-                                roster.memberCount(),
+                                layout.memberCount(),
                                 found.connectedHostCount(),
-                                roster.hosts().size()))
+                                layout.hosts().size()))
                 .orElse(text);
     }
 
@@ -137,7 +137,7 @@ final class ProcessGroup {
         }
         List<ProcessControl> relays = findProcesses(ProcessKind.RELAY, State.RUNNING);
         List<ProcessControl> hosts = findProcesses(ProcessKind.HOST, State.RUNNING);
-        if (relays.size() < roster.relays().size()) {
+        if (relays.size() < layout.relays().size()) {
             // Which hosts can reach each other then depends on their routes.
             return true;
         }
@@ -160,7 +160,7 @@ final class ProcessGroup {
 
     /** A starting replica joins a majority that is already running, or else needs every replica. */
     private boolean canReachQuorum(ProcessControl control) throws IOException {
-        int replicaCount = roster.replicas().size();
+        int replicaCount = layout.replicas().size();
         boolean hasRemoteReplica =
                 findProcesses(ProcessKind.LOG, State.values()).size() < replicaCount;
         return control.checkExecuting()

@@ -73,8 +73,8 @@ public record Provisioner(
         }
     }
 
-    public Roster provision(List<HostAddresses> hostAddresses, List<Address> replicaAddresses, RelayPlan relayPlan)
-            throws IOException {
+    public FederationLayout provision(
+            List<HostAddresses> hostAddresses, List<Address> replicaAddresses, RelayPlan relayPlan) throws IOException {
         SigningKey federationKey = SigningKey.generate();
         Federation federation = provisionReplicas(federationKey, replicaAddresses);
         List<HostRecord> relays = provisionRelays(federation, relayPlan.relays());
@@ -104,7 +104,7 @@ public record Provisioner(
             }
         });
         new Enrollment(createDirectory(ProcessKind.LOG, 0)).write(federation, federationKey, topology, hosts, relays);
-        return Roster.of(topology, hosts, replicaAddresses, relayPlan.relays());
+        return FederationLayout.of(topology, hosts, replicaAddresses, relayPlan.relays());
     }
 
     private Federation provisionReplicas(SigningKey federationKey, List<Address> addresses) throws IOException {

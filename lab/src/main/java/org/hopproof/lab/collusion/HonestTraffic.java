@@ -75,7 +75,7 @@ final class HonestTraffic {
         Workload paced = new PacedWorkload(plan);
         AtomicLong provenLeakCount = new AtomicLong();
         try (LoadDriver driver = connectDriver(plan)) {
-            Workload workload = hasLinkTokens ? new LinkTokenWorkload(paced, testbed.lab::getLinkToken) : paced;
+            Workload workload = hasLinkTokens ? new LinkTokenWorkload(paced, testbed.lab::findLinkToken) : paced;
             LoadReport report = driver.run(workload, () -> (index, result, latencyNanos) -> {
                 if ((result.verdict.isDecided() && result.verdict.ordinal() != expected[index])
                         || (result.leakProven && expected[index] == Verdict.VALID.ordinal())) {

@@ -12,13 +12,13 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.daemon.NodeConfig;
+import org.hopproof.lab.cluster.FederationLayout;
 import org.hopproof.lab.cluster.HostSpec;
 import org.hopproof.lab.cluster.Lab;
 import org.hopproof.lab.cluster.LabOptions;
 import org.hopproof.lab.cluster.ProcessKind;
 import org.hopproof.lab.cluster.Provisioner;
 import org.hopproof.lab.cluster.RelayPlan;
-import org.hopproof.lab.cluster.Roster;
 import org.hopproof.lab.topology.Topology;
 import org.hopproof.lab.topology.TopologyGenerator;
 import org.hopproof.log.directory.Binary;
@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * @param processNames the processes of each machine, by {@link Machine#id}
  */
 public record Deployment(
-        int version, int networkCount, long seed, Roster roster, Map<String, List<String>> processNames) {
+        int version, int networkCount, long seed, FederationLayout layout, Map<String, List<String>> processNames) {
     private static final int FORMAT_VERSION = 2;
     private static final int MACHINES_PER_RELAY = 8;
     private static final String FILE_NAME = "deployment.json";
@@ -86,7 +86,7 @@ public record Deployment(
                 hosts.stream().map(Machine::site).toList());
         createEmptyDirectory(directory);
 
-        Roster roster = new Provisioner(
+        FederationLayout layout = new Provisioner(
                         directory,
                         topology,
                         settings.standbyCount,
@@ -103,7 +103,7 @@ public record Deployment(
         addProcessNames(processNames, ProcessKind.LOG, replicas);
         addProcessNames(processNames, ProcessKind.RELAY, relays);
         Deployment deployment =
-                new Deployment(FORMAT_VERSION, settings.networkCount, settings.seed, roster, processNames);
+                new Deployment(FORMAT_VERSION, settings.networkCount, settings.seed, layout, processNames);
         DurableFiles.writePublic(directory.resolve(FILE_NAME), Json.MAPPER.writeValueAsBytes(deployment));
         return deployment;
     }
@@ -172,7 +172,7 @@ public record Deployment(
      */
     public Lab startMachine(Path directory, String machineId, Path dataDirectory, LabOptions options)
             throws IOException {
-        Lab lab = Lab.install(dataDirectory, roster, directory, getProcessNames(machineId), options);
+        Lab lab = Lab.install(dataDirectory, layout, directory, getProcessNames(machineId), options);
         lab.startStoppedProcesses();
         return lab;
     }

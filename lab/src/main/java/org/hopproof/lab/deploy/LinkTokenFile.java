@@ -1,14 +1,16 @@
 package org.hopproof.lab.deploy;
 
 import io.netty.buffer.ByteBuf;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.hopproof.lab.cluster.HostSpec;
+import org.hopproof.lab.cluster.LinkToken;
 import org.hopproof.lab.cluster.ProcessDirectory;
 import org.hopproof.lab.cluster.ProcessKind;
 import org.hopproof.lab.topology.Topology;
+import org.hopproof.lab.workload.LinkTokenSource;
 import org.hopproof.log.directory.Binary;
 import org.hopproof.net.DurableFiles;
 
@@ -16,18 +18,18 @@ import org.hopproof.net.DurableFiles;
  * The link token of every member for each of its neighbors. Load generators read it in place of the routers that
  * would attach the tokens; no host does. Immutable.
  */
-final class LinkTokenFile {
-    private static final int FORMAT_VERSION = 1;
+final class LinkTokenFile implements LinkTokenSource {
+    private static final int FORMAT_VERSION = 2;
     private static final String FILE_NAME = "link-tokens.bin";
-    private static final int ENTRY_LENGTH = 2 * Long.BYTES;
+    private static final int ENTRY_LENGTH = 3 * Long.BYTES;
 
-    private final Long2LongOpenHashMap tokens;
+    private final Long2ObjectOpenHashMap<LinkToken> tokens;
 
     private LinkTokenFile(ByteBuf input) {
         Binary.requireVersion(FILE_NAME, input.readUnsignedByte(), FORMAT_VERSION);
-        tokens = new Long2LongOpenHashMap(input.readableBytes() / ENTRY_LENGTH);
+        tokens = new Long2ObjectOpenHashMap<>(input.readableBytes() / ENTRY_LENGTH);
         while (input.isReadable()) {
-            tokens.put(input.readLong(), input.readLong());
+            tokens.put(input.readLong(), new LinkToken(input.readLong(), input.readLong()));
         }
     }
 
@@ -41,9 +43,11 @@ final class LinkTokenFile {
             topology.getMemberPolicies().forEach(policy -> {
                 int asn = policy.asn();
                 int[] neighbors = policy.getNeighbors();
-                long[] tokens = hosts[topology.getHostIndex(asn, hostCount)].deriveLinkTokens(asn, neighbors);
+                LinkToken[] tokens = hosts[topology.getHostIndex(asn, hostCount)].deriveLinkTokens(asn, neighbors);
                 for (int index = 0; index < neighbors.length; index++) {
-                    output.writeLong(createKey(asn, neighbors[index])).writeLong(tokens[index]);
+                    output.writeLong(createKey(asn, neighbors[index]))
+                            .writeLong(tokens[index].firstHalf())
+                            .writeLong(tokens[index].secondHalf());
                 }
             });
         }));
@@ -53,9 +57,9 @@ final class LinkTokenFile {
         return Binary.decode(Files.readAllBytes(directory.resolve(FILE_NAME)), LinkTokenFile::new);
     }
 
-    /** Returns 0 if the two are not neighbors in the topology. */
-    long getToken(int asn, int neighborAsn) {
-        return tokens.get(createKey(asn, neighborAsn));
+    @Override
+    public LinkToken findLinkToken(int asn, int neighborAsn) {
+        return tokens.getOrDefault(createKey(asn, neighborAsn), LinkToken.NONE);
     }
 
     private static long createKey(int asn, int neighborAsn) {

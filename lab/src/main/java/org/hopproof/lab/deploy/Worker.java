@@ -31,7 +31,6 @@ import org.hopproof.lab.workload.LinkTokenSource;
 public final class Worker implements Cluster {
     private final Lab lab;
     private final Topology topology;
-    private final LinkTokenSource linkTokens;
 
     /**
      * @param startWallMillis when the first phase starts on every machine
@@ -39,10 +38,9 @@ public final class Worker implements Cluster {
      */
     public record Options(long startWallMillis, int skippedVerifierCount, Path outputFile) {}
 
-    private Worker(Lab lab, Topology topology, LinkTokenSource linkTokens) {
+    private Worker(Lab lab, Topology topology) {
         this.lab = lab;
         this.topology = topology;
-        this.linkTokens = linkTokens;
     }
 
     /** Runs this machine's share of {@code scenarios}, and saves its report after each phase. */
@@ -55,10 +53,7 @@ public final class Worker implements Cluster {
                 .findAny()
                 .orElseThrow(() -> new BadInputException(lab.getDirectory() + " is no machine of " + directory));
         boolean needsTokens = !lab.getHosts().isEmpty() && scenarios.stream().anyMatch(each -> each.hasLinkTokens);
-        Worker worker = new Worker(
-                lab,
-                TopologyGenerator.generate(deployment.networkCount(), deployment.seed()),
-                needsTokens ? LinkTokenFile.read(directory)::getToken : LinkTokenSource.NONE);
+        Worker worker = new Worker(lab, TopologyGenerator.generate(deployment.networkCount(), deployment.seed()));
         Set<String> allNames = deployment.processNames().values().stream()
                 .flatMap(List::stream)
                 .collect(Collectors.toSet());
@@ -68,7 +63,7 @@ public final class Worker implements Cluster {
                 new BenchTarget(
                         worker,
                         lab,
-                        worker.linkTokens,
+                        needsTokens ? LinkTokenFile.read(directory) : LinkTokenSource.NONE,
                         allNames,
                         asn -> worker.readHostNames(directory, deployment, asn)),
                 scenarios,
@@ -79,7 +74,7 @@ public final class Worker implements Cluster {
 
     /** Only with standbys does this need the directory of another machine's host. */
     private List<String> readHostNames(Path directory, Deployment deployment, int asn) {
-        if (deployment.roster().standbyCount() == 0) {
+        if (deployment.layout().standbyCount() == 0) {
             return List.of(getHostName(asn));
         }
         try {
@@ -131,10 +126,5 @@ public final class Worker implements Cluster {
     @Override
     public String getHostName(int asn) {
         return ProcessKind.HOST.formatName(topology.getHostIndex(asn, getHostCount()));
-    }
-
-    @Override
-    public long getLinkToken(int asn, int neighborAsn) {
-        return linkTokens.getLinkToken(asn, neighborAsn);
     }
 }

@@ -1,7 +1,8 @@
 package org.hopproof.lab.workload;
 
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import org.hopproof.core.path.Update;
+import org.hopproof.lab.cluster.LinkToken;
 import org.hopproof.lab.workload.Workload.Operation;
 
 /** A workload with the link tokens that each path's routers would have attached, looked up before the run. Immutable. */
@@ -12,10 +13,10 @@ public final class LinkTokenWorkload implements Workload {
     /** {@code source} is called on the caller's thread, twice for each distinct hop. */
     public LinkTokenWorkload(Workload workload, LinkTokenSource source) {
         this.workload = workload;
-        Long2LongOpenHashMap tokens = new Long2LongOpenHashMap();
+        Long2ObjectOpenHashMap<LinkToken> tokens = new Long2ObjectOpenHashMap<>();
         cachedSource = (asn, neighborAsn) -> tokens.computeIfAbsent(
                 (long) asn << 32 | Integer.toUnsignedLong(neighborAsn),
-                (long unused) -> source.getLinkToken(asn, neighborAsn));
+                (long unused) -> source.findLinkToken(asn, neighborAsn));
         Update update = new Update();
         for (int index = 0; index < workload.getSize(); index++) {
             if (workload.getOperation(index) != Operation.WITHDRAW) {

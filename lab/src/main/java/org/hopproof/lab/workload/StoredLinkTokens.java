@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.lab.cluster.Lab;
+import org.hopproof.lab.cluster.LinkToken;
 import org.hopproof.prover.budget.BudgetState;
 import org.hopproof.prover.store.NodeStore;
 import org.hopproof.prover.store.StoredNetwork;
@@ -26,7 +27,7 @@ public final class StoredLinkTokens implements LinkTokenSource {
     private static final Logger LOG = LoggerFactory.getLogger(StoredLinkTokens.class);
 
     /** {@code neighborAsns} is sorted. */
-    private record NetworkTokens(int[] neighborAsns, long[] tokens) {}
+    private record NetworkTokens(int[] neighborAsns, LinkToken[] tokens) {}
 
     private final Lab lab;
     private final Map<Integer, Set<Integer>> addedNeighbors;
@@ -43,9 +44,9 @@ public final class StoredLinkTokens implements LinkTokenSource {
     }
 
     @Override
-    public long getLinkToken(int asn, int neighborAsn) {
+    public LinkToken findLinkToken(int asn, int neighborAsn) {
         if (!lab.isLocal(asn)) {
-            return 0;
+            return LinkToken.NONE;
         }
         String hostName = lab.getHostName(asn);
         // computeIfAbsent may lock even when the key is present.
@@ -53,7 +54,7 @@ public final class StoredLinkTokens implements LinkTokenSource {
         NetworkTokens network =
                 (networks != null ? networks : networksByHost.computeIfAbsent(hostName, this::readStore)).get(asn);
         int index = network == null ? -1 : Arrays.binarySearch(network.neighborAsns, neighborAsn);
-        return index < 0 ? 0 : network.tokens[index];
+        return index < 0 ? LinkToken.NONE : network.tokens[index];
     }
 
     private Int2ObjectMap<NetworkTokens> readStore(String hostName) {
@@ -79,6 +80,6 @@ public final class StoredLinkTokens implements LinkTokenSource {
                 .distinct()
                 .toArray();
         return new NetworkTokens(
-                neighborAsns, BudgetState.decode(network.budgetState()).createLinkTokens(network.asn(), neighborAsns));
+                neighborAsns, LinkToken.derive(BudgetState.decode(network.budgetState()), network.asn(), neighborAsns));
     }
 }

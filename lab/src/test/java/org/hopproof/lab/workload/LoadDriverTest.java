@@ -26,6 +26,7 @@ import org.hopproof.daemon.NodeDaemon;
 import org.hopproof.daemon.PrivateFederation;
 import org.hopproof.daemon.stream.StreamServer;
 import org.hopproof.gateway.client.ClientProfile;
+import org.hopproof.lab.cluster.LinkToken;
 import org.hopproof.lab.cluster.Polling;
 import org.hopproof.lab.workload.Workload.Operation;
 import org.hopproof.net.Address;
@@ -226,9 +227,11 @@ class LoadDriverTest {
         Workload plain = new TestWorkload(2, Operation.VERIFY);
         Workload withTokens = new LinkTokenWorkload(
                 plain,
-                (asn, neighbor) -> BudgetState.derive(
-                                federation.getNetworks().get(asn - 1).keys().toBytes())
-                        .createLinkTokens(asn, new int[] {neighbor})[0]);
+                (asn, neighbor) -> LinkToken.derive(
+                        BudgetState.derive(
+                                federation.getNetworks().get(asn - 1).keys().toBytes()),
+                        asn,
+                        neighbor)[0]);
         try (LoadDriver driver = LoadDriver.connect(federation.getProfiles(), 1)) {
             assertThat(driver.run(plain, () -> ResultInspector.NONE).getCount(Verdict.VALID))
                     .isZero();

@@ -19,6 +19,7 @@ import org.hopproof.http.api.ApiClient;
 import org.hopproof.lab.cluster.ExampleTopology;
 import org.hopproof.lab.cluster.Lab;
 import org.hopproof.lab.cluster.LabOptions;
+import org.hopproof.lab.cluster.LinkToken;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -33,17 +34,25 @@ class StoredLinkTokensTest {
             lab.kill(lab.getHostName(ORIGIN));
             LinkTokenSource source = new StoredLinkTokens(lab, Map.of(VERIFIER, Set.of(LEFT_TRANSIT)));
 
-            assertThat(source.getLinkToken(ORIGIN, LEFT_TRANSIT)).isEqualTo(lab.getLinkToken(ORIGIN, LEFT_TRANSIT));
-            assertThat(source.getLinkToken(ORIGIN, VERIFIER)).isEqualTo(lab.getLinkToken(ORIGIN, VERIFIER));
-            assertThat(source.getLinkToken(VERIFIER, LEFT_TRANSIT)).isNotZero();
-            assertThat(source.getLinkToken(VERIFIER, ORIGIN)).isZero();
-            assertThat(source.getLinkToken(NON_MEMBER, LEFT_TRANSIT)).isZero();
+            assertThat(source.findLinkToken(ORIGIN, LEFT_TRANSIT)).isEqualTo(lab.findLinkToken(ORIGIN, LEFT_TRANSIT));
+            assertThat(source.findLinkToken(ORIGIN, VERIFIER)).isEqualTo(lab.findLinkToken(ORIGIN, VERIFIER));
+            assertThat(source.findLinkToken(VERIFIER, LEFT_TRANSIT)).isNotEqualTo(LinkToken.NONE);
+            assertThat(source.findLinkToken(VERIFIER, ORIGIN)).isEqualTo(LinkToken.NONE);
+            assertThat(source.findLinkToken(NON_MEMBER, LEFT_TRANSIT)).isEqualTo(LinkToken.NONE);
 
             // The hop between the two transit networks is no link.
             Update update = Update.of(Role.PROVIDER, RIGHT_TRANSIT, LEFT_TRANSIT, ORIGIN, ORIGIN);
             source.attachTokens(VERIFIER, update);
             assertThat(IntStream.range(0, update.communityCount).map(index -> update.communities[3 * index]))
-                    .containsExactly(RIGHT_TRANSIT, VERIFIER, ORIGIN, LEFT_TRANSIT);
+                    .containsExactly(
+                            RIGHT_TRANSIT,
+                            RIGHT_TRANSIT,
+                            VERIFIER,
+                            VERIFIER,
+                            ORIGIN,
+                            ORIGIN,
+                            LEFT_TRANSIT,
+                            LEFT_TRANSIT);
         }
     }
 }

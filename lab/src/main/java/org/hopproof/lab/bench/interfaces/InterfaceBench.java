@@ -1,6 +1,5 @@
 package org.hopproof.lab.bench.interfaces;
 
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,6 +27,7 @@ import org.hopproof.lab.topology.Topology;
 import org.hopproof.lab.topology.TrafficPatterns;
 import org.hopproof.lab.topology.UpdatePlan;
 import org.hopproof.lab.workload.LinkTokenSource;
+import org.hopproof.lab.workload.StoredLinkTokens;
 import org.hopproof.net.Address;
 import org.hopproof.router.bgp.BgpSettings;
 import org.hopproof.router.bmp.BmpSettings;
@@ -126,10 +126,7 @@ public final class InterfaceBench {
 
     /** Returns an encoder of the first {@code routeCount} routes of {@code plan}, with their link tokens. */
     private TableEncoder createEncoder(Lab lab, Interface kind, UpdatePlan plan, int routeCount) {
-        Long2LongOpenHashMap tokens = new Long2LongOpenHashMap();
-        LinkTokenSource source = (asn, neighborAsn) -> tokens.computeIfAbsent(
-                (long) asn << 32 | Integer.toUnsignedLong(neighborAsn),
-                (long key) -> lab.getLinkToken(asn, neighborAsn));
+        LinkTokenSource source = new StoredLinkTokens(lab);
         return new TableEncoder(getAsn(kind), routeCount, (index, route) -> {
             plan.readUpdate(index, route);
             source.attachTokens(getAsn(kind), route);

@@ -73,7 +73,7 @@ public final class FaultBench implements FaultPlayer.HostActions {
         UpdatePlan plan = new TrafficPatterns(new RoutePlanner(population.topology(), parameters.seed, LEAK_SHARE))
                 .planChurn(population.topology().getMemberIndices(), RouterLoad.countUpdates(parameters.rate), 0);
         try (Lab lab = Lab.createTemporary(population.createLabTopology(), parameters.lab)) {
-            Workload updates = new LinkTokenWorkload(new UnscheduledPlan(plan), lab::getLinkToken);
+            Workload updates = new LinkTokenWorkload(new UnscheduledPlan(plan), lab::findLinkToken);
             HistoryWriter history = new HistoryWriter(
                     outputDirectory,
                     population.topology(),

@@ -17,7 +17,7 @@ import org.hopproof.net.Address;
  * @param replicationAddresses where each host accepts the other hosts of its networks
  * @param relays the address of {@code relay-0}, {@code relay-1} and so on; empty if each host runs its own
  */
-public record Roster(
+public record FederationLayout(
         List<Address> hosts,
         List<Address> replicas,
         List<Address> relays,
@@ -26,13 +26,13 @@ public record Roster(
         int listedAsnCount,
         int standbyCount) {
     /** A version 1 lab has no relays and no replication addresses. */
-    public Roster {
+    public FederationLayout {
         relays = Objects.requireNonNullElse(relays, List.of());
         replicationAddresses = Objects.requireNonNullElse(replicationAddresses, List.of());
     }
 
-    static Roster of(Topology topology, List<HostSpec> hosts, List<Address> replicas, List<Address> relays) {
-        return new Roster(
+    static FederationLayout of(Topology topology, List<HostSpec> hosts, List<Address> replicas, List<Address> relays) {
+        return new FederationLayout(
                 hosts.stream().map(HostSpec::peerAddress).toList(),
                 replicas,
                 relays,
