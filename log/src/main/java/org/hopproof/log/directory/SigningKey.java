@@ -17,7 +17,8 @@ public final class SigningKey {
     /** The first byte of every signed message, so that a signature for one purpose is invalid for another. */
     public enum Purpose {
         COMMAND,
-        SESSION
+        SESSION,
+        BUNDLE
     }
 
     private final byte[] secret;

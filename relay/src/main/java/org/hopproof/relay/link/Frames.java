@@ -11,8 +11,14 @@ import io.netty.buffer.Unpooled;
 public final class Frames {
     public static final int VERSION = 2;
 
-    /** Code: the version. Source slot: a host's slot. Target slot: its number of slots, or 0 from a relay. */
+    /**
+     * Code: the version. Source slot: a host's slot. Target slot: its number of slots, or 0 from a relay. Source host:
+     * the sender's feature bits, which are 0 from release 0.2.0.
+     */
     public static final int HELLO = 1;
+
+    /** The sender understands the types from {@link #LOOKUPS} on. Without this bit, they would close the link. */
+    public static final int FEATURE_BUNDLES = 1;
 
     /** Source host: a timestamp, which the {@link #PONG} repeats. */
     public static final int PING = 2;
@@ -32,6 +38,14 @@ public final class Frames {
 
     /** From the relay that opened a link to another. Code: 1 to send messages as datagrams, 0 to stop. Two keys follow. */
     public static final int DATAGRAM_KEYS = 8;
+
+    /** From a host to its relay. See {@code LookupFrames} for this type and the next. */
+    public static final int LOOKUPS = 9;
+
+    public static final int LOOKUP_RESULTS = 10;
+
+    /** Code: the operation. See {@code BundleFrames}. */
+    public static final int BUNDLES = 11;
 
     public static final int CAUSE_HOST_ABSENT = 0;
     public static final int CAUSE_RELAY_UNREACHABLE = 1;
@@ -66,6 +80,18 @@ public final class Frames {
 
     public static boolean isMessage(int type) {
         return type >= QUESTIONS && type <= BOUNCE;
+    }
+
+    /** Appends a header whose other fields are 0, and returns its index for {@link #endFrame}. */
+    public static int beginFrame(ByteBuf output, int type, int code) {
+        int start = output.writerIndex();
+        output.writeInt(type << Byte.SIZE | code).writeZero(HEADER_LENGTH - Integer.BYTES);
+        return start;
+    }
+
+    /** Sets the length of the frame that runs from {@code start} to the writer index. */
+    public static ByteBuf endFrame(ByteBuf output, int start) {
+        return output.setShort(start, output.writerIndex() - start - Short.BYTES);
     }
 
     /** Returns a frame that has only a header, whose other fields are 0. */

@@ -40,6 +40,7 @@ public abstract class Link extends ChannelInboundHandlerAdapter {
     private final RoundTripEstimator roundTrip = new RoundTripEstimator();
     private boolean isReady;
     private volatile boolean isPeerDraining;
+    private volatile int peerFeatures;
     private int silentTickCount;
     private int receivedFrameCount;
 
@@ -79,6 +80,22 @@ public abstract class Link extends ChannelInboundHandlerAdapter {
     /** Handles a frame of a message type. {@code frame} starts at index 0, may be modified, and is reused afterwards. */
     protected abstract void handleMessage(ByteBuf frame) throws IOException;
 
+    /**
+     * Handles a frame of a type from {@link Frames#LOOKUPS} on, under the contract of {@link #handleMessage}. A subclass
+     * that overrides it sets {@link Frames#FEATURE_BUNDLES} in {@link #getFeatures}.
+     */
+    protected void handleBundleFrame(ByteBuf frame) throws IOException {
+        throw new IOException("unexpected frame type " + frame.getByte(Frames.TYPE));
+    }
+
+    /** Returns the feature bits of this end's hello. */
+    protected int getFeatures() {
+        return 0;
+    }
+
+    /** Follows the last frame of one read from the socket. */
+    protected void handleReadComplete() {}
+
     /** Follows each pong. */
     protected void handleRoundTrip(int millis) {}
 
@@ -94,6 +111,11 @@ public abstract class Link extends ChannelInboundHandlerAdapter {
 
     public final boolean isReady() {
         return isReady;
+    }
+
+    /** Returns whether the other end's hello had the bit {@code feature}. Valid from {@link #handleHello} on. */
+    public final boolean hasPeerFeature(int feature) {
+        return (peerFeatures & feature) != 0;
     }
 
     /** Returns whether the other end has sent a {@link Frames#DRAIN}. */
@@ -142,11 +164,11 @@ public abstract class Link extends ChannelInboundHandlerAdapter {
     }
 
     private void sendHello() {
-        sendControl(createHello().setByte(Frames.CODE, Frames.VERSION));
+        sendControl(createHello().setByte(Frames.CODE, Frames.VERSION).setInt(Frames.SOURCE_HOST, getFeatures()));
     }
 
-    private static int readMicros() {
-        return (int) (System.nanoTime() / 1_000);
+    private int readMicros() {
+        return (int) (channel.eventLoop().ticker().nanoTime() / 1_000);
     }
 
     private void runTick() {
@@ -177,6 +199,11 @@ public abstract class Link extends ChannelInboundHandlerAdapter {
         }
     }
 
+    @Override
+    public final void channelReadComplete(ChannelHandlerContext context) {
+        handleReadComplete();
+    }
+
     private void handleFrame(ByteBuf frame) throws IOException {
         if (frame.readableBytes() < Frames.HEADER_LENGTH) {
             throw new IOException("a frame of " + frame.readableBytes() + " bytes is shorter than its header");
@@ -198,6 +225,8 @@ public abstract class Link extends ChannelInboundHandlerAdapter {
             isPeerDraining = true;
         } else if (Frames.isMessage(type)) {
             handleMessage(frame);
+        } else if (type >= Frames.LOOKUPS && type <= Frames.BUNDLES) {
+            handleBundleFrame(frame);
         } else {
             throw new IOException("unexpected frame type " + type);
         }
@@ -209,6 +238,7 @@ public abstract class Link extends ChannelInboundHandlerAdapter {
             throw new IOException("expected a hello of version " + Frames.VERSION + ", found frame type " + type
                     + " with code " + version);
         }
+        peerFeatures = frame.getInt(Frames.SOURCE_HOST);
         // The hello must precede any message that another thread sends once the subclass has published the link.
         if (!isInitiator) {
             sendHello();

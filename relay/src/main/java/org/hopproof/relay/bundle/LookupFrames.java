@@ -1,0 +1,67 @@
+package org.hopproof.relay.bundle;
+
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import org.hopproof.relay.link.Frames;
+
+/**
+ * The entries after the header of {@link Frames#LOOKUPS} and {@link Frames#LOOKUP_RESULTS}. A relay answers the lookups
+ * of a link once each and in order, in frames whose bounds are its own.
+ *
+ * <pre>
+ * lookup = tag (4) | prover (4) | epoch (4) | id (16)
+ * result = tag (4) | MISS, AWAITED or the length (2) | sealed answer
+ * </pre>
+ */
+public final class LookupFrames {
+    public static final int PROVER = 4;
+    public static final int EPOCH = 8;
+    public static final int ID_HIGH = 12;
+    public static final int ID_LOW = 20;
+    public static final int LOOKUP_LENGTH = 28;
+    public static final int MAX_LOOKUP_COUNT = (Frames.MAX_LENGTH - Frames.HEADER_LENGTH) / LOOKUP_LENGTH;
+
+    /** The most unanswered lookups of one link. A relay closes a link that has more. */
+    public static final int MAX_PENDING_COUNT = 1 << 16;
+
+    public static final int RESULT_HEADER_LENGTH = 6;
+
+    /** The relay has no such answer and expects none soon. */
+    public static final int MISS = 0;
+
+    /** The relay expects the bundle of that epoch within seconds. */
+    public static final int AWAITED = 1;
+
+    /** Receives the results of one frame. */
+    public interface ResultListener {
+        /** The sealed answer is the {@code length} bytes at {@code offset} of {@code frame}. */
+        void onHit(int tag, ByteBuf frame, int offset, int length);
+
+        void onMiss(int tag, boolean isAwaited);
+    }
+
+    private LookupFrames() {}
+
+    /** Appends a lookup to a frame from {@link Frames#beginFrame}. */
+    public static void writeLookup(ByteBuf frame, int tag, int prover, int epoch, long idHigh, long idLow) {
+        frame.writeInt(tag).writeInt(prover).writeInt(epoch).writeLong(idHigh).writeLong(idLow);
+    }
+
+    /** Reads a frame that starts at index 0. Throws at a truncated result, after passing on those before it. */
+    public static void readResults(ByteBuf frame, ResultListener listener) throws IOException {
+        int end = frame.writerIndex();
+        for (int offset = Frames.HEADER_LENGTH; offset < end; ) {
+            int answerOffset = offset + RESULT_HEADER_LENGTH;
+            int length = answerOffset <= end ? frame.getUnsignedShort(offset + Integer.BYTES) : MISS;
+            int nextOffset = answerOffset + (length > AWAITED ? length : 0);
+            if (nextOffset > end) {
+                throw new IOException("the result at offset " + offset + " exceeds the frame's " + end + " bytes");
+            } else if (length > AWAITED) {
+                listener.onHit(frame.getInt(offset), frame, answerOffset, length);
+            } else {
+                listener.onMiss(frame.getInt(offset), length == AWAITED);
+            }
+            offset = nextOffset;
+        }
+    }
+}
