@@ -91,7 +91,9 @@ final class SimulatedFederation implements Clock {
     }
 
     NetworkVerifier createVerifier(int asn) {
-        return group.createVerifier(asn, epoch -> null);
+        return group.createVerifier(
+                asn,
+                epoch -> provers.containsKey(asn) ? provers.get(asn).findCommitment(epoch, log.getDirectory()) : null);
     }
 
     void admitMember(int asn) {
@@ -184,7 +186,7 @@ final class SimulatedFederation implements Clock {
             }
             busyUntilMicros = Math.max(busyUntilMicros, 1_000 * nowMillis) + serviceMicros;
             int delayMillis = (int) (busyUntilMicros / 1_000 - nowMillis) + batchingMillis;
-            boolean hasToken = SimulatedProver.hasValidToken(question);
+            boolean hasToken = prover.isFree(question);
             boolean isRefused = prover.behavior == Behavior.BLOCKS
                     || (!hasToken
                             && question.answerToken == 0

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.hopproof.core.commitment.CommitmentTree;
 import org.hopproof.core.commitment.Leaves;
+import org.hopproof.core.commitment.OwnCommitment;
 import org.hopproof.core.commitment.PeerClaims;
 import org.hopproof.core.crypto.Sha256;
 import org.hopproof.core.policy.Policy;
@@ -27,12 +28,50 @@ final class SimulatedProver {
         DOWN
     }
 
+    private record OwnTree(Policy policy, CommitmentTree tree, Directory directory) implements OwnCommitment {
+        @Override
+        public int getEpoch() {
+            return tree.getLeaves().epoch();
+        }
+
+        @Override
+        public int getLeafCount() {
+            return tree.getLeaves().leafCount();
+        }
+
+        @Override
+        public boolean excludesOutsideProviders() {
+            return createOpening(directory.findIndex(policy.asn()))[0] == 1;
+        }
+
+        @Override
+        public boolean hasRoot(byte[] expectedRoot) {
+            return Arrays.equals(tree.getRoot(), expectedRoot);
+        }
+
+        @Override
+        public byte[] createOpening(int subjectIndex) {
+            return tree.createOpening(subjectIndex, directory::getAsn);
+        }
+
+        @Override
+        public byte[] findPeerKey(int subjectIndex) {
+            return tree.findPeerKey(subjectIndex);
+        }
+    }
+
     static final long INHERITING_TOKEN = -1;
     static final long PLAIN_TOKEN = 1;
 
     final NetworkKeys keys = NetworkKeys.generate();
     Behavior behavior = Behavior.ANSWERS;
     int roundTripMillis = 2;
+
+    /** Acts as release 0.2.0: its own leaf has no claim, and a question about itself passes the budget. */
+    boolean isPreviousRelease;
+
+    private Policy policy;
+    private OwnTree ownCommitment;
     private final Map<Integer, byte[]> openings = new HashMap<>();
     private final PeerClaims claims = new PeerClaims();
     private CommitmentTree tree;
@@ -53,17 +92,36 @@ final class SimulatedProver {
                 .putInt(policy.asn())
                 .putInt(epoch)
                 .array();
+        this.policy = policy;
+        boolean hasClaim =
+                !isPreviousRelease && IntStream.of(policy.providers()).allMatch(asn -> directory.findIndex(asn) >= 0);
+        int[] flaggedAsns = IntStream.concat(
+                        IntStream.of(policy.providers()), hasClaim ? IntStream.of(policy.asn()) : IntStream.empty())
+                .toArray();
         tree = CommitmentTree.build(
                 new Leaves(
                         policy.asn(),
                         epoch,
                         directory.getSize(),
                         seed,
-                        findIndices(policy.providers(), directory),
+                        findIndices(flaggedAsns, directory),
                         findIndices(policy.peers(), directory)),
                 directory::getAsn);
         openings.clear();
         return tree.getRoot();
+    }
+
+    /** Returns whether the budget plays no part in {@code question}. */
+    boolean isFree(Question question) {
+        return hasValidToken(question) || (question.subject == question.prover && !isPreviousRelease);
+    }
+
+    /** Returns the current commitment as the network's own verifier reads it, if it has {@code epoch}. */
+    OwnCommitment findCommitment(int epoch, Directory directory) {
+        if (ownCommitment == null || ownCommitment.tree() != tree) {
+            ownCommitment = new OwnTree(policy, tree, directory);
+        }
+        return ownCommitment.getEpoch() == epoch ? ownCommitment : null;
     }
 
     /** Returns the peer fields followed by the opening. */

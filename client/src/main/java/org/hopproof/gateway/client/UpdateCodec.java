@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** The wire form of an {@link Update}. Neither direction allocates for a well-formed update. */
 public final class UpdateCodec {
     /** With the longest path, this many communities still fit in one request frame. */
-    static final int MAX_COMMUNITY_COUNT = 8192;
+    static final int MAX_COMMUNITY_COUNT = Update.MAX_COMMUNITY_COUNT;
 
     private static final int FIXED_LENGTH = 12;
     private static final int AS_SET_FLAG = 1;

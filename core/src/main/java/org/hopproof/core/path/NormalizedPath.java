@@ -5,19 +5,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An AS path without prepends, origin first, with the link tokens of its hops. Hop {@code i} joins {@code asns[i]}
- * to {@code asns[i + 1]}. Mutable and reused; not thread-safe.
+ * to {@code asns[i + 1]}. The index of a hop's end is {@code 2 * hop} for the sender and {@code 2 * hop + 1} for the
+ * receiver. Mutable and reused; not thread-safe.
  */
 public final class NormalizedPath {
     /** Limit on the path without prepends. A longer path is refused as malformed. */
     public static final int MAX_LENGTH = 255;
 
-    /** More than a BGP message of 4,096 bytes holds. Further communities are ignored. */
-    public static final int MAX_TOKEN_COUNT = 512;
+    /** A network has one neighbor on each side of it. */
+    private static final int MAX_SUBJECTS_PER_NETWORK = 2;
 
     private static final Role[] ROLES = Role.values();
 
-    private static final int TOKEN_END_SHIFT = 56;
-    private static final int MAX_TOKEN_END = 255;
+    private static final int MARKER_SHIFT = 56;
     private static final int INITIAL_CAPACITY = 8;
     private static final int INITIAL_TOKEN_CAPACITY = 12;
 
@@ -25,8 +25,11 @@ public final class NormalizedPath {
     public int[] asns = new int[INITIAL_CAPACITY];
     public int tokenCount;
 
-    /** The candidates for the link tokens, each with the index of its end in the upper 8 bits. */
+    /** The candidates for the link tokens, of both halves, each with its marker in the upper 8 bits. */
     public long[] tokens = new long[INITIAL_TOKEN_CAPACITY];
+
+    /** The network that each candidate names. */
+    public int[] tokenNetworks = new int[INITIAL_TOKEN_CAPACITY];
 
     /** Not a reference, whose store costs a barrier of the garbage collector. */
     private int roleOrdinal = Role.UNSPECIFIED.ordinal();
@@ -46,6 +49,7 @@ public final class NormalizedPath {
         }
         if (newTokenCount > tokens.length) {
             tokens = new long[newTokenCount];
+            tokenNetworks = new int[newTokenCount];
         }
         length = newLength;
         tokenCount = newTokenCount;
@@ -53,9 +57,10 @@ public final class NormalizedPath {
 
     /** Frees the arrays of an unusually long path. The contents are then undefined. */
     public void trimArrays() {
-        if (asns.length > 4 * INITIAL_CAPACITY || tokens.length > 2 * INITIAL_TOKEN_CAPACITY) {
+        if (asns.length > 4 * INITIAL_CAPACITY || tokens.length > 4 * INITIAL_TOKEN_CAPACITY) {
             asns = new int[INITIAL_CAPACITY];
             tokens = new long[INITIAL_TOKEN_CAPACITY];
+            tokenNetworks = new int[INITIAL_TOKEN_CAPACITY];
         }
     }
 
@@ -71,9 +76,38 @@ public final class NormalizedPath {
         return tokens[index] & LinkTokens.TOKEN_MASK;
     }
 
-    /** Returns whose token the one at {@code index} claims to be: {@code 2 * hop} for a sender, plus 1 for a receiver. */
-    public int getTokenEnd(int index) {
-        return (int) (tokens[index] >>> TOKEN_END_SHIFT);
+    /** Returns the network at the end with {@code endIndex}. Its subject is the one at {@code endIndex ^ 1}. */
+    public int getEndAsn(int endIndex) {
+        return asns[(endIndex + 1) >> 1];
+    }
+
+    /** Returns whether the candidate at {@code index} claims to be that half of the token of the end at {@code endIndex}. */
+    public boolean isCandidate(int index, int endIndex, boolean isSecondHalf) {
+        int exportMarker = isSecondHalf ? LinkTokens.EXPORT_SECOND_MARKER : LinkTokens.EXPORT_MARKER;
+        return tokenNetworks[index] == getEndAsn(endIndex)
+                && tokens[index] >>> MARKER_SHIFT == exportMarker - (endIndex & 1);
+    }
+
+    /**
+     * Returns whether the path may cause the question of the end at {@code endIndex}. A network that a loop repeats is
+     * asked only about the two subjects nearest to the verifier, which no earlier network can displace.
+     */
+    public boolean isSubjectAllowed(int endIndex) {
+        int network = getEndAsn(endIndex);
+        int subject = getEndAsn(endIndex ^ 1);
+        int subjectCount = 0;
+        int previousSubject = 0;
+        for (int index = 2 * getHopCount() - 1; subjectCount < MAX_SUBJECTS_PER_NETWORK; index--) {
+            int otherSubject = getEndAsn(index ^ 1);
+            if (getEndAsn(index) == network && otherSubject != previousSubject) {
+                if (otherSubject == subject) {
+                    return true;
+                }
+                previousSubject = otherSubject;
+                subjectCount++;
+            }
+        }
+        return false;
     }
 
     /** Loads the role and the path of {@code update}, with no tokens. Returns why it is malformed, or null. */
@@ -86,6 +120,10 @@ public final class NormalizedPath {
         }
         if (update.pathLength > Update.MAX_PATH_LENGTH) {
             return "as_path has " + update.pathLength + " ASNs; the limit is " + Update.MAX_PATH_LENGTH;
+        }
+        if (update.communityCount > Update.MAX_COMMUNITY_COUNT) {
+            return "large_communities has " + update.communityCount + " values; the limit is "
+                    + Update.MAX_COMMUNITY_COUNT;
         }
         if (update.neighborAsn != 0 && update.neighborAsn != update.path[0] && update.role != Role.ROUTE_SERVER) {
             return "as_path starts with " + Asn.format(update.path[0]) + ", but the neighbor is "
@@ -124,7 +162,7 @@ public final class NormalizedPath {
 
     /**
      * Loads the link tokens of the loaded {@code update}. Any network on the path can add a community that looks like
-     * one, so every candidate is kept. Only the 128 hops nearest to the origin can have tokens.
+     * one, so every candidate is kept, and once only, however often the path repeats its network.
      */
     public void loadTokens(Update update) {
         tokenCount = 0;
@@ -144,27 +182,24 @@ public final class NormalizedPath {
 
     private void loadToken(int network, int localData1, int localData2) {
         int marker = LinkTokens.getMarker(localData1);
-        if (marker != LinkTokens.IMPORT_MARKER && marker != LinkTokens.EXPORT_MARKER) {
+        long token = LinkTokens.getToken(localData1, localData2);
+        if (marker < LinkTokens.IMPORT_MARKER || marker > LinkTokens.EXPORT_SECOND_MARKER || token == 0) {
             return;
         }
-        long token = LinkTokens.getToken(localData1, localData2);
-        int endCount = Math.min(2 * getHopCount(), MAX_TOKEN_END + 1);
-        // The matches are collected as bits, since a branch on each ASN would be mispredicted for every community.
-        for (int start = 0; start < length && token != 0; start += Long.SIZE) {
-            long matches = 0;
-            for (int i = Math.min(length, start + Long.SIZE) - 1; i >= start; i--) {
-                matches = matches << 1 | (Integer.toUnsignedLong(asns[i] ^ network) - 1) >>> 63;
+        // The origin imports nothing, and the verifier asks nobody about the hop to itself.
+        int exportBit = (marker - LinkTokens.IMPORT_MARKER) & 1;
+        // Without a branch on each ASN, which would be mispredicted for every community.
+        long matchBits = 0;
+        for (int i = 1 - exportBit; i < length - exportBit; i++) {
+            matchBits |= Integer.toUnsignedLong(asns[i] ^ network) - 1;
+        }
+        if (matchBits < 0) {
+            if (tokenCount == tokens.length) {
+                tokens = Arrays.copyOf(tokens, 2 * tokenCount);
+                tokenNetworks = Arrays.copyOf(tokenNetworks, 2 * tokenCount);
             }
-            for (; matches != 0; matches &= matches - 1) {
-                // Network i is the sender of hop i and the receiver of hop i - 1.
-                int index = 2 * (start + Long.numberOfTrailingZeros(matches)) - (LinkTokens.EXPORT_MARKER - marker);
-                if (index >= 0 && index < endCount && tokenCount < MAX_TOKEN_COUNT) {
-                    if (tokenCount == tokens.length) {
-                        tokens = Arrays.copyOf(tokens, 2 * tokenCount);
-                    }
-                    tokens[tokenCount++] = (long) index << TOKEN_END_SHIFT | token;
-                }
-            }
+            tokenNetworks[tokenCount] = network;
+            tokens[tokenCount++] = (long) marker << MARKER_SHIFT | token;
         }
     }
 }

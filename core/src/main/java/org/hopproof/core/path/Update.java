@@ -11,6 +11,9 @@ public final class Update {
     /** Limit on the AS path with prepends. A longer path is refused as malformed. */
     public static final int MAX_PATH_LENGTH = 4096;
 
+    /** Limit on the large communities, above the 5,461 that a BGP attribute can hold. More are refused as malformed. */
+    public static final int MAX_COMMUNITY_COUNT = 8192;
+
     public Role role = Role.UNSPECIFIED;
 
     /** The ASN of the BGP session's neighbor, or 0 when it is not stated. */

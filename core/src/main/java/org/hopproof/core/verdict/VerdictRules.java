@@ -1,5 +1,6 @@
 package org.hopproof.core.verdict;
 
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.policy.Relation;
@@ -94,6 +95,39 @@ public final class VerdictRules {
             hasLeftUpRamp = (hasLeftUpRamp && !isLeak) || !extendsRamp(code >> SENDER_SHIFT & 3, true);
         }
         return leakHops.build().toArray();
+    }
+
+    /**
+     * Returns the ends that keep a possible leak from being proven: it would be proven if they answered not_provider.
+     * An end has the index {@code 2 * hop} for the sender and {@code 2 * hop + 1} for the receiver.
+     *
+     * @param result decided by {@link #decidePath} with the same arguments
+     * @param isRefused whether the missing answer of an end was refused for lack of budget
+     */
+    public static int[] findBlockedEnds(
+            Result result, int hopCount, Relation neighborRelation, Role role, IntPredicate isRefused) {
+        if (result.verdict != Verdict.UNKNOWN || result.leakProven) {
+            return new int[0];
+        }
+        byte[] codes = mergeAspaAnswers(result, hopCount);
+        int[] refusedEnds = IntStream.range(0, 2 * hopCount)
+                .filter(end -> (codes[end / 2] >> (end % 2 * RECEIVER_SHIFT) & 3) == NONE && isRefused.test(end))
+                .toArray();
+        for (int end : refusedEnds) {
+            codes[end / 2] |= (byte) (Answer.NOT_PROVIDER.ordinal() << (end % 2 * RECEIVER_SHIFT));
+        }
+        boolean isDownstream = selectsDownstream(role, neighborRelation);
+        int upHopCount = countUpHops(codes, hopCount, true);
+        int lastNonDownHop = hopCount - 1;
+        while (lastNonDownHop >= 0 && extendsRamp(codes[lastNonDownHop] >> RECEIVER_SHIFT & 3, true)) {
+            lastNonDownHop--;
+        }
+        // A sender counts if a later receiver could end the down-ramp, and a receiver if an earlier sender could end
+        // the other.
+        int senderLimit = isDownstream ? lastNonDownHop : hopCount;
+        return IntStream.of(refusedEnds)
+                .filter(end -> end % 2 == 0 ? end / 2 < senderLimit : isDownstream && end / 2 > upHopCount)
+                .toArray();
     }
 
     /** Returns the relation that the last hop of {@code result}, the one to the verifier, stands for. */

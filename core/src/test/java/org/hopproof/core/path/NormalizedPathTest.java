@@ -53,21 +53,61 @@ class NormalizedPathTest {
         addToken(update, 2, LinkTokens.IMPORT_MARKER, LinkTokens.TOKEN_MASK);
         addToken(update, 2, LinkTokens.EXPORT_MARKER, 23);
         addToken(update, 2, LinkTokens.EXPORT_MARKER, 24);
+        addToken(update, 2, LinkTokens.EXPORT_SECOND_MARKER, 25);
         addToken(update, 1, LinkTokens.IMPORT_MARKER, 99);
         addToken(update, 3, LinkTokens.EXPORT_MARKER, 99);
         update.addCommunity(1, 100, 200);
 
         assertThat(path.loadUpdate(update)).isNull();
         path.loadTokens(update);
-        assertThat(IntStream.range(0, path.tokenCount).map(path::getTokenEnd)).containsExactly(1, 2, 2);
-        assertThat(IntStream.range(0, path.tokenCount).mapToLong(path::getToken))
-                .containsExactly(LinkTokens.TOKEN_MASK, 23L, 24L);
+        assertThat(path.tokenCount).isEqualTo(4);
+        assertThat(listCandidates(0, false)).isEmpty();
+        assertThat(listCandidates(1, false)).containsExactly(LinkTokens.TOKEN_MASK);
+        assertThat(listCandidates(2, false)).containsExactly(23L, 24L);
+        assertThat(listCandidates(2, true)).containsExactly(25L);
+        assertThat(listCandidates(3, false)).isEmpty();
+    }
+
+    @Test
+    void keepsTheLastTokenOfTheLongestPathWithTheMostCommunities() {
+        Update update = Update.of(Role.PEER, 200, 666);
+        while (update.pathLength < NormalizedPath.MAX_LENGTH) {
+            update.addAsn(7 + update.pathLength % 2);
+        }
+        while (update.communityCount < Update.MAX_COMMUNITY_COUNT - 1) {
+            addToken(update, 7, LinkTokens.IMPORT_MARKER, 1 + update.communityCount);
+        }
+        addToken(update, 200, LinkTokens.IMPORT_MARKER, 42);
+
+        assertThat(path.loadUpdate(update)).isNull();
+        path.loadTokens(update);
+        assertThat(path.tokenCount).isEqualTo(Update.MAX_COMMUNITY_COUNT);
+        assertThat(listCandidates(2 * path.getHopCount() - 1, false)).containsExactly(42L);
+
+        update.addCommunity(1, 2, 3);
+        assertThat(path.loadUpdate(update)).contains("large_communities has 8193 values");
+    }
+
+    @Test
+    void repeatedNetworkIsAskedAboutTheTwoSubjectsNearestToTheVerifier() {
+        assertThat(path.loadUpdate(Update.of(Role.PEER, 4, 7, 3, 7, 2, 7, 4))).isNull();
+        assertThat(IntStream.range(0, 2 * path.getHopCount())
+                        .filter(end -> !path.isSubjectAllowed(end))
+                        .mapToObj(end -> path.getEndAsn(end) + " about " + path.getEndAsn(end ^ 1)))
+                .containsExactly("7 about 2", "7 about 2");
     }
 
     @Test
     void onlyAnObservedPathMayStartWithTheVerifier() {
         assertThat(path.loadUpdate(Update.of(Role.PEER, 3, 3, 2), 3)).contains("AS3", "own ASN");
         assertThat(path.loadUpdate(Update.of(Role.OBSERVER, 3, 2), 3)).isNull();
+    }
+
+    private long[] listCandidates(int endIndex, boolean isSecondHalf) {
+        return IntStream.range(0, path.tokenCount)
+                .filter(index -> path.isCandidate(index, endIndex, isSecondHalf))
+                .mapToLong(path::getToken)
+                .toArray();
     }
 
     private static void addToken(Update update, int network, int marker, long token) {

@@ -1,6 +1,5 @@
 package org.hopproof.formats.mrt;
 
-import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.EOFException;
@@ -8,6 +7,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.Set;
+import org.hopproof.core.crypto.SecretHash;
 import org.hopproof.core.path.Update;
 import org.hopproof.formats.bgp.ByteReader;
 import org.hopproof.formats.bgp.Family;
@@ -221,9 +221,9 @@ public final class MrtReader {
         if (sessionFamily == null) {
             throw new MalformedMessageException("BGP4MP address family " + afi + " is neither IPv4 nor IPv6");
         }
-        long hash = peerAsn;
+        long hash = SecretHash.addWord(0, peerAsn);
         for (int bitCount = 0; bitCount < 2 * sessionFamily.addressBitCount; bitCount += Long.SIZE) {
-            hash = HashCommon.mix(hash) + record.readLong();
+            hash = SecretHash.addWord(hash, record.readLong());
         }
         return hash;
     }
@@ -237,7 +237,7 @@ public final class MrtReader {
         if (detectorsBySession.size() == MAX_SESSION_COUNT) {
             detectorsBySession.clear();
         }
-        long key = 31 * sessionHash + encoding.addPathFamilies();
+        long key = SecretHash.addWord(sessionHash, encoding.addPathFamilies());
         startUpdate(field, encoding, detectorsBySession.computeIfAbsent(key, unused -> new PathIdDetector()));
     }
 

@@ -1,8 +1,9 @@
 package org.hopproof.http.leak;
 
-import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenCustomHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.time.Instant;
+import org.hopproof.core.crypto.SecretHash;
 import org.hopproof.core.path.Asn;
 import org.hopproof.formats.text.JsonValues;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +16,12 @@ final class Incident {
     private static final int MAX_NEIGHBOR_COUNT = 64;
 
     /** Identifies an incident that is not closed. */
-    record Link(int verifier, int leaker, int receiver) {}
+    record Link(int verifier, int leaker, int receiver) {
+        @Override
+        public int hashCode() {
+            return (int) SecretHash.hashInts(new int[] {verifier, leaker, receiver}, 0, 3);
+        }
+    }
 
     final long id;
     final Link link;
@@ -29,7 +35,7 @@ final class Incident {
     boolean isEndNotificationDue;
 
     private final Instant start;
-    private final IntSet neighbors = new IntLinkedOpenHashSet(2);
+    private final IntSet neighbors = new IntLinkedOpenCustomHashSet(2, SecretHash.INT_STRATEGY);
     private IncidentReport.Example example;
     private @Nullable Instant end;
     private int prefixCount;

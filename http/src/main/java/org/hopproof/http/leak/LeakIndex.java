@@ -9,8 +9,8 @@ import it.unimi.dsi.fastutil.objects.Object2ObjectOpenCustomHashMap;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import org.hopproof.core.crypto.SecretHash;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,17 +20,10 @@ import org.jspecify.annotations.Nullable;
 final class LeakIndex {
     private static final int ABSENT = -1;
 
-    /** Secret, because outside networks choose the paths. */
-    private static final long HASH_MULTIPLIER = ThreadLocalRandom.current().nextLong() | 1;
-
     private static final Hash.Strategy<byte[]> PATH_STRATEGY = new Hash.Strategy<>() {
         @Override
         public int hashCode(byte[] encodedPath) {
-            long hash = 0;
-            for (byte value : encodedPath) {
-                hash = (Long.rotateLeft(hash, 23) ^ value) * HASH_MULTIPLIER;
-            }
-            return (int) (hash >> Integer.SIZE);
+            return (int) SecretHash.hashBytes(encodedPath);
         }
 
         @Override

@@ -1,8 +1,9 @@
 package org.hopproof.router.session;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenCustomHashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.hopproof.core.crypto.SecretHash;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 
@@ -14,7 +15,8 @@ final class NeighborCounts {
     /** An upper estimate of the memory of one neighbor. */
     private static final int BYTES_PER_NEIGHBOR = 64;
 
-    private final Long2ObjectOpenHashMap<AtomicInteger> counts = new Long2ObjectOpenHashMap<>();
+    private final Long2ObjectOpenCustomHashMap<AtomicInteger> counts =
+            new Long2ObjectOpenCustomHashMap<>(SecretHash.LONG_STRATEGY);
 
     /** Counts a route with a non-empty path, and returns the key for {@link #removeRoute}. */
     long addRoute(Update route) {

@@ -1,7 +1,7 @@
 package org.hopproof.router.session;
 
 import java.util.Arrays;
-import java.util.concurrent.ThreadLocalRandom;
+import org.hopproof.core.crypto.SecretHash;
 import org.hopproof.core.path.Update;
 
 /**
@@ -28,9 +28,6 @@ public final class PrefixIndex {
 
     /** The memory of one unit of capacity: an entry and two slots. */
     static final int BYTES_PER_ROUTE = (ENTRY_LENGTH + 2) * Long.BYTES;
-
-    /** Secret, because outside networks choose the prefixes. */
-    private final long seed = ThreadLocalRandom.current().nextLong();
 
     private volatile long[] entries = new long[ENTRY_LENGTH * INITIAL_CAPACITY];
     private long[] slots = new long[2 * INITIAL_CAPACITY];
@@ -158,22 +155,12 @@ public final class PrefixIndex {
 
     /** Returns a keyed hash of everything that a verdict on {@code route} depends on. It is never 0. */
     long hashContent(Update route) {
-        long hash =
-                mixBits(seed ^ ((long) route.pathLength << 32 | route.role.ordinal() << 1 | (route.hasAsSet ? 1 : 0)));
-        hash = mixBits(hash + route.neighborAsn);
-        for (int position = 0; position < route.pathLength; position++) {
-            hash = mixBits(hash + route.path[position]);
-        }
-        // One chain for each field of the communities, so that their multiplications overlap.
-        long first = seed;
-        long second = seed;
-        long third = seed;
-        for (int offset = 0; offset < 3 * route.communityCount; offset += 3) {
-            first = mixBits(first + route.communities[offset]);
-            second = mixBits(second + route.communities[offset + 1]);
-            third = mixBits(third + route.communities[offset + 2]);
-        }
-        return mixBits(mixBits(mixBits(hash + first) + second) + third) | 1;
+        long hash = SecretHash.addWord(
+                0, (long) route.neighborAsn << 32 | route.role.ordinal() << 1 | (route.hasAsSet ? 1 : 0));
+        hash = SecretHash.addInts(hash, route.path, 0, route.pathLength);
+        // A chain of its own, so that the multiplications of the two overlap.
+        long communityHash = SecretHash.addInts(0, route.communities, 0, 3 * route.communityCount);
+        return SecretHash.finishHash(SecretHash.addWord(hash, communityHash)) | 1;
     }
 
     private int findPathId(int firstIndex, int pathId) {
@@ -231,12 +218,8 @@ public final class PrefixIndex {
     }
 
     private int hashKey(long prefixHigh, long prefixLow, long qualifier) {
-        return (int) mixBits(mixBits(mixBits(seed ^ prefixHigh) ^ prefixLow) ^ qualifier);
-    }
-
-    private static long mixBits(long bits) {
-        long product = (bits ^ bits >>> 32) * 0x9E3779B97F4A7C15L;
-        return product ^ product >>> 32;
+        long hash = SecretHash.addWord(SecretHash.addWord(0, prefixHigh), prefixLow);
+        return (int) SecretHash.finishHash(SecretHash.addWord(hash, qualifier));
     }
 
     private static long packSlot(int hash, int index) {

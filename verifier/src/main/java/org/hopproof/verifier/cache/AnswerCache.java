@@ -2,7 +2,7 @@ package org.hopproof.verifier.cache;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
-import java.util.concurrent.ThreadLocalRandom;
+import org.hopproof.core.crypto.SecretHash;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,9 +13,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AnswerCache {
     private static final int SEGMENT_BITS = 4;
-
-    /** Secret, so that routes cannot be chosen to collide. */
-    private static final long HASH_MULTIPLIER = ThreadLocalRandom.current().nextLong() | 1;
 
     private final CacheSegment[] segments = new CacheSegment[1 << SEGMENT_BITS];
 
@@ -112,8 +109,7 @@ public final class AnswerCache {
     }
 
     static int hashKey(long key) {
-        long mixed = key * HASH_MULTIPLIER;
-        return (int) (((mixed ^ mixed >>> 32) * HASH_MULTIPLIER) >>> 32);
+        return (int) SecretHash.hashLong(key);
     }
 
     CacheSegment getSegment(int hash) {

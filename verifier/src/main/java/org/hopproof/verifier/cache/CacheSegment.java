@@ -1,11 +1,12 @@
 package org.hopproof.verifier.cache;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenCustomHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
+import org.hopproof.core.crypto.SecretHash;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +47,7 @@ final class CacheSegment {
     private final @Nullable MemoryLimit memoryLimit;
     private long[] details = NO_DETAILS;
     private int detailsEnd;
-    private @Nullable Long2ObjectOpenHashMap<LongArrayList> waitersByKey;
+    private @Nullable Long2ObjectOpenCustomHashMap<LongArrayList> waitersByKey;
 
     CacheSegment(@Nullable MemoryLimit memoryLimit) {
         this.memoryLimit = memoryLimit;
@@ -145,7 +146,7 @@ final class CacheSegment {
             return false;
         }
         if (waitersByKey == null) {
-            waitersByKey = new Long2ObjectOpenHashMap<>();
+            waitersByKey = new Long2ObjectOpenCustomHashMap<>(SecretHash.LONG_STRATEGY);
         }
         waitersByKey.computeIfAbsent(link.key, unused -> new LongArrayList(2)).add(handle);
         return true;

@@ -1,8 +1,8 @@
 package org.hopproof.verifier.fetch;
 
-import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.function.Function;
+import org.hopproof.core.crypto.SecretHash;
 import org.hopproof.core.path.NormalizedPath;
 import org.hopproof.core.verdict.Answer;
 import org.hopproof.core.verdict.Reason;
@@ -44,9 +44,6 @@ public final class AnswerFetcher implements AnswerListener {
 
     /** How long a failed question is not repeated. Longer than the deadline, so that no request asks in a loop. */
     static final int FAILURE_CACHE_MILLIS = 250;
-
-    /** A network has one neighbor on each side of it. */
-    private static final int MAX_SUBJECTS_PER_PROVER = 2;
 
     private final int loopIndex;
     private final LogReader log;
@@ -118,7 +115,7 @@ public final class AnswerFetcher implements AnswerListener {
         if (!hasLeaf(link, end)) {
             return Reason.NO_COMMITMENT;
         }
-        if (!isSubjectAllowed(request.path, endIndex)) {
+        if (!request.path.isSubjectAllowed(endIndex)) {
             return Reason.BUDGET_EXCEEDED;
         }
         boolean isOwnQuery = link.owner != LinkState.NO_OWNER && link.owner >>> QUERY_BITS == loopIndex;
@@ -305,41 +302,11 @@ public final class AnswerFetcher implements AnswerListener {
         }
     }
 
-    /**
-     * Returns whether the path may cause the question at {@code endIndex}. A network that a loop repeats is asked only
-     * about the two subjects nearest to the verifier.
-     */
-    static boolean isSubjectAllowed(NormalizedPath path, int endIndex) {
-        int position = (endIndex + 1) >> 1;
-        int[] asns = path.asns;
-        int lastPosition = path.length - 1;
-        while (asns[lastPosition] != asns[position]) {
-            lastPosition--;
-        }
-        if (lastPosition == position) {
-            return true;
-        }
-        int subject = asns[((endIndex ^ 1) + 1) >> 1];
-        int subjectCount = 0;
-        int previousSubject = 0;
-        for (int index = 2 * path.getHopCount() - 1; subjectCount < MAX_SUBJECTS_PER_PROVER; index--) {
-            int candidate = asns[((index ^ 1) + 1) >> 1];
-            if (asns[(index + 1) >> 1] == asns[position] && candidate != previousSubject) {
-                if (candidate == subject) {
-                    return true;
-                }
-                previousSubject = candidate;
-                subjectCount++;
-            }
-        }
-        return false;
-    }
-
     private static void loadLinkTokens(
             NormalizedPath path, int endIndex, LinkState link, int end, LongArrayList candidates) {
         candidates.clear();
         for (int index = 0; index < path.tokenCount; index++) {
-            if (path.getTokenEnd(index) == endIndex) {
+            if (path.isCandidate(index, endIndex, false)) {
                 candidates.add(path.getToken(index));
             }
         }
@@ -348,7 +315,7 @@ public final class AnswerFetcher implements AnswerListener {
         }
     }
 
-    /** Returns 0 only for no tokens. A collision needs knowledge of the real token, or costs one attempt. */
+    /** Returns 0 only for no tokens. */
     private static int hashTokens(LongArrayList tokens) {
         return tokens.isEmpty() ? 0 : (int) mixTokens(0, tokens) | 1;
     }
@@ -356,9 +323,9 @@ public final class AnswerFetcher implements AnswerListener {
     static long mixTokens(long seed, LongArrayList tokens) {
         long hash = seed;
         for (int index = 0; index < tokens.size(); index++) {
-            hash = HashCommon.mix(hash + tokens.getLong(index));
+            hash = SecretHash.addWord(hash, tokens.getLong(index));
         }
-        return hash;
+        return SecretHash.finishHash(hash);
     }
 
     private static Reason reportFailure(AnswerRequest request, Reason reason) {
@@ -412,7 +379,7 @@ public final class AnswerFetcher implements AnswerListener {
     /** Lets the query ask {@code end} by itself, with the tokens of the first request that has usable ones. */
     private void offerEnd(LinkQuery query, int end, AnswerRequest request, int endIndex) {
         LinkQuery.End offered = query.getEnd(end);
-        if (offered.isInFlight || offered.linkTokenCount > 0 || !isSubjectAllowed(request.path, endIndex)) {
+        if (offered.isInFlight || offered.linkTokenCount > 0 || !request.path.isSubjectAllowed(endIndex)) {
             return;
         }
         loadLinkTokens(request.path, endIndex, query.link, end, linkTokens);

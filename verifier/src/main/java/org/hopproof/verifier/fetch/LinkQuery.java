@@ -39,7 +39,7 @@ final class LinkQuery {
 
         boolean wereTokensRefused;
 
-        /** Whether a route allows this question; see {@link AnswerFetcher#isSubjectAllowed}. */
+        /** Whether a route allows this question; see {@code NormalizedPath.isSubjectAllowed}. */
         boolean isAllowed;
 
         /** Whether the answer could prove a leak, which gives the question the reserve of the {@link SubjectLimit}. */

@@ -1,10 +1,10 @@
 package org.hopproof.verifier.fetch;
 
-import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import org.hopproof.core.crypto.SecretHash;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.transport.Question;
@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 final class TokenSearcher {
     private static final int TAG_FLAG = 1 << 30;
 
-    /** Bounds the memory of the candidates: 4 MiB. */
-    private static final int MAX_SEARCH_COUNT = 1_024;
+    /** Bounds the memory of the searches to 4 MiB. */
+    private static final int MAX_TOTAL_WEIGHT = 1 << 19;
 
     /** How long the outcome of a search serves other routes and retries with the same candidates. */
     private static final int RESULT_CACHE_MILLIS = 10_000;
@@ -35,6 +35,7 @@ final class TokenSearcher {
         Reason failure = Reason.NONE;
 
         private final LongArrayList waiters = new LongArrayList(1);
+        private final int weight;
         private long[] candidates;
         private int sentTokenCount;
         private int inFlightCount;
@@ -42,6 +43,7 @@ final class TokenSearcher {
 
         private Search(long[] candidates) {
             this.candidates = candidates;
+            weight = Math.max(512, candidates.length);
         }
 
         boolean isFinished() {
@@ -63,6 +65,7 @@ final class TokenSearcher {
     private final Long2ObjectLinkedOpenHashMap<Search> searches = new Long2ObjectLinkedOpenHashMap<>();
     private final Int2ObjectOpenHashMap<Probe> probesByTag = new Int2ObjectOpenHashMap<>();
     private int nextTag;
+    private int totalWeight;
 
     TokenSearcher(LogReader log, QuestionSender sender, AnswerFetcher.Waiters waiters, FetchCounters counters) {
         this.log = log;
@@ -88,9 +91,11 @@ final class TokenSearcher {
         Search search = findSearch(request.querier, link, end, candidates);
         if (search == null) {
             search = new Search(candidates.toLongArray());
-            searches.put(hashSearch(request.querier, link, end, candidates), search);
-            if (searches.size() > MAX_SEARCH_COUNT) {
+            Search expired = searches.put(hashSearch(request.querier, link, end, candidates), search);
+            totalWeight += search.weight - (expired == null ? 0 : expired.weight);
+            while (totalWeight > MAX_TOTAL_WEIGHT) {
                 Search evicted = searches.removeFirst();
+                totalWeight -= evicted.weight;
                 evicted.discardUnsentCandidates();
             }
         }
@@ -175,11 +180,10 @@ final class TokenSearcher {
                 + (search.failure == Reason.NONE ? RESULT_CACHE_MILLIS : AnswerFetcher.FAILURE_CACHE_MILLIS);
     }
 
-    /** A collision with the search of a real token needs knowledge of that token. */
     private long hashSearch(Querier querier, LinkState link, int end, LongArrayList candidates) {
-        long hash = HashCommon.mix(HashCommon.mix(link.key) + end);
-        hash = HashCommon.mix(
-                hash + ((long) querier.asn() << 32) + log.getDirectory().getEpoch(link.getIndex(end)));
+        long hash = SecretHash.addWord(SecretHash.addWord(0, link.key), end);
+        hash = SecretHash.addWord(
+                hash, ((long) querier.asn() << 32) + log.getDirectory().getEpoch(link.getIndex(end)));
         return AnswerFetcher.mixTokens(hash, candidates);
     }
 }

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.hopproof.core.crypto.SecretHash;
 import org.hopproof.core.path.Role;
 
 /**
@@ -11,7 +12,12 @@ import org.hopproof.core.path.Role;
  * its path meanwhile may be counted on both paths or on neither. Confined to the table's event loop.
  */
 public final class NeighborScan {
-    public record NeighborRole(int neighbor, Role role) {}
+    public record NeighborRole(int neighbor, Role role) {
+        @Override
+        public int hashCode() {
+            return (int) SecretHash.hashLong((long) neighbor << 32 | role.ordinal());
+        }
+    }
 
     private static final int PATHS_PER_SLICE = 4096;
 

@@ -10,10 +10,11 @@ import static org.hopproof.verifier.watch.WatchedPaths.RETRY;
 import it.unimi.dsi.fastutil.ints.IntCollection;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongOpenCustomHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntConsumer;
+import org.hopproof.core.crypto.SecretHash;
 import org.hopproof.verifier.cache.AnswerCache;
 import org.hopproof.verifier.cache.LinkState;
 import org.hopproof.verifier.evaluation.OwnPolicy;
@@ -225,7 +226,7 @@ final class RouteRefresher {
         if (isDeferred) {
             paths.setFlags(pathId, DEFERRED, true);
             if (deferredLinks == null) {
-                deferredLinks = new LongOpenHashSet();
+                deferredLinks = new LongOpenCustomHashSet(SecretHash.LONG_STRATEGY);
             }
             deferredLinks.add(LinkState.getKey(paths.getAsn(pathId, peeringHop), paths.getAsn(pathId, peeringHop + 1)));
         }

@@ -4,7 +4,7 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongHash;
 import it.unimi.dsi.fastutil.longs.LongOpenCustomHashSet;
 import java.util.Arrays;
-import java.util.concurrent.ThreadLocalRandom;
+import org.hopproof.core.crypto.SecretHash;
 import org.hopproof.core.path.NormalizedPath;
 import org.hopproof.core.path.Role;
 
@@ -63,9 +63,6 @@ final class WatchedPaths {
     private static final int PAGE_LENGTH = (1 << PAGE_SHIFT) + 64;
 
     private static final Role[] ROLES = Role.values();
-
-    /** Secret, so that routes cannot be chosen to collide. */
-    private static final long HASH_MULTIPLIER = ThreadLocalRandom.current().nextLong() | 1;
 
     /** Each key is a record's hash (upper half) and its id, so that neither a probe nor growth reads other records. */
     private final LongOpenCustomHashSet keys = new LongOpenCustomHashSet(4, 0.6f, new LongHash.Strategy() {
@@ -158,7 +155,8 @@ final class WatchedPaths {
         path.setRole(getRole(id));
         int[] records = getPage(id);
         System.arraycopy(records, getOffset(id) + ASNS, path.asns, 0, path.length);
-        for (int i = 0, offset = getOffset(id) + ASNS + path.length; i < path.tokenCount; i++, offset += 2) {
+        for (int i = 0, offset = getOffset(id) + ASNS + path.length; i < path.tokenCount; i++, offset += 3) {
+            path.tokenNetworks[i] = records[offset + 2];
             path.tokens[i] = (long) records[offset] << 32 | Integer.toUnsignedLong(records[offset + 1]);
         }
     }
@@ -249,7 +247,7 @@ final class WatchedPaths {
     }
 
     private static int getSize(int length, int tokenCount) {
-        return ASNS + length + 2 * tokenCount;
+        return ASNS + length + 3 * tokenCount;
     }
 
     private int[] getPage(int id) {
@@ -267,9 +265,10 @@ final class WatchedPaths {
     /** Makes the page of {@link #endId} long enough for a record of {@code size}. The first page starts small. */
     private void growPage(int size) {
         int index = endId >> PAGE_SHIFT;
-        if (index == pages.length) {
+        if (index >= pages.length) {
+            int oldPageCount = pages.length;
             pages = Arrays.copyOf(pages, 2 * index);
-            Arrays.fill(pages, index, pages.length, new int[0]);
+            Arrays.fill(pages, oldPageCount, pages.length, new int[0]);
         }
         int oldLength = pages[index].length;
         int length = Math.max(getOffset(endId) + size, index == 0 ? Math.min(2 * oldLength, PAGE_LENGTH) : PAGE_LENGTH);
@@ -285,14 +284,11 @@ final class WatchedPaths {
         records[start + ROUTE_COUNT] = 0;
         records[start + SHAPE] = path.tokenCount << 16 | path.getRole().ordinal() << 8 | path.length;
         System.arraycopy(path.asns, 0, records, start + ASNS, path.length);
-        for (int i = 0, offset = start + ASNS + path.length; offset < start + size; i++, offset += 2) {
+        for (int i = 0, offset = start + ASNS + path.length; offset < start + size; i++, offset += 3) {
+            records[offset + 2] = path.tokenNetworks[i];
             records[offset] = (int) (path.tokens[i] >> 32);
             records[offset + 1] = (int) path.tokens[i];
         }
-        long hash = 0;
-        for (int offset = start + SHAPE; offset < start + size; offset++) {
-            hash = (Long.rotateLeft(hash, 23) ^ records[offset]) * HASH_MULTIPLIER;
-        }
-        records[start + HASH] = (int) (hash >> 32);
+        records[start + HASH] = (int) SecretHash.hashInts(records, start + SHAPE, start + size);
     }
 }

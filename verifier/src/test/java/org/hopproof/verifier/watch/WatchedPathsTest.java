@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.hopproof.core.path.NormalizedPath;
+import org.hopproof.core.path.Update;
 import org.junit.jupiter.api.Test;
 
 class WatchedPathsTest {
@@ -39,7 +40,7 @@ class WatchedPathsTest {
         NormalizedPath path = new NormalizedPath();
         path.resize(
                 1 + random.nextInt(isLong ? NormalizedPath.MAX_LENGTH : 8),
-                random.nextInt(isLong ? NormalizedPath.MAX_TOKEN_COUNT + 1 : 12));
+                random.nextInt(isLong ? Update.MAX_COMMUNITY_COUNT + 1 : 12));
         Arrays.setAll(path.asns, unused -> random.nextInt());
         Arrays.setAll(path.tokens, unused -> random.nextLong());
         return path;
