@@ -12,7 +12,6 @@ final class Destination {
     private static final int DRAINING_PENALTY = 128;
     private static final int SUSPECT_PENALTY = 32;
     private static final int AVOIDED_PENALTY = 8;
-    private static final int SLOW_PENALTY = 2;
     private static final int SECOND_RELAY_PENALTY = 1;
 
     final int hostIndex;
@@ -68,8 +67,6 @@ final class Destination {
             avoidedRemoteRelay = -1;
         }
         int[] remoteRelays = peer.route.relayIndexes();
-        int slowLocalRelay = links.findSlowLocalRelay(nowMillis);
-        int slowRemoteRelay = links.slowRelays.findSlowest(remoteRelays, nowMillis);
         RelayLinks.RelayLink best = null;
         int lowestPenalty = Integer.MAX_VALUE;
         for (int remote = 0; remote < remoteRelays.length; remote++) {
@@ -87,8 +84,6 @@ final class Destination {
                                 : 0)
                         + (link.relayIndex == avoidedLocalRelay ? AVOIDED_PENALTY : 0)
                         + (remoteRelays[remote] == avoidedRemoteRelay ? AVOIDED_PENALTY : 0)
-                        + (link.relayIndex == slowLocalRelay ? SLOW_PENALTY : 0)
-                        + (remoteRelays[remote] == slowRemoteRelay ? SLOW_PENALTY : 0)
                         + (isOneRelay ? 0 : SECOND_RELAY_PENALTY);
                 if (penalty < lowestPenalty) {
                     lowestPenalty = penalty;

@@ -44,8 +44,6 @@ final class RelayLinks {
     /** A host and two relays in each direction wait up to 8 ms each. */
     private static final int BATCHING_MILLIS = 48;
 
-    final SlowRelays slowRelays = new SlowRelays();
-
     private final Context context;
     private final EventLoop eventLoop;
     private final int slot;
@@ -114,11 +112,6 @@ final class RelayLinks {
     boolean isDraining(int relayIndex) {
         RelayLink link = findLinkTo(relayIndex);
         return link != null && link.isPeerDraining();
-    }
-
-    /** Returns the index of this host's relay that {@link SlowRelays} avoids, or -1. */
-    int findSlowLocalRelay(int nowMillis) {
-        return slowRelays.findSlowest(relayIndexes, nowMillis);
     }
 
     boolean isRemoteSuspect(int relayIndex) {

@@ -271,7 +271,7 @@ final class RelayedSender implements QuestionSender {
             int handle = destination.attempts.findHandle(id);
             if (handle != AttemptRing.ABSENT) {
                 if (count++ == 0) {
-                    recordDelay(destination, header, id, nowMillis);
+                    recordDelay(destination, id, nowMillis);
                 }
                 receiveReply(destination, id, handle, content, offset, replyLength);
             }
@@ -324,18 +324,11 @@ final class RelayedSender implements QuestionSender {
         };
     }
 
-    private void recordDelay(Destination destination, ByteBuf header, int id, int nowMillis) {
+    private void recordDelay(Destination destination, int id, int nowMillis) {
         Peer peer = destination.peer;
         int elapsedMillis = nowMillis - destination.attempts.getStartMillis(id);
         int roundTripMillis = peer.getRoundTripMillis();
         int delayMillis = elapsedMillis - roundTripMillis;
-        int remoteRelay = header.getInt(Frames.SOURCE_RELAY);
-        // The reply to a repeat is late through no fault of its route. A relay can forge the header's relay index.
-        boolean isRepeat = destination.retryCount > 0 && remoteRelay == destination.attempts.getRemoteRelay(id);
-        if (!isRepeat && peer.route.hasRelay(remoteRelay)) {
-            loop.links.slowRelays.recordReply(
-                    header.getInt(Frames.TARGET_RELAY), remoteRelay, roundTripMillis, delayMillis, nowMillis);
-        }
         // A host can reply ahead of the question, and the relay's other hosts share the estimate, so only a probe sets
         // it.
         if (elapsedMillis + ROUND_TRIP_TOLERANCE_MILLIS

@@ -11,7 +11,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.hopproof.core.crypto.Sha256;
 import org.hopproof.core.verdict.Reason;
@@ -297,29 +296,6 @@ class EndpointTest {
             querier.endpoint.executeOnFirstLoop(loop -> loop.links.probeRelay(2, loop.readMillis()));
             return second.equals(peer.getRelayRoundTrip());
         });
-    }
-
-    /** The round trip is so long that no retransmission precedes the timeout of a question. */
-    @Test
-    void newQuestionsToADistantHostAvoidARelayWhoseRepliesAreLate() {
-        int roundTripMillis = 800;
-        querier.filter = (relay, frame) -> frame[Frames.TYPE] == Frames.BOUNCE ? List.of() : List.of(frame);
-        querier.warmUp(PROVER);
-        for (int relayIndex = 2; relayIndex <= 3; relayIndex++) {
-            RoundTripEstimator roundTrip = querier.endpoint.peers.relayRoundTrips.get(relayIndex);
-            IntStream.range(0, RoundTripEstimator.WINDOW_SIZE).forEach(unused -> roundTrip.addSample(roundTripMillis));
-        }
-        AtomicInteger lastRelay = new AtomicInteger();
-        prover.filter = (relay, frame) -> {
-            if (frame[Frames.TYPE] == Frames.QUESTIONS) {
-                lastRelay.set(relay);
-                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(
-                        relay == 2 ? roundTripMillis + SlowRelays.MAX_DELAY_MILLIS + 10 : 0));
-            }
-            return List.of(frame);
-        };
-
-        Polling.waitUntil(() -> querier.fetchOutcome(PROVER, 1).equals(answered(1)) && lastRelay.get() == 3);
     }
 
     private static List<Object> listLinks(TestHost host) {
