@@ -50,7 +50,6 @@ final class RelayedSender implements QuestionSender {
     private final Int2ObjectOpenHashMap<Destination> destinations = new Int2ObjectOpenHashMap<>(4, 0.5f);
     private final List<Destination> unflushed = new ArrayList<>();
     private final List<Destination> active = new ArrayList<>();
-    private final int[] tags = new int[64];
     private final Runnable timerTask = this::runTimer;
     private @Nullable AnswerListener listener;
     private boolean isTimerScheduled;
@@ -264,7 +263,6 @@ final class RelayedSender implements QuestionSender {
         peer.recordReply(content[Messages.ACCESS_MILLIS] & 0xFF, content[Messages.IS_WARMING_UP] != 0);
         destination.recordReply();
         destination.confirmRoute(header.getInt(Frames.TARGET_RELAY), header.getInt(Frames.SOURCE_RELAY));
-        prefetchOutcomes(destination, content, length, replyLength);
         int count = 0;
         for (int offset = Messages.REPLY_HEADER_LENGTH; offset + replyLength <= length; offset += replyLength) {
             int id = (int) INT.get(content, offset);
@@ -277,21 +275,6 @@ final class RelayedSender implements QuestionSender {
             }
         }
         return count;
-    }
-
-    private void prefetchOutcomes(Destination destination, byte[] content, int length, int replyLength) {
-        int count = 0;
-        for (int offset = Messages.REPLY_HEADER_LENGTH;
-                offset + replyLength <= length && count < tags.length;
-                offset += replyLength) {
-            int handle = destination.attempts.findHandle((int) INT.get(content, offset));
-            if (handle != AttemptRing.ABSENT && !pending.isComplete(handle)) {
-                tags[count++] = pending.getTag(handle);
-            }
-        }
-        if (listener != null) {
-            listener.prefetchOutcomes(tags, count);
-        }
     }
 
     private void receiveReply(
