@@ -34,8 +34,12 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A group of event loops through which a process opens every socket. Thread-safe. */
-public final class Transport implements AutoCloseable {
+/**
+ * A group of event loops through which a process opens every socket. Links take their time from the {@link
+ * EventLoop#ticker} of their loop, so a subclass with its own loops and connections runs them in virtual time.
+ * Thread-safe.
+ */
+public class Transport implements AutoCloseable {
     /** Sees each outbound connection before its other handlers are added. A lab injects network faults here. */
     @FunctionalInterface
     public interface Interceptor {
@@ -49,6 +53,9 @@ public final class Transport implements AutoCloseable {
     private static final ExecutorService RESOLVER =
             Executors.newFixedThreadPool(4, new DefaultThreadFactory("resolver", true));
 
+    private static final ExecutorService BACKGROUND = Executors.newFixedThreadPool(
+            2 * Runtime.getRuntime().availableProcessors(), new DefaultThreadFactory("background", true));
+
     private final EventLoopGroup group;
     private final List<EventLoop> eventLoops = new ArrayList<>();
     private final Interceptor interceptor;
@@ -56,6 +63,13 @@ public final class Transport implements AutoCloseable {
 
     public Transport(String threadName, int threadCount, Interceptor interceptor) {
         this(threadName, threadCount, interceptor, 0);
+    }
+
+    /** For a subclass that overrides {@link #connect}, {@link #listen(Address, Consumer)} and {@link #executeInBackground}. */
+    protected Transport(EventLoopGroup group) {
+        this.group = group;
+        interceptor = Interceptor.NONE;
+        group.forEach(executor -> eventLoops.add((EventLoop) executor));
     }
 
     /** Creates event loops that trade up to a millisecond of latency at each step for larger batches under load. */
@@ -93,6 +107,11 @@ public final class Transport implements AutoCloseable {
 
     public EventLoop getNextEventLoop() {
         return group.next();
+    }
+
+    /** Runs a task that would stall an event loop, on one of two threads for each processor. */
+    public void executeInBackground(Runnable task) {
+        BACKGROUND.execute(task);
     }
 
     /** Binds {@code address} and returns the server channel. Accepted connections are spread over the event loops. */

@@ -1,5 +1,7 @@
 package org.hopproof.transport;
 
+import static org.hopproof.transport.Timing.AVOID_MILLIS;
+
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -7,7 +9,6 @@ import org.jspecify.annotations.Nullable;
  * local one) and one of that host's (the remote one). Confined to that event loop.
  */
 final class Destination {
-    private static final int AVOID_MILLIS = 30_000;
     private static final int BOUNCED_PENALTY = 256;
     private static final int DRAINING_PENALTY = 128;
     private static final int SUSPECT_PENALTY = 32;

@@ -1,5 +1,8 @@
 package org.hopproof.transport;
 
+import static org.hopproof.transport.Timing.TICK_MILLIS;
+import static org.hopproof.transport.Timing.TIMER_MILLIS;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -23,7 +26,6 @@ import org.slf4j.LoggerFactory;
  * fair queue, so a flood does not keep the loop from reading the others. Confined to that event loop.
  */
 final class EndpointLoop {
-    static final int TICK_MILLIS = 200;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(EndpointLoop.class);
 
@@ -46,7 +48,10 @@ final class EndpointLoop {
     private final Int2IntOpenHashMap workBySource = new Int2IntOpenHashMap(4);
     private final Runnable flushTask = this::endPass;
     private final Runnable deferredTask = this::handleDeferred;
+    private final Runnable timerTask = this::runTimer;
     private final Future<?> ticks;
+    private boolean isTimerScheduled;
+    private int timerMillis;
     private boolean isFlushScheduled;
     private boolean isDeferredScheduled;
     private int passMillis;
@@ -73,9 +78,9 @@ final class EndpointLoop {
         ticks = eventLoop.scheduleWithFixedDelay(this::runTick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
 
-    /** Returns the monotonic time in milliseconds. It wraps, so only differences have a meaning. */
+    /** Returns the time of the event loop's ticker in milliseconds. It wraps, so only differences have a meaning. */
     int readMillis() {
-        return (int) (System.nanoTime() / 1_000_000);
+        return (int) (eventLoop.ticker().nanoTime() / 1_000_000);
     }
 
     /** Returns the time of the first {@link #scheduleFlush} in this pass. */
@@ -88,6 +93,29 @@ final class EndpointLoop {
             isFlushScheduled = true;
             passMillis = readMillis();
             eventLoop.execute(flushTask);
+        }
+    }
+
+    void scheduleTimer() {
+        if (!isTimerScheduled) {
+            isTimerScheduled = true;
+            timerMillis = readMillis();
+            eventLoop.schedule(timerTask, TIMER_MILLIS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private void runTimer() {
+        int nowMillis = readMillis();
+        // Replies may wait unread after a stall of this loop, so the stall does not count against any host or relay.
+        int elapsedMillis = Math.min(nowMillis - timerMillis, 2 * TIMER_MILLIS);
+        isTimerScheduled = false;
+        boolean isNeeded = true;
+        try {
+            isNeeded = sender.checkTimeouts(elapsedMillis, nowMillis);
+        } finally {
+            if (isNeeded) {
+                scheduleTimer();
+            }
         }
     }
 

@@ -26,6 +26,7 @@ final class Peer {
     }
 
     final int hostIndex;
+    final int ownIndex;
     final MessageKeys ownKeys;
 
     /** Lets the receiver skip the derivation for a message under other keys than its directory shows. */
@@ -39,7 +40,6 @@ final class Peer {
     /** Whether a {@link HostProber} has this peer in its queue. */
     final AtomicBoolean isProbed = new AtomicBoolean();
 
-    private final int ownIndex;
     private final Queue<Peer> probeRequests;
     private volatile @Nullable Session outbound;
     private volatile @Nullable Session inbound;

@@ -20,9 +20,8 @@ import org.hopproof.net.Transport;
 /** Picks a host's relays from the shared ones in the directory. Stateless. */
 final class RelayChooser {
     /** Relays within this of the nearest count as equally near, so that the hosts of a site spread over its relays. */
-    private static final long NEAR_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final long NEAR_NANOS = TimeUnit.MILLISECONDS.toNanos(Timing.NEAR_MILLIS);
 
-    private static final long CONNECT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final int CONNECTS_PER_BATCH = 32;
 
     private RelayChooser() {}
@@ -81,7 +80,7 @@ final class RelayChooser {
             List<Integer> batch = candidates.subList(start, Math.min(candidates.size(), start + CONNECTS_PER_BATCH));
             for (int round = 0; round < 2; round++) {
                 List<ChannelFuture> attempts = new ArrayList<>();
-                long endNanos = System.nanoTime() + CONNECT_TIMEOUT_NANOS;
+                long endNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(Timing.REPLY_TIMEOUT_MILLIS);
                 for (int index : batch) {
                     long startNanos = System.nanoTime();
                     Address address = Objects.requireNonNull(shared.get(index)).address();

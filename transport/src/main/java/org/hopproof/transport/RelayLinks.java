@@ -33,9 +33,9 @@ final class RelayLinks {
     }
 
     /** A relay that was heard this recently is not the cause of a timeout. */
-    private static final int RECENT_MILLIS = 15;
+    private static final int RECENT_MILLIS = Timing.RETRY_MILLIS / 2;
 
-    /** Of {@link EndpointLoop#TICK_MILLIS} each. A ping goes out after the first. */
+    /** Of {@link Timing#TICK_MILLIS} each. A ping goes out after the first. */
     private static final int MAX_SILENT_TICKS = 3;
 
     /** Bounds the packets that a relay gets from each host. A link with a round trip under 1 ms does not wait. */

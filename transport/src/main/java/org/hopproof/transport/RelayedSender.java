@@ -2,13 +2,17 @@ package org.hopproof.transport;
 
 import static org.hopproof.core.crypto.Sha256.INT;
 import static org.hopproof.core.crypto.Sha256.LONG;
+import static org.hopproof.transport.Timing.NEAR_MILLIS;
+import static org.hopproof.transport.Timing.PROBE_INTERVAL_MILLIS;
+import static org.hopproof.transport.Timing.REPLY_TIMEOUT_MILLIS;
+import static org.hopproof.transport.Timing.RETRY_MILLIS;
+import static org.hopproof.transport.Timing.SILENCE_TIMEOUT_MILLIS;
+import static org.hopproof.transport.Timing.TIMER_MILLIS;
 
 import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.log.directory.Directory;
@@ -25,22 +29,10 @@ import org.jspecify.annotations.Nullable;
  */
 /** The {@link QuestionSender} of one event loop. Confined to it. */
 final class RelayedSender implements QuestionSender {
-    private static final int TIMER_MILLIS = 5;
-
-    /** Longer than a garbage collection at the other end, and short enough for two rounds within the deadline. */
-    private static final int MIN_RETRY_MILLIS = 30;
-
-    private static final int SILENCE_TIMEOUT_MILLIS = 250;
-    private static final int QUESTION_TIMEOUT_MILLIS = 1_000;
-    private static final int PROBE_INTERVAL_MILLIS = 100;
 
     /** The most unanswered questions of an event loop to one host. */
     static final int WINDOW_SIZE = 8_192;
 
-    /** A standby is preferred only if it is nearer by about this much. */
-    private static final int DISTANCE_STEP_MILLIS = 20;
-
-    private static final int ROUND_TRIP_TOLERANCE_MILLIS = 2;
     private static final int MAX_MESSAGE_LENGTH = 128 * Messages.QUESTION_LENGTH;
     private static final Refusal[] REFUSALS = Refusal.values();
 
@@ -50,10 +42,7 @@ final class RelayedSender implements QuestionSender {
     private final Int2ObjectOpenHashMap<Destination> destinations = new Int2ObjectOpenHashMap<>(4, 0.5f);
     private final List<Destination> unflushed = new ArrayList<>();
     private final List<Destination> active = new ArrayList<>();
-    private final Runnable timerTask = this::runTimer;
     private @Nullable AnswerListener listener;
-    private boolean isTimerScheduled;
-    private int timerMillis;
 
     /** The slot, among the prover's hosts, of the last result of {@link #chooseDestination}. */
     private int chosenSlot;
@@ -107,7 +96,7 @@ final class RelayedSender implements QuestionSender {
                 boolean isWarmingUp = candidate.peer.isWarmingUp();
                 int rank = health.ordinal() << 17
                         | (isWarmingUp ? 1 << 16 : 0)
-                        | candidate.peer.getRoundTripMillis() / DISTANCE_STEP_MILLIS;
+                        | candidate.peer.getRoundTripMillis() / NEAR_MILLIS;
                 if (health != Health.HEALTHY || isWarmingUp) {
                     probeIfDue(candidate);
                 }
@@ -140,7 +129,7 @@ final class RelayedSender implements QuestionSender {
         Destination destination = destinations.get(peer.hostIndex);
         if (destination == null) {
             int probeMillis = loop.readMillis() - PROBE_INTERVAL_MILLIS;
-            destination = new Destination(peer, ThreadLocalRandom.current().nextInt(), probeMillis);
+            destination = new Destination(peer, peer.ownIndex + loop.slot, probeMillis);
             destinations.put(peer.hostIndex, destination);
         } else if (destination.peer != peer) {
             destination.peer = peer;
@@ -161,7 +150,7 @@ final class RelayedSender implements QuestionSender {
         if (!destination.isActive) {
             destination.isActive = true;
             active.add(destination);
-            scheduleTimer();
+            loop.scheduleTimer();
         }
     }
 
@@ -314,8 +303,7 @@ final class RelayedSender implements QuestionSender {
         int delayMillis = elapsedMillis - roundTripMillis;
         // A host can reply ahead of the question, and the relay's other hosts share the estimate, so only a probe sets
         // it.
-        if (elapsedMillis + ROUND_TRIP_TOLERANCE_MILLIS
-                < peer.getRelayRoundTrip().getMillis()) {
+        if (elapsedMillis + NEAR_MILLIS < peer.getRelayRoundTrip().getMillis()) {
             peer.getRelayRoundTrip().requestSample();
         }
         float step = 0.25f + queueDelayMillis / 32;
@@ -404,40 +392,26 @@ final class RelayedSender implements QuestionSender {
         }
     }
 
-    private void scheduleTimer() {
-        if (!isTimerScheduled && !active.isEmpty()) {
-            isTimerScheduled = true;
-            timerMillis = loop.readMillis();
-            loop.eventLoop.schedule(timerTask, TIMER_MILLIS, TimeUnit.MILLISECONDS);
+    /** Returns whether questions are still outstanding. */
+    boolean checkTimeouts(int elapsedMillis, int nowMillis) {
+        for (int index = 0; index < active.size(); index++) {
+            checkTimeouts(active.get(index), elapsedMillis, nowMillis);
         }
-    }
-
-    private void runTimer() {
-        int nowMillis = loop.readMillis();
-        // Replies may wait unread after a stall of this loop, so the stall does not count against any host.
-        int elapsedMillis = Math.min(nowMillis - timerMillis, 2 * TIMER_MILLIS);
-        try {
-            for (int index = 0; index < active.size(); index++) {
-                checkTimeouts(active.get(index), elapsedMillis, nowMillis);
-            }
-        } finally {
-            active.removeIf(destination -> {
-                destination.isActive = destination.attempts.getSize() > 0;
-                return !destination.isActive;
-            });
-            if (active.isEmpty()) {
-                queueDelayMillis /= 2;
-            }
-            isTimerScheduled = false;
-            scheduleTimer();
+        active.removeIf(destination -> {
+            destination.isActive = destination.attempts.getSize() > 0;
+            return !destination.isActive;
+        });
+        if (active.isEmpty()) {
+            queueDelayMillis /= 2;
         }
+        return !active.isEmpty();
     }
 
     private void checkTimeouts(Destination destination, int elapsedMillis, int nowMillis) {
         AttemptRing attempts = destination.attempts;
         while (attempts.getSize() > 0
                 && (pending.isComplete(attempts.findHandle(attempts.getOldestId()))
-                        || nowMillis - attempts.getStartMillis(attempts.getOldestId()) > QUESTION_TIMEOUT_MILLIS)) {
+                        || nowMillis - attempts.getStartMillis(attempts.getOldestId()) > REPLY_TIMEOUT_MILLIS)) {
             failAttempt(destination, attempts.getOldestId(), Reason.TIMEOUT);
         }
         if (attempts.getSize() == 0) {
@@ -450,7 +424,7 @@ final class RelayedSender implements QuestionSender {
         int expectedMillis = roundTripMillis
                 + roundTripMillis / 4
                 + Math.max(loop.links.getBatchingMillis(), 2 * (int) queueDelayMillis);
-        int retryMillis = MIN_RETRY_MILLIS + expectedMillis;
+        int retryMillis = RETRY_MILLIS + expectedMillis;
         if (destination.silenceMillis > SILENCE_TIMEOUT_MILLIS + 2 * expectedMillis) {
             destination.peer.degradeHealth(Health.DOWN);
             failAllAttempts(destination);
@@ -458,7 +432,7 @@ final class RelayedSender implements QuestionSender {
                 || (previousSilenceMillis <= retryMillis && destination.silenceMillis > retryMillis)) {
             destination.waitMillis = 0;
             destination.retryCount++;
-            boolean isSilent = destination.silenceMillis > retryMillis - MIN_RETRY_MILLIS / 2;
+            boolean isSilent = destination.silenceMillis > retryMillis - RETRY_MILLIS / 2;
             rerouteOverdue(
                     destination, isSilent, nowMillis - (isSilent ? 0 : retryMillis - 2 * TIMER_MILLIS), nowMillis);
         }

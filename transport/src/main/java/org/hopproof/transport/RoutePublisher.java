@@ -34,7 +34,6 @@ import org.slf4j.event.Level;
  */
 final class RoutePublisher implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(RoutePublisher.class);
-    private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
     /** Completes when another process with this host's key has replaced its route. */
     final CompletableFuture<Void> replacement = new CompletableFuture<>();
@@ -99,7 +98,7 @@ final class RoutePublisher implements AutoCloseable {
             lastFailure = "";
             return command != null;
         } catch (IOException | ExecutionException e) {
-            nextAttemptNanos = System.nanoTime() + RETRY_NANOS;
+            nextAttemptNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(Timing.TICK_MILLIS);
             String message = String.valueOf(
                     (e instanceof ExecutionException && e.getCause() != null ? e.getCause() : e).getMessage());
             if (!message.equals(lastFailure)) {
