@@ -39,6 +39,12 @@ final class Destination {
     boolean isQueuedForFlush;
     boolean isActive;
 
+    /** Whether the next flush must send a message, even an empty one. */
+    boolean isProbeDue;
+
+    /** Whether another thread is deriving the session, after which the destination is flushed. */
+    boolean isDeriving;
+
     /** Rises with each message, which spreads the messages over the host's event loops. */
     int targetSlot;
 

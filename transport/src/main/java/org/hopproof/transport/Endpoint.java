@@ -49,6 +49,11 @@ public final class Endpoint implements QuestionSender.Factory, AutoCloseable {
         return peers.getOwnKeys().getPublicKey();
     }
 
+    /** Starts measuring the round trips to the relays, which otherwise count as 0, and probing hosts that have failed. */
+    public void startMonitor() {
+        loops.get(0).monitor = new HealthMonitor(loops.get(0), peers);
+    }
+
     /** Starts answering. Until then every question is refused as unavailable. */
     public void setHandler(QuestionHandler newHandler) {
         handler = newHandler;
@@ -61,7 +66,7 @@ public final class Endpoint implements QuestionSender.Factory, AutoCloseable {
 
     /** Has the relays bounce further questions, so that they go to a standby at once. Those in flight are answered. */
     public void startDrain() {
-        loops.forEach(loop -> execute(loop, target -> target.links.startDrain()));
+        loops.forEach(loop -> loop.execute(loop.links::startDrain));
     }
 
     @Override
@@ -91,27 +96,31 @@ public final class Endpoint implements QuestionSender.Factory, AutoCloseable {
         return loops.get(0).links.getStatuses().stream().anyMatch(RelayStatus::isConnected);
     }
 
+    /** Returns whether all links are open, and every relay and a sample of the hosts have replied through them. */
+    boolean isSettled() {
+        List<RelayStatus> relays = getRelayStatuses();
+        HealthMonitor monitor = loops.get(0).monitor;
+        return !relays.isEmpty()
+                && relays.stream().allMatch(RelayStatus::isConnected)
+                && monitor != null
+                && monitor.isSettled();
+    }
+
     public long getRejectedMessageCount() {
         return rejectedCount.sum();
     }
 
     /** Opens the links of a new route, or notes those that have opened, without waiting for the next tick. */
     void refreshLinks() {
-        loops.forEach(loop -> execute(loop, EndpointLoop::runTick));
+        loops.forEach(loop -> loop.execute(loop::runTick));
     }
 
     void executeOnFirstLoop(Consumer<EndpointLoop> task) {
-        execute(loops.get(0), task);
-    }
-
-    private static void execute(EndpointLoop loop, Consumer<EndpointLoop> task) {
-        if (!loop.eventLoop.isShuttingDown()) {
-            loop.eventLoop.execute(() -> task.accept(loop));
-        }
+        loops.get(0).execute(() -> task.accept(loops.get(0)));
     }
 
     @Override
     public void close() {
-        loops.forEach(loop -> execute(loop, EndpointLoop::close));
+        loops.forEach(loop -> loop.execute(loop::close));
     }
 }

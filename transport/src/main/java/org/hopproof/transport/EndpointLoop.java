@@ -13,10 +13,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.hopproof.net.Transport;
 import org.hopproof.relay.link.FairQueue;
 import org.hopproof.relay.link.Frames;
 import org.hopproof.relay.link.RoundTripEstimator;
 import org.hopproof.transport.Peer.Health;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,6 +43,11 @@ final class EndpointLoop {
     final LoopBuffers buffers;
     final RelayLinks links;
     final RelayedSender sender;
+
+    /** At most the first event loop has one. */
+    volatile @Nullable HealthMonitor monitor;
+
+    final Transport transport;
     private final PeerTable peers;
     private final QuestionReceiver receiver;
     private final FairQueue deferred;
@@ -55,6 +62,7 @@ final class EndpointLoop {
     private boolean isFlushScheduled;
     private boolean isDeferredScheduled;
     private int passMillis;
+    private int derivationWork;
 
     /** Limits the log to one failed message in each tick. */
     private boolean isFailureLogged;
@@ -69,6 +77,7 @@ final class EndpointLoop {
         this.eventLoop = eventLoop;
         this.slot = slot;
         this.rejectedCount = rejectedCount;
+        transport = context.transport();
         peers = context.peers();
         buffers = LoopBuffers.of(eventLoop);
         deferred = new FairQueue(context.budget());
@@ -86,6 +95,13 @@ final class EndpointLoop {
     /** Returns the time of the first {@link #scheduleFlush} in this pass. */
     int getPassMillis() {
         return passMillis;
+    }
+
+    /** Drops the task if the event loop is shutting down. Thread-safe. */
+    void execute(Runnable task) {
+        if (!eventLoop.isShuttingDown()) {
+            eventLoop.execute(task);
+        }
     }
 
     void scheduleFlush() {
@@ -123,6 +139,10 @@ final class EndpointLoop {
         isFailureLogged = false;
         try {
             links.runTick(readMillis());
+            HealthMonitor current = monitor;
+            if (current != null) {
+                current.runTick(readMillis());
+            }
         } catch (RuntimeException e) {
             LOGGER.error("the check of the relay links failed", e);
         }
@@ -137,6 +157,7 @@ final class EndpointLoop {
     private void endPass() {
         isFlushScheduled = false;
         workBySource.clear();
+        derivationWork = 0;
         receiver.flushReplies();
         sender.flushQuestions();
     }
@@ -146,12 +167,23 @@ final class EndpointLoop {
         int source = frame.getInt(Frames.SOURCE_HOST);
         if (frame.getByte(Frames.TYPE) == Frames.BOUNCE) {
             receiveBounce(frame);
-        } else if (workBySource.get(source) < WORK_PER_PASS && !deferred.hasFlow(source)) {
+        } else if (workBySource.get(source) < WORK_PER_PASS
+                && !deferred.hasFlow(source)
+                && !isDerivationExcessive(source, frame)) {
             workBySource.addTo(source, handleMessage(frame));
         } else {
             deferred.offerFrame(source, ByteBufUtil.getBytes(frame));
             scheduleDeferred();
         }
+    }
+
+    /** The first messages of all sources share one allowance, so that thousands of them do not stall the loop. */
+    private boolean isDerivationExcessive(int source, ByteBuf frame) {
+        if (derivationWork < WORK_PER_PASS || frame.getByte(Frames.TYPE) != Frames.QUESTIONS) {
+            return false;
+        }
+        Peer peer = peers.findPeer(source);
+        return peer != null && peer.findInbound() == null;
     }
 
     /** A scheduled task, unlike a plain one, lets the loop read its sockets first. */
@@ -163,6 +195,7 @@ final class EndpointLoop {
     }
 
     private void handleDeferred() {
+        scheduleFlush();
         try {
             for (int work = 0; work < 2 * WORK_PER_PASS; ) {
                 byte[] frame = deferred.pollFrame();
@@ -187,7 +220,10 @@ final class EndpointLoop {
         if (peer != null && MessageCodec.isComplete(frame)) {
             Session outbound = peer.findOutbound();
             if (isQuestions && MessageCodec.getKeyHint(frame) == peer.keyHint) {
-                work += peer.findInbound() == null ? WORK_PER_DERIVATION : 0;
+                if (peer.findInbound() == null) {
+                    work += WORK_PER_DERIVATION;
+                    derivationWork += WORK_PER_DERIVATION;
+                }
                 length = peer.openQuestions(codec, frame);
             } else if (!isQuestions && outbound != null) {
                 length = codec.openReplies(outbound, slot, frame);

@@ -18,29 +18,19 @@ import org.hopproof.net.Identity;
 import org.hopproof.net.Transport;
 import org.hopproof.relay.link.Frames;
 import org.hopproof.relay.link.QueueBudget;
-import org.hopproof.transport.Peer.Health;
-import org.hopproof.transport.TransportStatus.RelayStatus;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A host's {@link Endpoint}, with one thread that publishes its route and probes the other hosts. Thread-safe. */
+/** A host's {@link Endpoint}, with one thread that publishes its route. Thread-safe. */
 public final class HostTransport implements AutoCloseable {
     /** A network that is bound to this host, and may therefore sign its route. */
     public record Signer(int asn, NetworkKeys keys) {}
 
     private static final Logger LOGGER = LoggerFactory.getLogger(HostTransport.class);
-    private static final long STEP_MILLIS = 100;
-
-    /** The pause between steps while the prober has a backlog. */
-    private static final long BACKLOG_STEP_MILLIS = 10;
-
-    /** With one interval of the mirrors, the time after which a starting host does without the hosts that are down. */
-    private static final long SETTLE_MILLIS = 2_000;
 
     private final LogMirror mirror;
     private final Endpoint endpoint;
     private final RoutePublisher publisher;
-    private final HostProber prober;
     private final Semaphore wakeups = new Semaphore(0);
     private final Consumer<LogView> syncListener = this::handleSync;
     private final List<Waiter> waiters = new CopyOnWriteArrayList<>();
@@ -48,8 +38,8 @@ public final class HostTransport implements AutoCloseable {
 
     private static final class Waiter {
         final CompletableFuture<Void> future = new CompletableFuture<>();
-        int progress = -1;
-        long progressNanos;
+        long startNanos = System.nanoTime();
+        boolean wasConnected;
     }
 
     /** {@code signerSource} returns a network that the directory binds to this host, and is called on another thread. */
@@ -68,8 +58,8 @@ public final class HostTransport implements AutoCloseable {
                 () -> mirror.getView().directory(),
                 budget);
         endpoint.setWarmingUp(true);
+        endpoint.startMonitor();
         publisher = new RoutePublisher(transport, identity, mirror, settings, endpoint.peers, budget, signerSource);
-        prober = new HostProber(endpoint);
         mirror.addListener(syncListener);
         thread.start();
     }
@@ -78,7 +68,7 @@ public final class HostTransport implements AutoCloseable {
         return endpoint;
     }
 
-    /** Completes once this host has its relays and reaches every host, or has come no closer to that for some seconds. */
+    /** Completes once this host has its relays and reaches a sample of the hosts, or has tried for some seconds. */
     public CompletableFuture<Void> whenSettled() {
         Waiter waiter = new Waiter();
         waiters.add(waiter);
@@ -101,7 +91,7 @@ public final class HostTransport implements AutoCloseable {
         Directory directory = mirror.getView().directory();
         return endpoint.isConnected()
                 ? (int) streamServingHosts(directory)
-                        .filter(this::isReachable)
+                        .filter(hostIndex -> endpoint.peers.isReachable(directory, hostIndex))
                         .limit(maxCount)
                         .count()
                 : 0;
@@ -112,7 +102,8 @@ public final class HostTransport implements AutoCloseable {
         Directory directory = mirror.getView().directory();
         boolean[] isReachable = new boolean[directory.getHostCount()];
         if (endpoint.isConnected()) {
-            streamServingHosts(directory).forEach(hostIndex -> isReachable[hostIndex] = isReachable(hostIndex));
+            streamServingHosts(directory)
+                    .forEach(hostIndex -> isReachable[hostIndex] = endpoint.peers.isReachable(directory, hostIndex));
         }
         long unreachableCount = IntStream.range(0, directory.getSize())
                 .filter(index -> directory.getCommitterIndex(index) >= 0
@@ -134,57 +125,44 @@ public final class HostTransport implements AutoCloseable {
         return IntStream.range(0, directory.getHostCount()).filter(index -> directory.getHostedCount(index) > 0);
     }
 
-    private boolean isReachable(int hostIndex) {
-        Peer peer = endpoint.peers.findPeer(hostIndex);
-        return peer != null && peer.getHealth() == Health.HEALTHY;
-    }
-
     private void handleSync(LogView unused) {
         wakeups.release();
     }
 
     private void runSteps() {
         try (publisher) {
-            boolean hasBacklog = false;
             while (!Thread.currentThread().isInterrupted()) {
-                wakeups.tryAcquire(hasBacklog ? BACKLOG_STEP_MILLIS : STEP_MILLIS, TimeUnit.MILLISECONDS);
+                wakeups.tryAcquire(waiters.isEmpty() ? Timing.TICK_MILLIS : Timing.RETRY_MILLIS, TimeUnit.MILLISECONDS);
                 wakeups.drainPermits();
-                hasBacklog = runStep();
+                runStep();
             }
         } catch (InterruptedException closed) {
             Thread.currentThread().interrupt();
         }
     }
 
-    /** Returns whether the prober has a backlog. */
-    private boolean runStep() throws InterruptedException {
+    private void runStep() throws InterruptedException {
         try {
             if (publisher.runStep(mirror.getView().directory())) {
                 endpoint.refreshLinks();
-                waiters.forEach(waiter -> waiter.progress = -1);
+                waiters.forEach(waiter -> waiter.startNanos = System.nanoTime());
             }
-            boolean hasBacklog =
-                    endpoint.isConnected() && prober.runStep(mirror.getView().directory());
             waiters.forEach(this::checkSettled);
-            return hasBacklog;
         } catch (RuntimeException e) {
             LOGGER.error("a step of the host's transport failed", e);
-            return false;
         }
     }
 
+    /** A relay refuses a new host until its own mirror has synced. */
     private void checkSettled(Waiter waiter) {
-        Directory directory = mirror.getView().directory();
-        List<RelayStatus> relays = endpoint.getRelayStatuses();
-        int progress = countReachableHosts()
-                + (int) relays.stream().filter(RelayStatus::isConnected).count();
-        if (progress > waiter.progress) {
-            waiter.progress = progress;
-            waiter.progressNanos = System.nanoTime();
+        if (!waiter.wasConnected && endpoint.isConnected()) {
+            waiter.wasConnected = true;
+            waiter.startNanos = System.nanoTime();
         }
-        long limitMillis = SETTLE_MILLIS + LogMirror.getIntervalMillis(directory.getHostCount());
-        if ((!relays.isEmpty() && progress == streamServingHosts(directory).count() + relays.size())
-                || System.nanoTime() - waiter.progressNanos > TimeUnit.MILLISECONDS.toNanos(limitMillis)) {
+        int hostCount = mirror.getView().directory().getHostCount();
+        long limitMillis = Timing.SETTLE_MILLIS + (waiter.wasConnected ? 0 : LogMirror.getIntervalMillis(hostCount));
+        if (endpoint.isSettled()
+                || System.nanoTime() - waiter.startNanos > TimeUnit.MILLISECONDS.toNanos(limitMillis)) {
             waiters.remove(waiter);
             waiter.future.complete(null);
         }

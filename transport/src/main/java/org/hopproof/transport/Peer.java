@@ -17,7 +17,7 @@ final class Peer {
     /** In the order of preference among a network's hosts. */
     enum Health {
         HEALTHY,
-        /** It has not replied yet. */
+        /** It has restarted, and has not replied since. */
         UNCONFIRMED,
         /** A reply is overdue, so its standby is asked. */
         SUSPECT,
@@ -37,13 +37,14 @@ final class Peer {
     /** From this host to the peer's relays, in the order of its route. */
     volatile RoundTripEstimator[] relayRoundTrips;
 
-    /** Whether a {@link HostProber} has this peer in its queue. */
+    /** Whether a {@link HealthMonitor} has this peer in its queue. */
     final AtomicBoolean isProbed = new AtomicBoolean();
 
     private final Queue<Peer> probeRequests;
     private volatile @Nullable Session outbound;
     private volatile @Nullable Session inbound;
-    private volatile Health health = Health.UNCONFIRMED;
+    private volatile Health health;
+    private volatile boolean hasReplied;
     private volatile boolean isProbeOutstanding;
     private volatile int accessMillis;
     private volatile boolean isWarmingUp;
@@ -55,7 +56,9 @@ final class Peer {
             RoundTripEstimator[] relayRoundTrips,
             int ownIndex,
             MessageKeys ownKeys,
+            Health health,
             Queue<Peer> probeRequests) {
+        this.health = health;
         this.hostIndex = hostIndex;
         this.route = route;
         this.relayRoundTrips = relayRoundTrips;
@@ -65,7 +68,7 @@ final class Peer {
         keyHint = (int) INT.get(route.messageKey(), 0) + (int) INT.get(ownKeys.getPublicKey(), 0);
     }
 
-    /** Returns the session for this host's questions, deriving it at the first call; null if the peer's key is unusable. */
+    /** Returns the session for this host's questions, or null if the peer's key is unusable. The first call is slow. */
     @Nullable
     Session deriveOutbound() {
         Session session = outbound;
@@ -119,6 +122,10 @@ final class Peer {
         return health;
     }
 
+    boolean hasReplied() {
+        return hasReplied;
+    }
+
     /** Returns whether its last reply said that it is not ready. It then answers, but more slowly. */
     boolean isWarmingUp() {
         return isWarmingUp;
@@ -142,11 +149,13 @@ final class Peer {
     /** Writes nothing in the usual case, since every event loop calls it for every message. */
     void recordReply(int newAccessMillis, boolean isNowWarmingUp) {
         if (health != Health.HEALTHY
+                || !hasReplied
                 || isProbeOutstanding
                 || accessMillis != newAccessMillis
                 || isWarmingUp != isNowWarmingUp) {
             isWarmingUp = isNowWarmingUp;
             health = Health.HEALTHY;
+            hasReplied = true;
             isProbeOutstanding = false;
             accessMillis = newAccessMillis;
         }

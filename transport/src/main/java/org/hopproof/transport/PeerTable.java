@@ -10,14 +10,15 @@ import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.HostRoute;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.relay.link.RoundTripEstimator;
+import org.hopproof.transport.Peer.Health;
 import org.jspecify.annotations.Nullable;
 
 /** This host's message key, and its {@link Peer}s by the newest directory. Thread-safe. */
 final class PeerTable {
-    /** The peers whose reply is missing, for the {@link HostProber}. */
+    /** The peers whose reply is missing, for the {@link HealthMonitor}. */
     final Queue<Peer> probeRequests = new ConcurrentLinkedQueue<>();
 
-    /** By relay index, the round trip to each relay of a peer. */
+    /** By relay index, the round trip to each relay. */
     final Map<Integer, RoundTripEstimator> relayRoundTrips = new ConcurrentHashMap<>();
 
     private final Map<Integer, Peer> peers = new ConcurrentHashMap<>();
@@ -38,10 +39,36 @@ final class PeerTable {
         return ownKeys;
     }
 
+    int findOwnIndex(Directory directory) {
+        return directory.findHostIndex(fingerprint);
+    }
+
+    RoundTripEstimator getRelayRoundTrip(int relayIndex) {
+        return relayRoundTrips.computeIfAbsent(relayIndex, unused -> new RoundTripEstimator());
+    }
+
+    /** Returns whether the host's last question or probe was answered or, if it has had none, one of its relays replies. */
+    boolean isReachable(Directory directory, int hostIndex) {
+        HostRoute route = findRoute(directory, hostIndex);
+        if (route == null) {
+            return false;
+        }
+        Peer peer = peers.get(hostIndex);
+        if (peer != null && Arrays.equals(peer.route.messageKey(), route.messageKey())) {
+            if (peer.getHealth().compareTo(Health.SUSPECT) >= 0) {
+                return false;
+            } else if (peer.hasReplied()) {
+                return true;
+            }
+        }
+        return Arrays.stream(route.relayIndexes())
+                .anyMatch(index -> getRelayRoundTrip(index).isCurrent());
+    }
+
     /** Returns this host's route, or null unless the directory has one with this process's key. */
     @Nullable
     HostRoute findOwnRoute(Directory directory) {
-        HostRoute route = findRoute(directory, directory.findHostIndex(fingerprint));
+        HostRoute route = findRoute(directory, findOwnIndex(directory));
         return route != null && ownKeys.hasPublicKey(route.messageKey()) ? route : null;
     }
 
@@ -58,19 +85,20 @@ final class PeerTable {
     private synchronized @Nullable Peer updatePeer(int hostIndex) {
         Directory directory = directorySupplier.get();
         HostRoute route = findRoute(directory, hostIndex);
-        int ownIndex = directory.findHostIndex(fingerprint);
+        int ownIndex = findOwnIndex(directory);
         if (route == null || ownIndex < 0) {
             return null;
         }
         RoundTripEstimator[] roundTrips = Arrays.stream(route.relayIndexes())
-                .mapToObj(index -> relayRoundTrips.computeIfAbsent(index, unused -> new RoundTripEstimator()))
+                .mapToObj(this::getRelayRoundTrip)
                 .toArray(RoundTripEstimator[]::new);
         Peer peer = peers.get(hostIndex);
         if (peer != null && Arrays.equals(peer.route.messageKey(), route.messageKey())) {
             peer.relayRoundTrips = roundTrips;
             peer.route = route;
         } else {
-            peer = new Peer(hostIndex, route, roundTrips, ownIndex, ownKeys, probeRequests);
+            Health health = peer == null ? Health.HEALTHY : Health.UNCONFIRMED;
+            peer = new Peer(hostIndex, route, roundTrips, ownIndex, ownKeys, health, probeRequests);
             peers.put(hostIndex, peer);
         }
         return peer;

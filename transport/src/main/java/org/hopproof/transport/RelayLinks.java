@@ -99,6 +99,10 @@ final class RelayLinks {
         return link != null && link.getRoundTripMillis() > 0 ? BATCHING_MILLIS : 0;
     }
 
+    boolean hasSharedRelay() {
+        return Arrays.stream(links).anyMatch(link -> link != null && link.relay.isShared());
+    }
+
     boolean hasReadyLink() {
         return findReadyLink(0) != null || findReadyLink(1) != null;
     }

@@ -167,15 +167,40 @@ final class RelayedSender implements QuestionSender {
         for (int index = 0; index < unflushed.size(); index++) {
             Destination destination = unflushed.get(index);
             destination.isQueuedForFlush = false;
+            Session session = destination.peer.findOutbound();
             RelayLinks.RelayLink link = destination.chooseRoute(loop.links, loop.getPassMillis());
-            if (link != null) {
-                sendUnsent(destination, link);
+            if (session == null) {
+                deriveSession(destination);
+            } else if (link != null) {
+                sendUnsent(destination, session, link);
             }
         }
         unflushed.clear();
     }
 
-    private void sendUnsent(Destination destination, RelayLinks.RelayLink link) {
+    /** A key agreement takes as long as a hundred questions, and a full table can need thousands at once. */
+    private void deriveSession(Destination destination) {
+        if (destination.isDeriving) {
+            return;
+        }
+        destination.isDeriving = true;
+        Peer peer = destination.peer;
+        loop.transport.executeInBackground(() -> {
+            boolean isKeyUsable = peer.deriveOutbound() != null;
+            loop.execute(() -> {
+                destination.isDeriving = false;
+                if (isKeyUsable || destination.peer != peer) {
+                    destination.restartTimer();
+                    queueFlush(destination);
+                } else {
+                    peer.degradeHealth(Health.DOWN);
+                    failAllAttempts(destination);
+                }
+            });
+        });
+    }
+
+    private void sendUnsent(Destination destination, Session session, RelayLinks.RelayLink link) {
         AttemptRing attempts = destination.attempts;
         byte[] content = loop.buffers.questions;
         int length = 0;
@@ -190,32 +215,30 @@ final class RelayedSender implements QuestionSender {
                 pending.copyEncoding(handle, content, length + Integer.BYTES);
                 length += Messages.QUESTION_LENGTH;
                 if (length == MAX_MESSAGE_LENGTH) {
-                    sendMessage(destination, link, length);
+                    sendMessage(destination, session, link, length);
                     length = 0;
                 }
             }
         }
         destination.firstUnsentId = attempts.getNextId();
-        if (length > 0) {
-            sendMessage(destination, link, length);
+        if (length > 0 || destination.isProbeDue) {
+            sendMessage(destination, session, link, length);
         }
     }
 
-    private void sendMessage(Destination destination, RelayLinks.RelayLink link, int length) {
-        Session session = destination.peer.deriveOutbound();
+    private void sendMessage(Destination destination, Session session, RelayLinks.RelayLink link, int length) {
         destination.isReplyDue = true;
-        if (session != null) {
-            ByteBuf frame = loop.buffers.codec.sealQuestions(
-                    session, destination.peer.keyHint, loop.slot, loop.buffers.questions, length);
-            Frames.setTarget(
-                    frame,
-                    Frames.QUESTIONS,
-                    loop.slot,
-                    destination.hostIndex,
-                    destination.targetSlot++,
-                    destination.remoteRelay);
-            link.sendFrame(loop.eventLoop, destination.hostIndex, frame);
-        }
+        destination.isProbeDue = false;
+        ByteBuf frame = loop.buffers.codec.sealQuestions(
+                session, destination.peer.keyHint, loop.slot, loop.buffers.questions, length);
+        Frames.setTarget(
+                frame,
+                Frames.QUESTIONS,
+                loop.slot,
+                destination.hostIndex,
+                destination.targetSlot++,
+                destination.remoteRelay);
+        link.sendFrame(loop.eventLoop, destination.hostIndex, frame);
     }
 
     /** Sends an empty message, on another route than the last that failed, unless questions or a probe are under way. */
@@ -235,10 +258,8 @@ final class RelayedSender implements QuestionSender {
         if (destination.peer.getHealth().compareTo(Health.SUSPECT) >= 0) {
             destination.avoidRoute(destination.localRelay, destination.remoteRelay, nowMillis);
         }
-        RelayLinks.RelayLink link = destination.chooseRoute(loop.links, nowMillis);
-        if (link != null) {
-            sendMessage(destination, link, 0);
-        }
+        destination.isProbeDue = true;
+        queueFlush(destination);
     }
 
     /** Handles the opened reply message of {@code peer} in the codec's buffer, and returns the number of replies. */

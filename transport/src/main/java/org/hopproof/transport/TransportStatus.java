@@ -7,7 +7,8 @@ import org.hopproof.net.Address;
  * A host's view of its relays and of the other hosts.
  *
  * @param relays empty until the host has published its route
- * @param reachableHostCount the hosts, this one included, whose last question or probe was answered
+ * @param reachableHostCount the hosts, this one included, whose last question or probe was answered, or
+ *     that have had none and have a relay that replies
  * @param hostCount the hosts that run a member
  * @param unreachableNetworkCount the members with a host of which none is reachable
  * @param rejectedMessageCount the messages that were forged, repeated, or under keys that the directory does not show

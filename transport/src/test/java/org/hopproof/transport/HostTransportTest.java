@@ -6,9 +6,11 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.hopproof.log.client.LogMirror;
 import org.hopproof.log.directory.Commands;
 import org.hopproof.log.directory.Directory;
+import org.hopproof.log.directory.HostRoute;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.net.Address;
 import org.hopproof.net.Clock;
@@ -125,6 +127,23 @@ class HostTransportTest {
 
         second.close();
         Polling.waitUntil(() -> first.getStatus().unreachableNetworkCount() == 1);
+    }
+
+    @Test
+    void startingHostDerivesSessionsWithOnlyASampleOfTheHosts() throws Exception {
+        addRelay();
+        int otherCount = 10 * HealthMonitor.SAMPLE_SIZE;
+        for (int asn = 2; asn < 2 + otherCount; asn++) {
+            network.addMember(asn, Identity.generate(), new HostRoute(new MessageKeys().getPublicKey(), new int[] {0}));
+        }
+        HostTransport host = startHost(admitMember(1));
+
+        host.whenSettled().join();
+
+        assertThat(IntStream.range(0, otherCount)
+                        .filter(index ->
+                                host.getEndpoint().peers.findPeer(index).findOutbound() != null))
+                .hasSizeBetween(1, otherCount / 2);
     }
 
     @Test

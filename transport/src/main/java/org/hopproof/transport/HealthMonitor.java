@@ -1,0 +1,138 @@
+package org.hopproof.transport;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.log.directory.RelayRecord;
+import org.hopproof.relay.link.RoundTripEstimator;
+import org.hopproof.transport.Peer.Health;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Measures the round trip to each relay, which is all that a first question to a host needs. It also probes hosts, at a
+ * rate that does not grow with the federation: a sample at the start, to learn that others know this host's new key;
+ * those that have failed, until they reply; and one more in each round, so that the status shows a dead host without
+ * any traffic. Confined to the endpoint's first event loop.
+ */
+final class HealthMonitor {
+    /** The size of the first sample, and the most hosts that are probed in a round. */
+    static final int SAMPLE_SIZE = 16;
+
+    /** A round takes one tick for each so many hosts, which bounds the probes that all hosts send to a dead one. */
+    private static final int HOSTS_PER_TICK = 1_000;
+
+    private record Probe(Peer peer, int sentMillis) {}
+
+    private final EndpointLoop loop;
+    private final PeerTable peers;
+    private final Queue<Probe> probes = new ArrayDeque<>();
+
+    /** Null before the first link has opened. */
+    private @Nullable List<Peer> sample;
+
+    private int hostCursor;
+    private int roundCount;
+    private int remainingTickCount;
+    private volatile boolean isSettled;
+
+    HealthMonitor(EndpointLoop loop, PeerTable peers) {
+        this.loop = loop;
+        this.peers = peers;
+    }
+
+    /** Returns whether every relay and every host of the sample had replied at the last tick. Thread-safe. */
+    boolean isSettled() {
+        return isSettled;
+    }
+
+    void runTick(int nowMillis) {
+        Directory directory = peers.getDirectory();
+        if (!loop.links.hasReadyLink()) {
+            return;
+        }
+        if (sample == null) {
+            hostCursor = peers.findOwnIndex(directory);
+            sample = takeNextPeers(directory, SAMPLE_SIZE);
+            sample.forEach(Peer::requestProbe);
+        }
+        int sweptRelay = -1;
+        if (--remainingTickCount <= 0) {
+            remainingTickCount = 1 + directory.getHostCount() / HOSTS_PER_TICK;
+            sweptRelay = Math.floorMod(roundCount++, Math.max(SAMPLE_SIZE, directory.getRelayCount()));
+            probeHosts(directory, nowMillis);
+            takeNextPeers(directory, 1).forEach(Peer::requestProbe);
+        }
+        sample.removeIf(peer -> peer.hasReplied() || !isCurrent(directory, peer));
+        isSettled = probeRelays(directory, sweptRelay, nowMillis) && sample.isEmpty();
+    }
+
+    private List<Peer> takeNextPeers(Directory directory, int count) {
+        List<Peer> taken = new ArrayList<>();
+        int hostCount = directory.getHostCount();
+        for (int step = 0; step < hostCount && taken.size() < count; step++) {
+            int hostIndex = Math.floorMod(hostCursor++, hostCount);
+            Peer peer = directory.getHostedCount(hostIndex) > 0 ? peers.findPeer(hostIndex) : null;
+            if (peer != null) {
+                taken.add(peer);
+            }
+        }
+        return taken;
+    }
+
+    private boolean isCurrent(Directory directory, Peer peer) {
+        return peer.hostIndex < directory.getHostCount()
+                && directory.getHostedCount(peer.hostIndex) > 0
+                && peer == peers.findPeer(peer.hostIndex);
+    }
+
+    private void probeHosts(Directory directory, int nowMillis) {
+        int sentCount = 0;
+        for (int count = probes.size(); count > 0 && sentCount < SAMPLE_SIZE; count--) {
+            Probe probe = probes.remove();
+            Peer peer = probe.peer;
+            peer.isProbed.set(false);
+            if (!peer.isProbeOutstanding() || !isCurrent(directory, peer) || peer.isProbed.getAndSet(true)) {
+                continue;
+            }
+            if (nowMillis - probe.sentMillis > Timing.PROBE_INTERVAL_MILLIS + 2 * peer.getRoundTripMillis()) {
+                peer.degradeHealth(Health.SUSPECT);
+                sendProbe(peer, nowMillis);
+                sentCount++;
+            } else {
+                probes.add(probe);
+            }
+        }
+        for (int count = 0; count < SAMPLE_SIZE && !peers.probeRequests.isEmpty(); count++) {
+            Peer peer = peers.probeRequests.remove();
+            if (isCurrent(directory, peer)) {
+                sendProbe(peer, nowMillis);
+            } else {
+                peer.isProbed.set(false);
+            }
+        }
+    }
+
+    private void sendProbe(Peer peer, int nowMillis) {
+        loop.sender.probePeer(peer);
+        probes.add(new Probe(peer, nowMillis));
+    }
+
+    /** Returns whether each relay that this host's relays link with has replied. */
+    private boolean probeRelays(Directory directory, int sweptRelay, int nowMillis) {
+        boolean isShared = loop.links.hasSharedRelay();
+        boolean isComplete = true;
+        for (int relayIndex = 0; relayIndex < directory.getRelayCount(); relayIndex++) {
+            RelayRecord relay = directory.findRelay(relayIndex);
+            if (relay != null && relay.isShared() == isShared) {
+                RoundTripEstimator roundTrip = peers.getRelayRoundTrip(relayIndex);
+                isComplete &= roundTrip.isCurrent();
+                if (relayIndex == sweptRelay || roundTrip.isSampleDue() || !roundTrip.isCurrent()) {
+                    loop.links.probeRelay(relayIndex, nowMillis);
+                }
+            }
+        }
+        return isComplete;
+    }
+}
