@@ -16,10 +16,5 @@
       <artifactId>hopproof-log</artifactId>
       <version>${project.version}</version>
     </dependency>
-    <dependency>
-      <groupId>org.conscrypt</groupId>
-      <artifactId>conscrypt-openjdk-uber</artifactId>
-      <version>2.9.0</version>
-    </dependency>
   </dependencies>
 </project>

@@ -65,6 +65,7 @@ final class WarmUp implements AutoCloseable {
         }
         if (!isStarted) {
             isStarted = true;
+            VectorCalibration.startCalibration();
             Thread thread = new Thread(this::runLogged, "warm-up");
             thread.setDaemon(true);
             thread.start();

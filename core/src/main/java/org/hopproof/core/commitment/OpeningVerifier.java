@@ -42,12 +42,27 @@ public final class OpeningVerifier {
             byte[] opening,
             int offset,
             int length) {
-        if (subjectIndex < 0
-                || subjectIndex >= leafCount
-                || length != getOpeningLength(leafCount)
-                || (opening[offset] & ~1) != 0) {
-            return false;
-        }
+        return isWellFormed(subjectIndex, leafCount, opening, offset, length)
+                && verifyPath(network, epoch, subject, subjectIndex, root, opening, offset, length);
+    }
+
+    static boolean isWellFormed(int subjectIndex, int leafCount, byte[] opening, int offset, int length) {
+        return subjectIndex >= 0
+                && subjectIndex < leafCount
+                && length == getOpeningLength(leafCount)
+                && (opening[offset] & ~1) == 0;
+    }
+
+    /** The opening must be {@linkplain #isWellFormed well-formed}. */
+    boolean verifyPath(
+            int network,
+            int epoch,
+            int subject,
+            int subjectIndex,
+            byte[] root,
+            byte[] opening,
+            int offset,
+            int length) {
         int position = subjectIndex;
         hasher.selectTree(network, epoch);
         hasher.hashLeaf(subject, opening[offset], opening, offset + TreeHasher.SALT_OFFSET, hash, 0);

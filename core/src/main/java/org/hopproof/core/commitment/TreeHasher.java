@@ -24,29 +24,42 @@ final class TreeHasher {
     static final byte SHARE_TAG = 0x15;
     static final byte PAD_TAG = 0x16;
 
+    private static final int LEAF_INPUT_LENGTH = 14 + LEAF_SECRET_LENGTH;
+
     private final Sha256 sha256 = new Sha256();
-    private final byte[] leafInput = new byte[14 + LEAF_SECRET_LENGTH];
+
+    /** A leaf's input with SHA-256's padding. */
+    private final byte[] leafBlock = new byte[64];
+
     private final byte[] nodeInput = new byte[1 + TreeLevels.CHILDREN_LENGTH];
     private final byte[] lockInput = new byte[1 + PeerClaims.KEY_LENGTH];
     private final byte[] lockOutput = new byte[Sha256.LENGTH];
 
     TreeHasher() {
-        leafInput[0] = LEAF_TAG;
+        leafBlock[0] = LEAF_TAG;
+        leafBlock[LEAF_INPUT_LENGTH] = (byte) 0x80;
+        Sha256.INT.set(leafBlock, leafBlock.length - Integer.BYTES, LEAF_INPUT_LENGTH * Byte.SIZE);
         nodeInput[0] = NODE_TAG;
         lockInput[0] = LOCK_TAG;
     }
 
     /** Sets the fields that all leaves of one tree share. */
     void selectTree(int network, int epoch) {
-        Sha256.INT.set(leafInput, 1, network);
-        Sha256.INT.set(leafInput, 5, epoch);
+        Sha256.INT.set(leafBlock, 1, network);
+        Sha256.INT.set(leafBlock, 5, epoch);
     }
 
     void hashLeaf(int subject, byte providerBit, byte[] secrets, int secretOffset, byte[] output, int outputOffset) {
-        Sha256.INT.set(leafInput, 9, subject);
-        leafInput[13] = providerBit;
-        System.arraycopy(secrets, secretOffset, leafInput, 14, LEAF_SECRET_LENGTH);
-        sha256.hash(leafInput, 0, leafInput.length, output, outputOffset);
+        sha256.hash(
+                encodeLeaf(subject, providerBit, secrets, secretOffset), 0, LEAF_INPUT_LENGTH, output, outputOffset);
+    }
+
+    /** Returns the one padded block of a leaf's hash, which the next call overwrites. */
+    byte[] encodeLeaf(int subject, byte providerBit, byte[] secrets, int secretOffset) {
+        Sha256.INT.set(leafBlock, 9, subject);
+        leafBlock[13] = providerBit;
+        System.arraycopy(secrets, secretOffset, leafBlock, 14, LEAF_SECRET_LENGTH);
+        return leafBlock;
     }
 
     /** Hashes the adjacent children at {@code offset}. {@code output} may overlap them. */

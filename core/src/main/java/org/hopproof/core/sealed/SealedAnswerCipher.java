@@ -6,6 +6,7 @@ import javax.crypto.spec.IvParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 import org.hopproof.core.commitment.OpeningVerifier;
 import org.hopproof.core.commitment.PeerClaims;
+import org.hopproof.core.crypto.NativeCiphers;
 import org.hopproof.core.crypto.Sha256;
 
 /**
@@ -19,6 +20,7 @@ public final class SealedAnswerCipher {
     public static final int ID_LENGTH = 16;
     public static final int KEY_LENGTH = 16;
 
+    private static final String TRANSFORMATION = "AES/CTR/NoPadding";
     private static final byte TAG = 0x17;
     private static final int HALF_LENGTH = 7;
     private static final int PROVER_OFFSET = 1 + 2 * HALF_LENGTH;
@@ -31,7 +33,10 @@ public final class SealedAnswerCipher {
 
     public SealedAnswerCipher() {
         try {
-            cipher = Cipher.getInstance("AES/CTR/NoPadding");
+            // Each answer has its own key, and before Java 25 the JDK's key schedule costs more than a native call.
+            cipher = Runtime.version().feature() >= 25
+                    ? Cipher.getInstance(TRANSFORMATION)
+                    : Cipher.getInstance(TRANSFORMATION, NativeCiphers.PROVIDER);
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException(e);
         }
@@ -60,7 +65,7 @@ public final class SealedAnswerCipher {
             byte[] key, int keyOffset, byte[] source, int sourceOffset, int length, byte[] target, int targetOffset) {
         try {
             cipher.init(Cipher.ENCRYPT_MODE, new SecretKeySpec(key, keyOffset, KEY_LENGTH, "AES"), ZERO_COUNTER);
-            cipher.doFinal(source, sourceOffset, length, target, targetOffset);
+            cipher.update(source, sourceOffset, length, target, targetOffset);
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException(e);
         }

@@ -1,0 +1,30 @@
+package org.hopproof.core.sealed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HexFormat;
+import org.hopproof.core.crypto.Sha256;
+import org.junit.jupiter.api.Test;
+
+/** The expected values are from Python's hashlib and {@code openssl enc -aes-128-ctr}. */
+class SealedAnswerCipherTest {
+    @Test
+    void derivationAndKeyStreamMatchTheFormatOnEveryCall() {
+        SealedAnswerCipher cipher = new SealedAnswerCipher();
+        byte[] root = new byte[Sha256.LENGTH];
+        for (int index = 0; index < root.length; index++) {
+            root[index] = (byte) index;
+        }
+        byte[] idAndKey = new byte[Sha256.LENGTH];
+        byte[] sealed = new byte[SealedAnswerCipher.getSealedLength(40_000)];
+        for (int call = 0; call < 2; call++) {
+            cipher.deriveIdAndKey(0xF1020304050607L, 0x81828384858687L, 0xFA56EA00, 64500, root, idAndKey, 0);
+            cipher.applyKeyStream(idAndKey, SealedAnswerCipher.ID_LENGTH, new byte[689], 0, 689, sealed, 0);
+
+            assertThat(HexFormat.of().formatHex(idAndKey))
+                    .isEqualTo("f01fc7913d5280d9d880d1d16539cfcd1b60abde27863e9ec55304e81eb7c311");
+            assertThat(HexFormat.of().formatHex(Sha256.hash(sealed)))
+                    .isEqualTo("1574e3793a8081e87316980daa03c79c052da8f71aed46bd881ccee1f88edd51");
+        }
+    }
+}
