@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.hopproof.cli.LinkTokenOption;
+import org.hopproof.core.Labels;
 import org.hopproof.lab.bench.BenchParameters;
+import org.hopproof.lab.bench.LoadCondition;
 import org.hopproof.lab.bench.PlannedFault;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -31,13 +33,21 @@ public final class BenchOptions {
     @Mixin
     private LinkTokenOption linkTokens;
 
+    @Option(names = "--condition", paramLabel = "NAME", description = "default, live-only or stripped.")
+    private @Nullable String condition;
+
+    @Option(
+            names = "--five-continents",
+            description = "A lab gets the sites and round trips of five continents; a deployment must have them.")
+    private boolean spansContinents;
+
     @Option(names = "--load-threads", paramLabel = "N", description = "Load generator threads (default: cores / 4).")
     private int loadThreadCount;
 
     @Option(
             names = "--warm-up",
             paramLabel = "SECONDS",
-            description = "Traffic to unmeasured verifiers before each phase (default: 5, and 0 in a deployment).")
+            description = "Traffic to unmeasured verifiers before each phase (default: 0).")
     private @Nullable Double warmUpSeconds;
 
     @Option(
@@ -66,6 +76,9 @@ public final class BenchOptions {
         parameters.durationSeconds = durationSeconds;
         parameters.routerCount = routerCount;
         parameters.hasLinkTokens = linkTokens.isEnabled(true);
+        parameters.condition =
+                condition == null ? parameters.condition : Labels.parse(LoadCondition.class, "--condition", condition);
+        parameters.spansContinents = spansContinents;
         parameters.loadThreadCount = loadThreadCount;
         parameters.warmUpSeconds = Objects.requireNonNullElse(warmUpSeconds, parameters.warmUpSeconds);
         parameters.sendIntervalMillis = Objects.requireNonNullElse(sendIntervalMillis, parameters.sendIntervalMillis);

@@ -14,6 +14,7 @@ import org.hopproof.lab.bench.BenchParameters;
 import org.hopproof.lab.bench.PlannedFault;
 import org.hopproof.lab.bench.Scenario;
 import org.hopproof.lab.cluster.Lab;
+import org.hopproof.lab.deploy.Deployment;
 import org.hopproof.lab.deploy.Worker;
 import org.hopproof.lab.deploy.WorkerReport;
 import org.hopproof.labcli.bench.BenchOptions;
@@ -55,13 +56,13 @@ final class DeployBenchCommand implements Callable<Integer> {
         @Mixin
         private BenchOptions load;
 
-        BenchParameters createParameters(long seed) {
+        BenchParameters createParameters(long seed, Deployment deployment) {
             if (scenario == null) {
                 throw new BadInputException("the scenario is missing");
             }
             BenchParameters parameters = new BenchParameters(Labels.parse(Scenario.class, "scenario", scenario));
             parameters.seed = seed;
-            parameters.warmUpSeconds = 0;
+            parameters.condition = deployment.condition();
             parameters.sendIntervalMillis = DEFAULT_SEND_INTERVAL_MILLIS;
             parameters.gapSeconds = gapSeconds == null ? parameters.gapSeconds : gapSeconds;
             parameters.addFaults(PlannedFault.Type.EXTERNAL, lostNames);
@@ -133,8 +134,9 @@ final class DeployBenchCommand implements Callable<Integer> {
     }
 
     private List<BenchParameters> readScenarios(long trafficSeed) throws IOException {
+        Deployment deployment = Deployment.load(common.directory);
         if (phasesFile == null) {
-            return List.of(single.createParameters(trafficSeed));
+            return List.of(single.createParameters(trafficSeed, deployment));
         }
         CommandSpec scenarioSpec = CommandSpec.forAnnotatedObject(new ScenarioOptions());
         CommandLine.ParseResult parsed = spec.commandLine().getParseResult();
@@ -147,7 +149,7 @@ final class DeployBenchCommand implements Callable<Integer> {
             try {
                 String[] words = line.replaceFirst("\\h*#.*", "").split("\\h+", 0);
                 scenarios.add(CommandLine.populateCommand(new ScenarioOptions(), words)
-                        .createParameters(trafficSeed));
+                        .createParameters(trafficSeed, deployment));
             } catch (CommandLine.ParameterException e) {
                 throw new BadInputException(String.valueOf(e.getMessage()), e);
             }

@@ -5,6 +5,8 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.hopproof.core.Labels;
+import org.hopproof.lab.bench.LoadCondition;
 import org.hopproof.lab.cluster.Lab;
 import org.hopproof.lab.cluster.LabOptions;
 import org.hopproof.lab.deploy.Deployment;
@@ -48,6 +50,9 @@ public final class DeployCommand {
 
         @Option(names = "--seed", paramLabel = "S", description = "The seed of the topology (default: 1).")
         long seed = 1;
+
+        @Option(names = "--condition", paramLabel = "NAME", description = "default, live-only or stripped.")
+        String condition = LoadCondition.DEFAULT.toString();
 
         @Option(
                 names = "--log-replicas",
@@ -101,6 +106,7 @@ public final class DeployCommand {
         Deployment.Settings settings = new Deployment.Settings();
         settings.networkCount = options.networkCount;
         settings.seed = options.seed;
+        settings.condition = Labels.parse(LoadCondition.class, "--condition", options.condition);
         settings.standbyCount = options.standbyCount;
         settings.replicaCount = options.replicaCount;
         settings.relayCount = options.relayCount;

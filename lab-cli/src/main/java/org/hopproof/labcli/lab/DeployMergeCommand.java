@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.hopproof.core.BadInputException;
 import org.hopproof.lab.bench.ReportFormat;
 import org.hopproof.lab.deploy.Deployment;
 import org.hopproof.lab.deploy.MergedRun;
@@ -16,6 +17,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -34,31 +36,56 @@ final class DeployMergeCommand implements Callable<Integer> {
     @Parameters(arity = "1..*", paramLabel = "REPORT", description = "The files that 'deploy bench' wrote.")
     private List<Path> reportFiles;
 
+    @Option(
+            names = "--exclude",
+            split = ",",
+            paramLabel = "NAME",
+            description =
+                    "Leaves out machines: by address, by process or as site=NAME. Their wrong verdicts still count.")
+    private List<String> excludedNames = new ArrayList<>();
+
+    @Option(
+            names = "--outliers",
+            paramLabel = "N",
+            description = "The worst machines to list for each phase (default: 5).")
+    private int outlierCount = 5;
+
     @Override
     public Integer call() throws IOException {
+        if (outlierCount < 0) {
+            throw new BadInputException("--outliers " + outlierCount + " is negative");
+        }
         List<WorkerReport> reports = new ArrayList<>();
         for (Path file : reportFiles) {
             reports.add(WorkerReport.load(file));
         }
-        MergedRun run = MergedRun.merge(Deployment.load(common.directory), reports);
+        Deployment deployment = Deployment.load(common.directory);
+        MergedRun run = MergedRun.merge(deployment, reports, deployment.selectMachines(excludedNames));
         PrintWriter output = spec.commandLine().getOut();
         if (common.isJson) {
             ObjectNode object = ReportFormat.toJson(run.report())
                     .putPOJO("lost_machines", run.lostMachines())
                     .putPOJO("missing_machines", run.missingMachines())
-                    .putPOJO("outliers", run.outliers());
+                    .putPOJO("excluded_machines", run.excludedMachines())
+                    .putPOJO(
+                            "outliers",
+                            run.breakdowns().stream()
+                                    .map(phase -> phase.findOutliers(outlierCount))
+                                    .toList());
+            ObjectNode sites = object.putObject("sites");
+            run.breakdowns()
+                    .forEach(phase -> phase.getReportsBySite()
+                            .forEach((site, report) ->
+                                    sites.withArrayProperty(site).add(ReportFormat.toJson(report))));
             output.println(Json.MAPPER.writeValueAsString(object));
         } else {
-            for (MergedRun.Outliers phase : run.outliers()) {
-                output.println(phase.phase() + ": most misses " + phase.misses());
-                output.println("  busiest, in percent " + phase.busyPercent());
-                output.println("  latest start, in ms " + phase.startDelayMs());
-            }
+            run.breakdowns().forEach(phase -> phase.toLines(outlierCount).forEach(output::println));
             ReportFormat.toLines(run.report()).forEach(output::println);
             output.println(
-                    "%d machines reported, %d lost as planned, %d missing; the next run needs --skip-verifiers %d"
+                    "%d machines reported, %d excluded, %d lost as planned, %d missing; the next run needs --skip-verifiers %d"
                             .formatted(
                                     reports.size(),
+                                    run.excludedMachines().size(),
                                     run.lostMachines().size(),
                                     run.missingMachines().size(),
                                     run.report().usedVerifierCount()));
@@ -67,6 +94,11 @@ final class DeployMergeCommand implements Callable<Integer> {
             spec.commandLine()
                     .getErr()
                     .println("error: no complete report from " + String.join(", ", run.missingMachines()));
+        }
+        if (run.excludedWrongCount() > 0) {
+            spec.commandLine()
+                    .getErr()
+                    .println("error: the excluded machines had " + run.excludedWrongCount() + " wrong results");
         }
         return run.hasPassed() ? ExitCode.OK : ExitCode.SOFTWARE;
     }

@@ -4,10 +4,10 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.hopproof.lab.cluster.Continent;
 import org.hopproof.lab.cluster.Lab;
 import org.hopproof.lab.cluster.LabOptions;
 import org.hopproof.lab.topology.Topology;
-import org.hopproof.lab.topology.TopologyGenerator;
 import org.hopproof.lab.topology.UpdatePlan;
 import org.hopproof.lab.workload.Workload.Operation;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +22,7 @@ public final class Bench {
     /** Generates a topology, starts a lab for it, runs the scenario and stops the lab. */
     public static BenchReport runInNewLab(BenchParameters parameters) throws IOException {
         parameters.validate();
-        Topology topology = TopologyGenerator.generate(parameters.networkCount, parameters.seed);
+        Topology topology = parameters.condition.generateTopology(parameters.networkCount, parameters.seed);
         LabOptions options = new LabOptions();
         boolean needsMoreHosts = parameters.hostCount == 0
                 && (parameters.scenario == Scenario.RESET_FAILURE || parameters.scenario == Scenario.FAILOVER);
@@ -31,7 +31,15 @@ public final class Bench {
         boolean needsStandbys =
                 parameters.scenario == Scenario.FAILOVER || parameters.scenario == Scenario.ROLLING_RESTART;
         options.standbyCount = Objects.requireNonNullElse(parameters.standbyCount, needsStandbys ? 1 : 0);
+        if (parameters.spansContinents) {
+            options.spansContinents = true;
+            options.relayCount = Continent.values().length;
+            options.hostCount = parameters.hostCount != 0
+                    ? parameters.hostCount
+                    : Math.min(Continent.TOTAL_WEIGHT, topology.getSize());
+        }
         options.relayCount = Objects.requireNonNullElse(parameters.relayCount, options.relayCount);
+        options.hostConfigurer = (host, config) -> parameters.condition.configureHost(config);
         options.jvmOptions = parameters.jvmOptions;
         options.progress = parameters.progress;
         try (Lab lab = Lab.createTemporary(topology, options)) {

@@ -107,9 +107,10 @@ final class BenchContext {
     void warmUpDriver(Traffic traffic) throws IOException {
         if (!isDriverWarm && traffic.getSize() > 0) {
             isDriverWarm = true;
-            Traffic sample = traffic.derive("warm-up", traffic.plan().filterUpdates(index -> index < 1000), 0, 0);
-            VerdictChecker discarded = new VerdictChecker(target.cluster().getTopology(), true);
-            DriverWarmUp.runWorkload(sample, discarded.createInspectors(sample), WARM_UP_DURATION);
+            Traffic sample = traffic.derive("warm-up", traffic.plan().filterUpdates(index -> index < 1000), 1);
+            RouteTracker discarded = new RouteTracker(
+                    sample, new VerdictChecker(target.cluster().getTopology(), true), (first, second) -> 0);
+            DriverWarmUp.runWorkload(sample, discarded::createInspector, WARM_UP_DURATION);
         }
     }
 
@@ -122,7 +123,7 @@ final class BenchContext {
         return new BenchReport(
                 BenchReport.FORMAT_VERSION,
                 scenarios.stream()
-                        .map(parameters -> parameters.scenario.getName())
+                        .map(parameters -> parameters.scenario.getName() + parameters.describeCondition())
                         .distinct()
                         .collect(Collectors.joining(", ")),
                 target.cluster().getTopology().getSize(),

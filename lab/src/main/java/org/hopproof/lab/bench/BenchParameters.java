@@ -49,8 +49,13 @@ public final class BenchParameters {
 
     public boolean hasLinkTokens = true;
 
+    public LoadCondition condition = LoadCondition.DEFAULT;
+
+    /** Whether the hosts are on five continents. A lab adds their round trips; in a deployment, the network has them. */
+    public boolean spansContinents;
+
     /** The length of the warm-up on unmeasured verifiers before each phase. With 0, the hosts get no such traffic. */
-    public double warmUpSeconds = 5;
+    public double warmUpSeconds;
 
     /** Updates that fall due within this time are sent together. */
     public double sendIntervalMillis = 1;
@@ -100,6 +105,9 @@ public final class BenchParameters {
             throw new BadInputException(
                     "hub-change cannot run with a fault of " + faults.get(0).processName());
         }
+        if (scenario == Scenario.HUB_CHANGE && condition == LoadCondition.STRIPPED) {
+            throw new BadInputException("hub-change cannot run in the condition " + condition);
+        }
         if (scenario == Scenario.RESET_FAILURE && hostCount > 0 && hostCount < 3) {
             throw new BadInputException(
                     "hosts " + hostCount + " is too few; reset-failure loses 2 and needs 3 or more");
@@ -110,6 +118,17 @@ public final class BenchParameters {
         if (!(value >= 0 && value <= maxValue)) {
             throw new BadInputException(name + " " + value + " is outside the range 0 to " + (long) maxValue);
         }
+    }
+
+    /** Returns whether every answer that the load needs is sealed, and its token attached. */
+    boolean expectsSealedAnswers() {
+        return hasLinkTokens && condition == LoadCondition.DEFAULT;
+    }
+
+    /** Returns what differs from the default condition in one site, as words that each follow a space. */
+    String describeCondition() {
+        return (condition == LoadCondition.DEFAULT ? "" : " " + condition)
+                + (spansContinents ? " five-continents" : "");
     }
 
     int countCases() {

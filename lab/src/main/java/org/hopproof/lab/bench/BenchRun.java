@@ -9,16 +9,20 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntBinaryOperator;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.hopproof.core.Labels;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.http.api.ApiClient;
 import org.hopproof.lab.cluster.Cluster;
+import org.hopproof.lab.cluster.Continent;
 import org.hopproof.lab.topology.RoutePlanner;
 import org.hopproof.lab.topology.Topology;
 import org.hopproof.lab.topology.TrafficPatterns;
 import org.hopproof.lab.topology.UpdatePlan;
+import org.hopproof.lab.workload.LinkTokenSource;
 
 /** One scenario of a run, with its faults. It plans updates only for the local verifiers. Not thread-safe. */
 final class BenchRun {
@@ -47,15 +51,19 @@ final class BenchRun {
     final Topology topology;
     final RoutePlanner planner;
     final TrafficPatterns patterns;
+    final LinkTokenSource linkTokens;
 
     BenchRun(BenchContext context, BenchParameters parameters, List<PlannedFault> faults) {
         this.context = context;
         this.parameters = parameters;
-        this.faults = new FaultPlan(context.target, faults);
+        this.faults = new FaultPlan(context.target, faults, !parameters.expectsSealedAnswers());
         cluster = context.target.cluster();
         topology = cluster.getTopology();
         planner = context.planner;
         patterns = context.patterns;
+        linkTokens = parameters.hasLinkTokens
+                ? parameters.condition.adaptTokens(context.target.linkTokens(), topology, parameters.seed)
+                : LinkTokenSource.NONE;
     }
 
     BenchRun withFaults(PlannedFault... addedFaults) {
@@ -71,7 +79,8 @@ final class BenchRun {
         List<Integer> rates = parameters.rates.isEmpty()
                 ? List.of(Math.max(MIN_DEFAULT_RATE, scaleToTopology(parameters.scenario.getDefaultRate())))
                 : parameters.rates;
-        String prefix = context.hasSeveralScenarios() ? parameters.scenario.getName() : "";
+        String prefix =
+                context.hasSeveralScenarios() ? parameters.scenario.getName() + parameters.describeCondition() : "";
         for (String variant : variants) {
             for (int rate : rates) {
                 String name = String.format(Locale.ROOT, "%s %,d/s", (prefix + " " + variant).strip(), rate)
@@ -80,6 +89,35 @@ final class BenchRun {
                 context.submitCase(casePlanner.planCase(name, variant, rate));
             }
         }
+    }
+
+    /** Returns the traffic of a phase as its condition and its faults divide it. */
+    List<Traffic> splitTraffic(List<Traffic> traffic) {
+        List<Traffic> parts = traffic;
+        if (parameters.condition == LoadCondition.STRIPPED) {
+            StrippedRoutes stripped = new StrippedRoutes(topology, parameters.seed);
+            parts = traffic.stream()
+                    .flatMap(part -> stripped.splitTraffic(part).stream())
+                    .toList();
+        }
+        return Traffic.assignRouteIds(faults.splitTraffic(parts));
+    }
+
+    /** Returns the round trip in milliseconds between the first hosts of two ASNs, which is 0 in one site. */
+    IntBinaryOperator createRoundTrips() {
+        if (!parameters.spansContinents) {
+            return (first, second) -> 0;
+        }
+        Continent[] continents = context.target.hostSites().stream()
+                .map(site -> Labels.parse(Continent.class, "site", site))
+                .toArray(Continent[]::new);
+        return (first, second) -> {
+            int secondHost = topology.getHostIndex(second, continents.length);
+            return secondHost < 0
+                    ? 0
+                    : continents[topology.getHostIndex(first, continents.length)].getRoundTripMillis(
+                            continents[secondHost]);
+        };
     }
 
     /** Takes up to {@code maxCount} cold verifiers, and at most an equal share of those left for the remaining cases. */
@@ -153,10 +191,6 @@ final class BenchRun {
             }
         }
         return List.copyOf(clients.values());
-    }
-
-    ResourceMeter createMeter() throws IOException {
-        return new ResourceMeter(createHostClients(), context.target.localLab()::getProcesses);
     }
 
     /** Sleeps until {@link System#nanoTime} reaches {@code nanos}. */

@@ -18,6 +18,7 @@ final class FaultPlan {
     final List<PlannedFault> faults;
     private final BenchTarget target;
     private final Topology topology;
+    private final boolean needsProvers;
 
     /** Networks that lose every host. */
     private final BitSet unavailable = new BitSet();
@@ -25,7 +26,9 @@ final class FaultPlan {
     /** Networks that lose their primary host and keep a standby. */
     private final BitSet displaced = new BitSet();
 
-    FaultPlan(BenchTarget target, List<PlannedFault> faults) {
+    /** @param needsProvers whether a route is undecided while a network on its path has no host */
+    FaultPlan(BenchTarget target, List<PlannedFault> faults, boolean needsProvers) {
+        this.needsProvers = needsProvers;
         this.target = target;
         this.faults = faults;
         topology = target.cluster().getTopology();
@@ -45,6 +48,11 @@ final class FaultPlan {
 
     boolean isUnavailable(int index) {
         return unavailable.get(index);
+    }
+
+    private boolean hasNoHost(int asn) {
+        int index = topology.findIndex(asn);
+        return index >= 0 && unavailable.get(index);
     }
 
     boolean isPrimaryLost(int index) {
@@ -72,18 +80,19 @@ final class FaultPlan {
         for (Traffic part : traffic) {
             UpdatePlan plan = part.plan();
             IntPredicate isDisplaced = index -> displaced.get(topology.findIndex(plan.getVerifier(index)));
-            IntPredicate isCrossing = index -> plan.hasAsn(index, asn -> unavailable.get(topology.findIndex(asn)));
+            IntPredicate isCrossing = index -> plan.hasAsn(index, this::hasNoHost);
             UpdatePlan others = plan.filterUpdates(isDisplaced.or(isCrossing).negate());
             String othersName = unavailable.isEmpty() ? " of other routers" : " avoiding lost hosts";
-            parts.add(part.derive(part.name() + othersName, others, part.passingShare(), 0));
+            parts.add(part.derive(part.name() + othersName, others, part.passingShare()));
             if (!unavailable.isEmpty()) {
                 parts.add(part.derive(
-                        part.name() + " crossing lost hosts", plan.filterUpdates(isCrossing), 0, others.getSize()));
+                        part.name() + " crossing lost hosts",
+                        plan.filterUpdates(isCrossing),
+                        needsProvers ? 0 : part.passingShare()));
             }
             if (!displaced.isEmpty()) {
                 UpdatePlan moved = plan.filterUpdates(isDisplaced.and(isCrossing.negate()));
-                parts.add(part.derive(
-                        part.name() + " of " + DISPLACED_TRAFFIC, moved, 0, (long) plan.getSize() - moved.getSize()));
+                parts.add(part.derive(part.name() + " of " + DISPLACED_TRAFFIC, moved, 0));
             }
         }
         return parts;

@@ -27,7 +27,7 @@ final class HubChange {
     private static final int WATCHING_ROUTER_COUNT = 1_000;
     private static final int LOADING_RATE = 250_000;
     private static final int MIN_LOADING_RATE = 10_000;
-    private static final long MAX_ROUTE_UPDATE_MILLIS = 20_000;
+    private static final long MAX_ROUTE_UPDATE_MILLIS = 5_000;
     private static final Duration SYNC_TIMEOUT = Duration.ofMinutes(1);
 
     /** Longer than an epoch stays usable, so a refresh that every change postpones would show. */
@@ -141,7 +141,7 @@ final class HubChange {
         UpdatePlan other = plan.filterUpdates(index -> initialVerdicts[index] == finalVerdicts[index]);
         UpdatePlan affected = plan.filterUpdates(index -> initialVerdicts[index] != finalVerdicts[index]);
         Traffic traffic = Traffic.of("other traffic", other, Operation.VERIFY, seconds);
-        return List.of(traffic, traffic.derive("affected traffic", affected, 0, other.getSize()));
+        return List.of(traffic, traffic.derive("affected traffic", affected, 0));
     }
 
     /** Learns the hub's epoch from a verdict, since only one worker has a credential for the hub. */

@@ -11,7 +11,6 @@ import java.util.stream.IntStream;
 import org.hopproof.core.path.Role;
 import org.hopproof.lab.topology.Topology;
 import org.hopproof.lab.topology.UpdatePlan;
-import org.hopproof.lab.workload.LinkTokenSource;
 import org.hopproof.lab.workload.LoadDriver;
 import org.hopproof.lab.workload.LoadRun;
 import org.hopproof.lab.workload.ResultInspector;
@@ -48,6 +47,10 @@ final class LoadSession implements AutoCloseable {
                         .flatMap(List::stream)
                         .toList(),
                 threadCount,
+                traffic.stream()
+                                .mapToDouble(part -> part.getSize() / part.durationSeconds())
+                                .sum()
+                        / Math.max(1, measuredAsns.size()),
                 LoadDriver.DEFAULT_TIMEOUT,
                 Duration.ofNanos((long) (1e6 * run.parameters.sendIntervalMillis)));
     }
@@ -95,8 +98,8 @@ final class LoadSession implements AutoCloseable {
     }
 
     LoadRun prepareRun(Traffic traffic, Supplier<ResultInspector> inspectors) {
-        LinkTokenSource tokens = run.parameters.hasLinkTokens ? run.context.target.linkTokens() : LinkTokenSource.NONE;
-        return driver.prepareRun(traffic, tokens, inspectors);
+
+        return driver.prepareRun(traffic, run.linkTokens, inspectors);
     }
 
     /** Returns how many of the traffic's verifiers had asked a question before, by their hosts' own account. */

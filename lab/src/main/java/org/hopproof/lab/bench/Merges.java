@@ -12,8 +12,8 @@ import org.hopproof.core.BadInputException;
 final class Merges {
     private Merges() {}
 
-    static Map<String, Long> mergeMaps(Map<String, Long> first, Map<String, Long> second, BinaryOperator<Long> merger) {
-        Map<String, Long> merged = new LinkedHashMap<>(first);
+    static <K, V> Map<K, V> mergeMaps(Map<K, V> first, Map<K, V> second, BinaryOperator<V> merger) {
+        Map<K, V> merged = new LinkedHashMap<>(first);
         second.forEach((key, value) -> merged.merge(key, value, merger));
         return merged;
     }

@@ -11,9 +11,13 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.IntBinaryOperator;
 import java.util.function.Supplier;
+import org.HdrHistogram.Histogram;
 import org.hopproof.core.verdict.Verdict;
+import org.hopproof.lab.cluster.Counter;
 import org.hopproof.lab.cluster.Lab;
+import org.hopproof.lab.workload.ChangeInspector;
 import org.hopproof.lab.workload.LoadReport;
 import org.hopproof.lab.workload.LoadRun;
 import org.hopproof.lab.workload.ResultInspector;
@@ -27,8 +31,13 @@ final class Phase {
     /** The share of a phase that has passed when its faults begin. */
     private static final double FAULT_TIME_SHARE = 0.2;
 
-    /** Allows for the garbage collection and the status requests that precede a phase. */
-    private static final double PREPARATION_SECONDS = 3;
+    /** Allows for the reading of the counters that precedes a phase. */
+    private static final double PREPARATION_SECONDS = 1.5;
+
+    /** How long after the last first result a watched route may still get its decided verdict or its proven leak. */
+    private static final long SETTLING_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private static final double MAX_PROVER_SHARE = 0.001;
 
     /** The time between the last measurement and the first update. */
     private static final long LEAD_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
@@ -43,7 +52,11 @@ final class Phase {
     final Map<String, Long> maxima = new LinkedHashMap<>();
     final Map<String, Long> limits = new LinkedHashMap<>();
     final VerdictChecker checker;
+
+    /** Replaces the {@link RouteTracker}s, in a scenario that checks pushed verdicts itself. */
+    @Nullable
     Function<Traffic, Supplier<ResultInspector>> inspectorFactory;
+
     Action action = startNanos -> {};
     boolean requiresColdVerifiers = true;
 
@@ -51,6 +64,8 @@ final class Phase {
     private final String name;
     private final OptionalLong agreedStartWallMillis;
     private final List<LoadRun> loadRuns = new ArrayList<>();
+    private final List<RouteTracker> trackers = new ArrayList<>();
+    private final IntBinaryOperator roundTripMillis;
     private List<Traffic> traffic;
     private @Nullable ResourceMeter meter;
 
@@ -58,9 +73,9 @@ final class Phase {
     Phase(BenchRun run, String name, List<Traffic> traffic) {
         this.run = run;
         this.name = name;
-        this.traffic = run.faults.splitTraffic(traffic);
+        this.traffic = run.splitTraffic(traffic);
         checker = new VerdictChecker(run.topology, run.parameters.hasLinkTokens);
-        inspectorFactory = checker::createInspectors;
+        roundTripMillis = run.createRoundTrips();
         agreedStartWallMillis =
                 run.context.reservePhase(run.parameters.gapSeconds + run.parameters.warmUpSeconds, getSeconds());
         agreedStartWallMillis.ifPresent(millis -> run.parameters.progress.accept(
@@ -88,9 +103,13 @@ final class Phase {
         if (requiresColdVerifiers) {
             sums.put(PhaseReport.WARM_VERIFIERS, session.countWarmVerifiers());
         }
-        traffic.forEach(part -> loadRuns.add(session.prepareRun(part, inspectorFactory.apply(part))));
+        if (session.getDriver().getSessionsPerRouter() > 1) {
+            maxima.put("sessions_per_router", (long) session.getDriver().getSessionsPerRouter());
+        }
+        prepareTraffic(session);
         List<PlannedFault> localFaults = run.faults.resolveLocally();
         long startNanos = prepareStart(session);
+        trackers.forEach(tracker -> tracker.setStartNanos(startNanos));
         loadRuns.forEach(loadRun -> loadRun.start(startNanos));
         injectFaults(localFaults, startNanos);
         action.perform(startNanos);
@@ -100,10 +119,44 @@ final class Phase {
             // This machine serves the others' questions until their last deadline.
             BenchRun.sleepUntil(startNanos + (long) (1e9 * getSeconds()) + LoadReport.DEADLINE_NANOS);
         }
-        PhaseReport report = createReport(loadReports);
+        ResourceUsage usage = requireNonNull(meter)
+                .stop(loadReports.stream()
+                        .mapToLong(LoadReport::getElapsedNanos)
+                        .max()
+                        .orElse(0));
+        awaitSettledRoutes();
+        PhaseReport report = createReport(loadReports, usage);
         run.parameters.progress.accept("Finished " + ReportFormat.summarizePhase(report));
         run.context.addReport(report);
         undoFaults(localFaults);
+    }
+
+    private void prepareTraffic(LoadSession session) {
+        for (Traffic part : traffic) {
+            if (inspectorFactory != null) {
+                loadRuns.add(session.prepareRun(part, inspectorFactory.apply(part)));
+            } else {
+                RouteTracker tracker = new RouteTracker(part, checker, roundTripMillis);
+                trackers.add(tracker);
+                loadRuns.add(session.prepareRun(part, tracker::createInspector));
+            }
+        }
+        if (inspectorFactory == null) {
+            session.getDriver().setChangeInspectors(() -> {
+                List<ChangeInspector> inspectors = trackers.stream()
+                        .map(RouteTracker::createChangeInspector)
+                        .toList();
+                return (verifierAsn, routeId, result) ->
+                        inspectors.forEach(inspector -> inspector.onVerdictChange(verifierAsn, routeId, result));
+            });
+        }
+    }
+
+    private void awaitSettledRoutes() throws IOException {
+        long endNanos = System.nanoTime() + SETTLING_NANOS;
+        while (!trackers.stream().allMatch(RouteTracker::isSettled) && endNanos - System.nanoTime() > 0) {
+            BenchRun.sleepUntil(System.nanoTime() + SETTLING_NANOS / 100);
+        }
     }
 
     /** A worker cannot wait for the processes, because its next start time is fixed. */
@@ -123,8 +176,7 @@ final class Phase {
 
     /** Warms up, starts the meter and returns the start time. An agreed time holds even if it has passed. */
     private long prepareStart(LoadSession session) throws IOException {
-        // The first HTTP request discards compiled pipeline code, so it precedes the warm-up.
-        meter = run.createMeter();
+
         double warmUpSeconds = run.parameters.warmUpSeconds;
         if (warmUpSeconds == 0) {
             run.context.warmUpDriver(traffic.get(0));
@@ -140,7 +192,7 @@ final class Phase {
         }
         session.warmUp(traffic.get(0).operation(), checker);
         run.parameters.progress.accept("Measuring " + name + " for " + Math.round(getSeconds()) + " s");
-        meter = run.createMeter();
+        meter = new ResourceMeter(run.context.target.localLab());
         if (agreedNanos.isPresent()) {
             BenchRun.sleepUntil(agreedNanos.getAsLong() - LEAD_NANOS);
         }
@@ -174,15 +226,16 @@ final class Phase {
         traffic = traffic.stream().map(part -> part.truncateAt(endNanos)).toList();
     }
 
-    private PhaseReport createReport(List<LoadReport> loadReports) throws IOException {
-        ResourceUsage usage = requireNonNull(meter)
-                .stop(loadReports.stream()
-                        .mapToLong(LoadReport::getElapsedNanos)
-                        .max()
-                        .orElse(0));
-        if (meter.getUnmeteredHostCount() > 0) {
-            sums.put("unmetered_hosts", (long) meter.getUnmeteredHostCount());
+    private PhaseReport createReport(List<LoadReport> loadReports, ResourceUsage usage) {
+        if (requireNonNull(meter).getUnmeteredProcessCount() > 0) {
+            sums.put("unmetered_processes", (long) meter.getUnmeteredProcessCount());
         }
+        sums.put("exhausted_budgets", usage.getEndValue(Counter.EXHAUSTED_BUDGETS));
+        if (run.parameters.hasLinkTokens) {
+            limits.put("exhausted_budgets", 0L);
+        }
+        Histogram decisionMicros = LoadReport.createHistogram();
+        trackers.forEach(tracker -> decisionMicros.add(tracker.getDecisionMicros()));
         List<TrafficReport> trafficReports = new ArrayList<>();
         for (int index = 0; index < traffic.size(); index++) {
             addFigures(traffic.get(index), loadReports.get(index));
@@ -197,7 +250,36 @@ final class Phase {
                 checker.getExamples(),
                 sums,
                 maxima,
-                limits);
+                limits,
+                computeShares(usage),
+                TrafficReport.encodeHistogram(decisionMicros));
+    }
+
+    /** Each share has its goal only in the conditions that it describes. */
+    private Map<String, Share> computeShares(ResourceUsage usage) {
+        LoadCondition condition = run.parameters.condition;
+        Map<String, Share> shares = new LinkedHashMap<>();
+        shares.put(
+                PhaseReport.PROVER_SHARE,
+                new Share(
+                        usage.getIncrease(Counter.RECEIVED_QUESTIONS),
+                        usage.questionCount(),
+                        0,
+                        run.parameters.expectsSealedAnswers() ? MAX_PROVER_SHARE : Double.MAX_VALUE));
+        for (RouteTracker tracker : trackers) {
+            shares.merge(
+                    "leaks_proven",
+                    tracker.countProvenLeaks(condition == LoadCondition.STRIPPED ? Traffic.NORMAL_PASSING_SHARE : 0),
+                    Share::merge);
+            shares.merge(
+                    "routes_decided_in_two_round_trips_and_100_ms",
+                    tracker.countTimelyDecisions(
+                            condition != LoadCondition.DEFAULT && run.parameters.spansContinents
+                                    ? Traffic.NORMAL_PASSING_SHARE
+                                    : 0),
+                    Share::merge);
+        }
+        return shares;
     }
 
     private void addFigures(Traffic part, LoadReport load) {
@@ -206,11 +288,12 @@ final class Phase {
         }
         maxima.merge("max_send_lag_ms", TimeUnit.NANOSECONDS.toMillis(load.getMaxSendLagNanos()), Long::max);
         // Traffic that was not split is that of a rolling restart, in which every router loses its host once.
-        boolean isDisplaced = part.name().endsWith(FaultPlan.DISPLACED_TRAFFIC) || traffic.size() == 1;
+        boolean isDisplaced = part.name().endsWith(FaultPlan.DISPLACED_TRAFFIC)
+                || (!run.faults.hasDisplacedRouters() && part.passingShare() > 0);
         if (limits.containsKey(OUTAGE_FIGURE) && isDisplaced) {
             maxima.merge(OUTAGE_FIGURE, load.getTimeline().computeLongestOutageMillis(), Long::max);
         }
-        if (limits.containsKey("undecided_updates")) {
+        if (limits.containsKey("undecided_updates") && part.passingShare() > 0) {
             long decidedCount = load.getCount(Verdict.VALID) + load.getCount(Verdict.INVALID);
             sums.merge("undecided_updates", part.getSize() - decidedCount, Long::sum);
         }

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
  * @param sums figures of the scenario that add up over workers
  * @param maxima figures of the scenario for which the largest value of any worker counts
  * @param limits the highest passing values of some of those figures
+ * @param decisionMicros a compressed histogram of the time from the schedule to the first decided verdict of each watched route
  */
 public record PhaseReport(
         String name,
@@ -23,7 +24,10 @@ public record PhaseReport(
         List<String> wrongExamples,
         Map<String, Long> sums,
         Map<String, Long> maxima,
-        Map<String, Long> limits) {
+        Map<String, Long> limits,
+        Map<String, Share> shares,
+        byte[] decisionMicros) {
+    public static final String PROVER_SHARE = "questions_at_provers";
 
     public static final String START_DELAY = "start_delay_ms";
     static final String WARM_VERIFIERS = "warm_verifiers";
@@ -49,6 +53,7 @@ public record PhaseReport(
     public boolean hasPassed() {
         return findFailures().isEmpty()
                 && traffic.stream().allMatch(report -> report.computeDecidedShare() >= report.passingShare())
+                && shares.values().stream().allMatch(Share::hasPassed)
                 && limits.entrySet().stream()
                         .allMatch(limit -> collectFigures().getOrDefault(limit.getKey(), 0L) <= limit.getValue());
     }
@@ -70,7 +75,7 @@ public record PhaseReport(
                 .sum();
     }
 
-    PhaseReport merge(PhaseReport other) {
+    public PhaseReport merge(PhaseReport other) {
         return new PhaseReport(
                 name,
                 lostProcesses,
@@ -82,6 +87,8 @@ public record PhaseReport(
                         .toList(),
                 Merges.mergeMaps(sums, other.sums, Long::sum),
                 Merges.mergeMaps(maxima, other.maxima, Long::max),
-                limits);
+                limits,
+                Merges.mergeMaps(shares, other.shares, Share::merge),
+                TrafficReport.mergeHistograms(decisionMicros, other.decisionMicros));
     }
 }

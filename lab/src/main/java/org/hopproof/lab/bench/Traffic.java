@@ -1,5 +1,7 @@
 package org.hopproof.lab.bench;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.hopproof.lab.topology.UpdatePlan;
 import org.hopproof.lab.workload.PlannedWorkload;
 import org.hopproof.lab.workload.Workload.Operation;
@@ -37,9 +39,26 @@ record Traffic(
     }
 
     /** Returns traffic with the same interval and operation. */
-    Traffic derive(String newName, UpdatePlan newPlan, double newPassingShare, long newFirstRouteId) {
-        return new Traffic(
-                newName, newPlan, operation, startSeconds, durationSeconds, newPassingShare, newFirstRouteId);
+    Traffic derive(String newName, UpdatePlan newPlan, double newPassingShare) {
+        return new Traffic(newName, newPlan, operation, startSeconds, durationSeconds, newPassingShare);
+    }
+
+    /** Returns the parts of a phase with route ids that do not overlap. */
+    static List<Traffic> assignRouteIds(List<Traffic> parts) {
+        List<Traffic> numbered = new ArrayList<>();
+        long nextId = 0;
+        for (Traffic part : parts) {
+            numbered.add(new Traffic(
+                    part.name,
+                    part.plan,
+                    part.operation,
+                    part.startSeconds,
+                    part.durationSeconds,
+                    part.passingShare,
+                    nextId));
+            nextId += part.getSize();
+        }
+        return numbered;
     }
 
     /** Returns the updates that are scheduled before {@code endNanos}. */

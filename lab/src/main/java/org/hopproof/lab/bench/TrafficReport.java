@@ -7,9 +7,6 @@ import java.util.TreeMap;
 import java.util.zip.DataFormatException;
 import org.HdrHistogram.Histogram;
 import org.hopproof.core.BadInputException;
-import org.hopproof.core.Labels;
-import org.hopproof.core.verdict.Reason;
-import org.hopproof.core.verdict.Verdict;
 import org.hopproof.lab.workload.LoadReport;
 
 /**
@@ -19,7 +16,7 @@ import org.hopproof.lab.workload.LoadReport;
  * @param answeredInTimeCount results within the deadline, Unknown and refused included
  * @param newHopCount the distinct pairs of a verifier and a link on its paths
  * @param misses counts by reason, with {@code late} for a decided verdict after the deadline
- * @param missesBySecond the same misses by the second of their scheduled time
+ * @param missesByTime the same counts for each 100 ms of their scheduled time, by its start in milliseconds
  * @param latencyMicros a compressed HdrHistogram of all results, from their scheduled times, accurate to 1%
  */
 public record TrafficReport(
@@ -30,19 +27,17 @@ public record TrafficReport(
         long decidedInTimeCount,
         long answeredInTimeCount,
         long newHopCount,
+        DistinctLinks distinctLinks,
         Map<String, Long> misses,
-        Map<String, Long> missesBySecond,
+        Map<Integer, Map<String, Long>> missesByTime,
         byte[] latencyMicros) {
 
     static TrafficReport of(Traffic traffic, LoadReport load) {
         Map<String, Long> misses = new TreeMap<>();
-        for (Reason reason : Reason.values()) {
-            if (reason != Reason.NONE && reason != Reason.ROUTE_LEAK) {
-                misses.put(Labels.format(reason), load.getCount(reason));
-            }
-        }
-        long decidedCount = load.getCount(Verdict.VALID) + load.getCount(Verdict.INVALID);
-        misses.put("late", decidedCount - load.getDecidedInTimeCount());
+        Map<Integer, Map<String, Long>> missesByTime = load.getTimeline().countMissesByTime();
+        missesByTime
+                .values()
+                .forEach(counts -> counts.forEach((cause, count) -> misses.merge(cause, count, Long::sum)));
         misses.put("no_result", traffic.getSize() - load.getResultCount());
         misses.values().removeIf(count -> count == 0);
         return new TrafficReport(
@@ -53,8 +48,9 @@ public record TrafficReport(
                 load.getDecidedInTimeCount(),
                 load.getAnsweredInTimeCount(),
                 traffic.plan().countDistinctHops(),
+                DistinctLinks.of(traffic.plan().collectLinks()),
                 misses,
-                load.getTimeline().countMissesBySecond(),
+                missesByTime,
                 encodeHistogram(load.getLatencyMicros()));
     }
 
@@ -64,13 +60,23 @@ public record TrafficReport(
         return Arrays.copyOf(buffer.array(), length);
     }
 
+    static byte[] mergeHistograms(byte[] first, byte[] second) {
+        Histogram sum = decodeHistogram(first);
+        sum.add(decodeHistogram(second));
+        return encodeHistogram(sum);
+    }
+
     public Histogram decodeLatencyMicros() {
+        return decodeHistogram(latencyMicros);
+    }
+
+    static Histogram decodeHistogram(byte[] bytes) {
         try {
-            Histogram histogram = Histogram.decodeFromCompressedByteBuffer(ByteBuffer.wrap(latencyMicros), 0);
+            Histogram histogram = Histogram.decodeFromCompressedByteBuffer(ByteBuffer.wrap(bytes), 0);
             histogram.setAutoResize(true);
             return histogram;
         } catch (DataFormatException | RuntimeException e) {
-            throw new BadInputException("latency_micros of '" + name + "' is not a compressed HdrHistogram", e);
+            throw new BadInputException("a report has times that are no compressed HdrHistogram", e);
         }
     }
 
@@ -84,8 +90,7 @@ public record TrafficReport(
     }
 
     TrafficReport merge(TrafficReport other) {
-        Histogram latencies = decodeLatencyMicros();
-        latencies.add(other.decodeLatencyMicros());
+
         return new TrafficReport(
                 name,
                 passingShare,
@@ -94,8 +99,12 @@ public record TrafficReport(
                 decidedInTimeCount + other.decidedInTimeCount,
                 answeredInTimeCount + other.answeredInTimeCount,
                 newHopCount + other.newHopCount,
+                distinctLinks.merge(other.distinctLinks),
                 Merges.mergeMaps(misses, other.misses, Long::sum),
-                Merges.mergeMaps(missesBySecond, other.missesBySecond, Long::sum),
-                encodeHistogram(latencies));
+                new TreeMap<>(Merges.mergeMaps(
+                        missesByTime,
+                        other.missesByTime,
+                        (first, second) -> Merges.mergeMaps(first, second, Long::sum))),
+                mergeHistograms(latencyMicros, other.latencyMicros));
     }
 }

@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 /**
  * The network and clock faults in force in a lab. Immutable.
  *
- * @param generation increases with each change, so that a process can acknowledge one
+ * @param generation increases with each change, so that a process can acknowledge one. It then also reports its counters
  * @param clockOffsets milliseconds added to the wall clock, by process name
  */
 record Faults(long generation, List<Rule> rules, Map<String, Long> clockOffsets) {

@@ -51,7 +51,7 @@ public record FederationLayout(
         return names;
     }
 
-    private List<Address> getAddresses(ProcessKind kind) {
+    List<Address> getAddresses(ProcessKind kind) {
         return switch (kind) {
             case HOST -> hosts;
             case LOG -> replicas;

@@ -1,11 +1,9 @@
 package org.hopproof.lab.cluster;
 
-import com.sun.management.OperatingSystemMXBean;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -14,11 +12,17 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
 
-/** The JVM options of every daemon that a lab or a deployment starts. */
+/**
+ * The JVM options of every daemon that a lab or a deployment starts: those of the release, and the share of the machine
+ * that the process may use.
+ */
 public final class JvmOptions {
     /** Leaves out the optimizing compiler, whose work outweighs its gain in a short, lightly loaded run. */
-    public static final List<String> QUICK_START =
-            List.of("-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=2", "-XX:-UseTransparentHugePages");
+    public static final List<String> QUICK_START = List.of(
+            "-XX:TieredStopAtLevel=1",
+            "-XX:ActiveProcessorCount=2",
+            "-XX:-UseTransparentHugePages",
+            "-XX:InitialRAMPercentage=0");
 
     private static final long MIB = 1 << 20;
     private static final long BASE_HOST_HEAP = 1024 * MIB;
@@ -29,9 +33,6 @@ public final class JvmOptions {
 
     /** A directory entry in a mirror or a replica, with the log entries that built it. */
     private static final long HEAP_PER_LISTED_ASN = 8 * 1024;
-
-    /** From this size on, a host or relay touches its whole heap at the start, so that a reset meets no page fault. */
-    private static final int MIN_PRETOUCH_ASN_COUNT = 10_000;
 
     // As in the launcher script.
     private static final int MIN_MULTICORE_COUNT = 4;
@@ -67,13 +68,7 @@ public final class JvmOptions {
                 "-Djava.io.tmpdir="
                         + Path.of(System.getProperty("java.io.tmpdir")).toAbsolutePath(),
                 "--enable-native-access=ALL-UNNAMED"));
-        if (kind != ProcessKind.LOG
-                && listedAsnCount >= MIN_PRETOUCH_ASN_COUNT
-                && 2 * heapBytes <= getMemoryShare(coreCount)) {
-            command.addAll(List.of("-Xms" + heapBytes / MIB + "m", "-XX:+AlwaysPreTouch"));
-        } else {
-            command.add("-XX:InitialRAMPercentage=0");
-        }
+
         command.addAll(options.jvmOptions);
         command.addAll(List.of("-cp", options.classPath, options.mainClass));
         return command;
@@ -89,12 +84,6 @@ public final class JvmOptions {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-    }
-
-    private static long getMemoryShare(int coreCount) {
-        long totalBytes =
-                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-        return totalBytes * coreCount / Math.max(coreCount, Runtime.getRuntime().availableProcessors());
     }
 
     /** Returns the class path of this process, valid in any working directory. */

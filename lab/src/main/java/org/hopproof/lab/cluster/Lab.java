@@ -83,6 +83,9 @@ public final class Lab implements Cluster, AutoCloseable {
                     cleanup.startProcess(control);
                 }
                 lab.awaitAllReady(options.progress);
+                if (options.spansContinents) {
+                    lab.addContinentDelays();
+                }
                 if (options.isDetached) {
                     cleanup.detach();
                 }
@@ -227,6 +230,11 @@ public final class Lab implements Cluster, AutoCloseable {
         return statuses;
     }
 
+    /** Returns the present counters of each process that is executing, by pid. */
+    public Map<Long, Map<Counter, Long>> readCounters() throws IOException {
+        return group.readCounters();
+    }
+
     /** Returns the running replica that leads in the highest term; during an election there may be none. */
     public Optional<String> findLogLeader() throws IOException {
         return group.findLogLeader();
@@ -321,6 +329,25 @@ public final class Lab implements Cluster, AutoCloseable {
     public void delayTraffic(String from, String to, int delayMillis) throws IOException {
         Faults.Rule rule = new Faults.Rule(checkPattern(from), checkPattern(to), false, delayMillis);
         group.changeFaults(faults -> faults.withRules(List.of(rule)));
+    }
+
+    /** Delays all traffic between processes that {@link Continent#distribute} puts on different continents. */
+    private void addContinentDelays() throws IOException {
+        Map<String, Continent> continents = new LinkedHashMap<>();
+        for (ProcessKind kind : ProcessKind.values()) {
+            List<Continent> assigned =
+                    Continent.distribute(layout.getAddresses(kind).size());
+            for (int index = 0; index < assigned.size(); index++) {
+                continents.put(kind.formatName(index), assigned.get(index));
+            }
+        }
+        List<Faults.Rule> rules = new ArrayList<>();
+        continents.forEach((from, origin) -> continents.forEach((to, target) -> {
+            if (origin != target) {
+                rules.add(new Faults.Rule(from, to, false, (origin.getRoundTripMillis(target) + 1) / 2));
+            }
+        }));
+        group.changeFaults(faults -> faults.withRules(rules));
     }
 
     /** Ends the partitions and delays that name the process, or all of them for {@link #ANY_PROCESS}. */

@@ -11,10 +11,12 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.hopproof.net.DurableFiles;
 import org.hopproof.net.Json;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The files through which a lab's launcher, its commands and its processes coordinate. They describe running
@@ -26,6 +28,7 @@ record LabFiles(Path directory) {
      *
      * @param leaderTerm 0 unless it is a log replica that leads
      * @param committedCount the networks that a host's mirror shows as committed
+     * @param counters as of the moment at which it applied {@code faultGeneration}; null from version 0.2.0
      */
     record Report(
             ProcessId process,
@@ -34,7 +37,8 @@ record LabFiles(Path directory) {
             int committedCount,
             int connectedHostCount,
             int connectedRelayCount,
-            long faultGeneration) {}
+            long faultGeneration,
+            @Nullable Map<Counter, Long> counters) {}
 
     /** File locks belong to the whole JVM, so its threads take turns here first. */
     private static final Object FAULTS_MONITOR = new Object();
@@ -115,6 +119,12 @@ record LabFiles(Path directory) {
 
     void deleteOwner() throws IOException {
         Files.deleteIfExists(getControlDirectory().resolve("owner.json"));
+    }
+
+    /** Returns the text of {@link #readFaults}, which is cheaper to compare than to parse. */
+    byte[] readFaultBytes() throws IOException {
+        Path file = getControlDirectory().resolve("faults.json");
+        return Files.exists(file) ? Files.readAllBytes(file) : new byte[0];
     }
 
     Faults readFaults() throws IOException {

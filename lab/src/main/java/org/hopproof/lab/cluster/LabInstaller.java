@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.hopproof.core.BadInputException;
+import org.hopproof.core.Labels;
 import org.hopproof.lab.cluster.Manifest.Launch;
 import org.hopproof.lab.cluster.Provisioner.HostAddresses;
 import org.hopproof.lab.topology.Topology;
@@ -41,6 +42,11 @@ record LabInstaller(LabFiles files, LabOptions options) {
         if (options.relayCount < 0 || options.relayCount > MAX_RELAY_COUNT) {
             throw new BadInputException(
                     "the relay count " + options.relayCount + " is outside a lab's range of 0 to " + MAX_RELAY_COUNT);
+        }
+        if (options.spansContinents
+                && Math.min(options.relayCount, getHostCount(topology, options)) < Continent.values().length) {
+            throw new BadInputException("five continents need at least 5 hosts and 5 relays, not "
+                    + getHostCount(topology, options) + " and " + options.relayCount);
         }
         Provisioner.checkCounts(topology, getHostCount(topology, options), options.replicaCount, options.standbyCount);
         return 4 * getHostCount(topology, options) + options.replicaCount + options.relayCount;
@@ -109,8 +115,17 @@ record LabInstaller(LabFiles files, LabOptions options) {
                         relay -> relay.warmUpSeconds = options.hasWarmUp && topology.getSize() >= MIN_FULL_WARM_UP_SIZE
                                 ? relay.warmUpSeconds
                                 : 0)
-                .provision(hosts, replicas, RelayPlan.of(relays, hostCount));
+                .provision(
+                        hosts,
+                        replicas,
+                        options.spansContinents
+                                ? RelayPlan.of(relays, listContinentNames(relays.size()), listContinentNames(hostCount))
+                                : RelayPlan.of(relays, hostCount));
         saveManifest(layout, layout.listProcessNames());
+    }
+
+    private static List<String> listContinentNames(int count) {
+        return Continent.distribute(count).stream().map(Labels::format).toList();
     }
 
     private static Address takeAddress(PortBlock ports) {

@@ -18,6 +18,9 @@ public final class LabOptions {
     /** The number of relay processes; with 0 each host runs its own relay. */
     public int relayCount = 2;
 
+    /** Whether the processes are spread over the {@link Continent}s, with their round trips once the lab is ready. */
+    public boolean spansContinents;
+
     /** The event loops of each host; 0 divides the machine's cores among the hosts. */
     public int hostThreadCount;
 

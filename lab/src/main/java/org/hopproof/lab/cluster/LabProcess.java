@@ -3,6 +3,8 @@ package org.hopproof.lab.cluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -38,6 +40,8 @@ public final class LabProcess {
     private volatile @Nullable RelayDaemon relay;
     private volatile boolean hasStarted;
     private Faults faults = Faults.NONE;
+    private byte[] faultBytes = {};
+    private Map<Counter, Long> counters = Map.of();
     private int committedCount;
     private boolean isHostReady;
 
@@ -120,11 +124,22 @@ public final class LabProcess {
     }
 
     private void applyFaults() throws IOException {
-        Faults current = files.readFaults();
-        if (!current.equals(faults)) {
-            faults = current;
-            injector.setFaults(current);
+        byte[] currentBytes = files.readFaultBytes();
+        if (!Arrays.equals(currentBytes, faultBytes)) {
+            faultBytes = currentBytes;
+            faults = files.readFaults();
+            injector.setFaults(faults);
+            counters = readCounters();
         }
+    }
+
+    private Map<Counter, Long> readCounters() {
+        NodeDaemon host = daemon;
+        RelayDaemon relayDaemon = relay;
+        if (host != null) {
+            return ProcessCounters.readHost(host.getHost());
+        }
+        return relayDaemon != null ? ProcessCounters.readRelay(relayDaemon) : Map.of();
     }
 
     private Report createReport() {
@@ -146,16 +161,18 @@ public final class LabProcess {
             int relayCount = (int) host.getHost().getRelayStatuses().stream()
                     .filter(RelayStatus::isConnected)
                     .count();
-            return new Report(self, isHostReady, 0, committedCount, connectedCount, relayCount, faults.generation());
+            return new Report(
+                    self, isHostReady, 0, committedCount, connectedCount, relayCount, faults.generation(), counters);
         }
         RelayDaemon relayDaemon = relay;
         if (relayDaemon != null) {
             int connectedCount = relayDaemon.getRelay().getStatistics().connectedRelays();
-            return new Report(self, relayDaemon.getRelay().isListed(), 0, 0, 0, connectedCount, faults.generation());
+            return new Report(
+                    self, relayDaemon.getRelay().isListed(), 0, 0, 0, connectedCount, faults.generation(), counters);
         }
         boolean isReady = hasStarted && log != null && log.isReady();
         long leaderTerm = log != null && log.isLeader() ? log.getTerm() : 0;
-        return new Report(self, isReady, leaderTerm, 0, 0, 0, faults.generation());
+        return new Report(self, isReady, leaderTerm, 0, 0, 0, faults.generation(), counters);
     }
 
     /** A full disk is a fault for the daemon to handle, so it must not end the process here. */

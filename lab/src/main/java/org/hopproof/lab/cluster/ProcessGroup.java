@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,9 +12,9 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.hopproof.core.BadInputException;
+import org.hopproof.daemon.NodeConfig;
 import org.hopproof.lab.cluster.LabFiles.Report;
 import org.hopproof.lab.cluster.ProcessStatus.State;
-import org.hopproof.log.directory.HostRoute;
 
 /** The processes of a lab together: who leads, and when they are ready. Thread-safe. */
 final class ProcessGroup {
@@ -96,7 +97,10 @@ final class ProcessGroup {
     private boolean checkRelaysConnected(ProcessControl control) throws IOException {
         int relayCount = layout.relays().size();
         int expectedCount = switch (control.getKind()) {
-            case HOST -> Math.min(relayCount, HostRoute.MAX_RELAY_COUNT);
+            case HOST ->
+                NodeConfig.load(files.getProcessDirectory(control.getName()).getConfigFile(ProcessKind.HOST))
+                        .relays
+                        .size();
             case RELAY -> relayCount - 1;
             case LOG -> 0;
         };
@@ -175,6 +179,19 @@ final class ProcessGroup {
         return (int) targets.stream()
                 .filter(target -> faults.isConnected(origin.getName(), target.getName()))
                 .count();
+    }
+
+    /** Returns the present counters of each process that is executing, by pid. */
+    Map<Long, Map<Counter, Long>> readCounters() throws IOException {
+        changeFaults(faults -> faults.withRules(List.of()));
+        Map<Long, Map<Counter, Long>> counters = new HashMap<>();
+        for (ProcessControl control : controls.values()) {
+            Report report = control.findReport().orElse(null);
+            if (report != null && report.counters() != null && control.checkExecuting()) {
+                counters.put(report.process().pid(), report.counters());
+            }
+        }
+        return counters;
     }
 
     /** A process that has not reported yet, or is paused, reads the faults as soon as it runs. */

@@ -87,7 +87,7 @@ public record Provisioner(
         List<Identity> identities = hostAddresses.parallelStream()
                 .map(unused -> Identity.generate())
                 .toList();
-        List<HostSpec> hosts = createHostSpecs(hostAddresses, identities, asnsByHost);
+        List<HostSpec> hosts = createHostSpecs(hostAddresses, relayPlan.hostSites(), identities, asnsByHost);
         Map<Fingerprint, List<StoredNetwork>> networks = createNetworks(hosts);
         IntStream.range(0, hosts.size()).parallel().forEach(index -> {
             try {
@@ -146,9 +146,24 @@ public record Provisioner(
         return relays;
     }
 
-    /** The standbys of a host's networks are on the hosts that follow it. */
+    /** Returns the hosts that follow {@code index} in its site, or in the whole list if the site has too few. */
+    private int[] selectStandbyHosts(int index, List<String> sites) {
+        int[] following = IntStream.range(1, sites.size())
+                .map(offset -> (index + offset) % sites.size())
+                .toArray();
+        int[] near = IntStream.of(following)
+                .filter(other -> sites.get(other).equals(sites.get(index)))
+                .toArray();
+        return IntStream.of(near.length >= standbyCount ? near : following)
+                .limit(standbyCount == 0 ? 0 : MAX_STANDBY_HOST_COUNT)
+                .toArray();
+    }
+
     private List<HostSpec> createHostSpecs(
-            List<HostAddresses> addresses, List<Identity> identities, List<IntArrayList> asnsByHost) {
+            List<HostAddresses> addresses,
+            List<String> sites,
+            List<Identity> identities,
+            List<IntArrayList> asnsByHost) {
         int hostCount = addresses.size();
         List<HostSpec.Endpoint> endpoints = IntStream.range(0, hostCount)
                 .mapToObj(index -> new HostSpec.Endpoint(
@@ -158,7 +173,7 @@ public record Provisioner(
                         addresses.get(index).replication,
                         identities.get(index).getFingerprint()))
                 .toList();
-        int standbyHostCount = standbyCount == 0 ? 0 : Math.min(MAX_STANDBY_HOST_COUNT, hostCount - 1);
+
         return IntStream.range(0, hostCount)
                 .mapToObj(index -> {
                     HostSpec.Endpoint host = endpoints.get(index);
@@ -172,8 +187,8 @@ public record Provisioner(
                             asnsByHost.get(index).toIntArray(),
                             Secrets.generateBytes(SECRET_LENGTH),
                             standbyCount,
-                            IntStream.rangeClosed(1, standbyHostCount)
-                                    .mapToObj(offset -> endpoints.get((index + offset) % hostCount))
+                            IntStream.of(selectStandbyHosts(index, sites))
+                                    .mapToObj(endpoints::get)
                                     .toList());
                 })
                 .toList();

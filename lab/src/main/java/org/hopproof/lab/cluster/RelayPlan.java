@@ -15,7 +15,7 @@ import org.hopproof.net.Address;
  *
  * @param relaysByHost for each host, its preferred relay and then its second
  */
-public record RelayPlan(List<Address> relays, List<List<Address>> relaysByHost) {
+public record RelayPlan(List<Address> relays, List<List<Address>> relaysByHost, List<String> hostSites) {
     /** Spreads {@code hostCount} hosts evenly over {@code relays}. */
     public static RelayPlan of(List<Address> relays, int hostCount) {
         return of(relays, Collections.nCopies(relays.size(), ""), Collections.nCopies(hostCount, ""));
@@ -42,6 +42,6 @@ public record RelayPlan(List<Address> relays, List<List<Address>> relaysByHost) 
                                     .map(index -> near.get(index % count))
                                     .toList());
         }
-        return new RelayPlan(relays, relaysByHost);
+        return new RelayPlan(relays, relaysByHost, hostSites);
     }
 }

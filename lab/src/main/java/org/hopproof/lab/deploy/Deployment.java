@@ -4,14 +4,19 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.daemon.NodeConfig;
+import org.hopproof.lab.bench.LoadCondition;
 import org.hopproof.lab.cluster.FederationLayout;
 import org.hopproof.lab.cluster.HostSpec;
 import org.hopproof.lab.cluster.Lab;
@@ -20,8 +25,8 @@ import org.hopproof.lab.cluster.ProcessKind;
 import org.hopproof.lab.cluster.Provisioner;
 import org.hopproof.lab.cluster.RelayPlan;
 import org.hopproof.lab.topology.Topology;
-import org.hopproof.lab.topology.TopologyGenerator;
 import org.hopproof.log.directory.Binary;
+import org.hopproof.net.Address;
 import org.hopproof.net.DurableFiles;
 import org.hopproof.net.Json;
 import org.jspecify.annotations.Nullable;
@@ -31,10 +36,19 @@ import org.jspecify.annotations.Nullable;
  * directory for each process. Nothing there is written after {@link #create}.
  *
  * @param processNames the processes of each machine, by {@link Machine#id}
+ * @param sites the site of each machine
+ * @param relayNames the relays of each host, the preferred one first
  */
 public record Deployment(
-        int version, int networkCount, long seed, FederationLayout layout, Map<String, List<String>> processNames) {
-    private static final int FORMAT_VERSION = 2;
+        int version,
+        int networkCount,
+        long seed,
+        LoadCondition condition,
+        FederationLayout layout,
+        Map<String, List<String>> processNames,
+        Map<String, String> sites,
+        Map<String, List<String>> relayNames) {
+    private static final int FORMAT_VERSION = 3;
     private static final int MACHINES_PER_RELAY = 8;
     private static final String FILE_NAME = "deployment.json";
 
@@ -42,6 +56,7 @@ public record Deployment(
     public static final class Settings {
         public int networkCount;
         public long seed;
+        public LoadCondition condition = LoadCondition.DEFAULT;
 
         /** If no machine has the role {@code log}, this many of the first machines get it too. */
         public int replicaCount = 3;
@@ -66,7 +81,7 @@ public record Deployment(
     public static Deployment create(Path directory, List<Machine> machines, Settings settings) throws IOException {
         List<Machine> hosts = selectMachines(machines, ProcessKind.HOST);
         List<Machine> replicas = selectMachines(machines, ProcessKind.LOG);
-        Topology topology = TopologyGenerator.generate(settings.networkCount, settings.seed);
+        Topology topology = settings.condition.generateTopology(settings.networkCount, settings.seed);
         Provisioner.checkCounts(
                 topology,
                 hosts.size(),
@@ -91,7 +106,7 @@ public record Deployment(
                         topology,
                         settings.standbyCount,
                         settings.listenHost,
-                        settings.hostConfigurer,
+                        settings.hostConfigurer.andThen((host, config) -> settings.condition.configureHost(config)),
                         relay -> {})
                 .provision(
                         hosts.stream().map(Machine::getHostAddresses).toList(),
@@ -102,8 +117,26 @@ public record Deployment(
         addProcessNames(processNames, ProcessKind.HOST, hosts);
         addProcessNames(processNames, ProcessKind.LOG, replicas);
         addProcessNames(processNames, ProcessKind.RELAY, relays);
-        Deployment deployment =
-                new Deployment(FORMAT_VERSION, settings.networkCount, settings.seed, layout, processNames);
+        Map<String, String> sites = new LinkedHashMap<>();
+        machines.forEach(machine -> sites.put(machine.id(), machine.site()));
+        Map<Address, String> namesByAddress = layout.mapProcessNames();
+        Map<String, List<String>> relayNames = new LinkedHashMap<>();
+        for (int index = 0; index < hosts.size(); index++) {
+            relayNames.put(
+                    ProcessKind.HOST.formatName(index),
+                    relayPlan.relaysByHost().get(index).stream()
+                            .map(namesByAddress::get)
+                            .toList());
+        }
+        Deployment deployment = new Deployment(
+                FORMAT_VERSION,
+                settings.networkCount,
+                settings.seed,
+                settings.condition,
+                layout,
+                processNames,
+                sites,
+                relayNames);
         DurableFiles.writePublic(directory.resolve(FILE_NAME), Json.MAPPER.writeValueAsBytes(deployment));
         return deployment;
     }
@@ -154,6 +187,33 @@ public record Deployment(
 
     public static Deployment load(Path directory) throws IOException {
         return Json.readFile(Json.MAPPER, directory.resolve(FILE_NAME), Deployment.class);
+    }
+
+    /** Returns the site of each host, by index. */
+    List<String> listHostSites() {
+        Map<String, String> sitesByProcess = new HashMap<>();
+        processNames.forEach(
+                (machineId, names) -> names.forEach(name -> sitesByProcess.put(name, sites.get(machineId))));
+        return IntStream.range(0, layout.hosts().size())
+                .mapToObj(index -> sitesByProcess.get(ProcessKind.HOST.formatName(index)))
+                .toList();
+    }
+
+    /** Returns the machines that {@code names} select: each is a machine, a process or {@code site=NAME}. */
+    public Set<String> selectMachines(List<String> names) {
+        Set<String> selected = new LinkedHashSet<>();
+        for (String name : names) {
+            List<String> matching = processNames.keySet().stream()
+                    .filter(id -> id.equals(name)
+                            || getProcessNames(id).contains(name)
+                            || name.equals(Machine.SITE_PREFIX + sites.get(id)))
+                    .toList();
+            if (matching.isEmpty()) {
+                throw new BadInputException("'" + name + "' is no machine, process or site=NAME of the deployment");
+            }
+            selected.addAll(matching);
+        }
+        return selected;
     }
 
     public List<String> getProcessNames(String machineId) {

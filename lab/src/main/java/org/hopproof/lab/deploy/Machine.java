@@ -27,7 +27,7 @@ public record Machine(String id, Address firstAddress, List<ProcessKind> kinds, 
     private static final Logger LOG = LoggerFactory.getLogger(Machine.class);
     private static final Pattern COLUMN_TITLES = Pattern.compile("(?i)\"?(?:(?:host|machine|server|node|ip|dns)[ _-]?)?"
             + "(?:host|machine|server|node|ip|name|address|list|fqdn)(?:e?s)?:?(?:[\\s,;\"].*)?");
-    private static final String SITE_PREFIX = "site=";
+    static final String SITE_PREFIX = "site=";
     private static final int DEFAULT_FIRST_PORT = 8471;
     private static final int PORT_COUNT = 5;
     private static final int MAX_MACHINE_COUNT = 100_000;

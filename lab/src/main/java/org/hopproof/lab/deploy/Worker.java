@@ -13,6 +13,7 @@ import org.hopproof.lab.bench.Bench;
 import org.hopproof.lab.bench.BenchParameters;
 import org.hopproof.lab.bench.BenchReport;
 import org.hopproof.lab.bench.BenchTarget;
+import org.hopproof.lab.bench.LoadCondition;
 import org.hopproof.lab.bench.WorkerSchedule;
 import org.hopproof.lab.cluster.Cluster;
 import org.hopproof.lab.cluster.HostSpec;
@@ -21,7 +22,6 @@ import org.hopproof.lab.cluster.ProcessDirectory;
 import org.hopproof.lab.cluster.ProcessKind;
 import org.hopproof.lab.cluster.ProcessStatus;
 import org.hopproof.lab.topology.Topology;
-import org.hopproof.lab.topology.TopologyGenerator;
 import org.hopproof.lab.workload.LinkTokenSource;
 
 /**
@@ -47,13 +47,22 @@ public final class Worker implements Cluster {
     public static WorkerReport runBench(Path directory, Lab lab, List<BenchParameters> scenarios, Options options)
             throws IOException {
         Deployment deployment = Deployment.load(directory);
+        for (BenchParameters parameters : scenarios) {
+            boolean isEmulated =
+                    parameters.condition == LoadCondition.LIVE_ONLY && deployment.condition() == LoadCondition.DEFAULT;
+            if (parameters.condition != deployment.condition() && !isEmulated) {
+                throw new BadInputException("the condition " + parameters.condition
+                        + " needs a deployment that was created with it, not with " + deployment.condition());
+            }
+        }
         Set<String> names = lab.getProcesses().stream().map(ProcessStatus::name).collect(Collectors.toSet());
         String machineId = deployment.processNames().keySet().stream()
                 .filter(id -> Set.copyOf(deployment.getProcessNames(id)).equals(names))
                 .findAny()
                 .orElseThrow(() -> new BadInputException(lab.getDirectory() + " is no machine of " + directory));
         boolean needsTokens = !lab.getHosts().isEmpty() && scenarios.stream().anyMatch(each -> each.hasLinkTokens);
-        Worker worker = new Worker(lab, TopologyGenerator.generate(deployment.networkCount(), deployment.seed()));
+        Worker worker =
+                new Worker(lab, deployment.condition().generateTopology(deployment.networkCount(), deployment.seed()));
         Set<String> allNames = deployment.processNames().values().stream()
                 .flatMap(List::stream)
                 .collect(Collectors.toSet());
@@ -65,7 +74,8 @@ public final class Worker implements Cluster {
                         lab,
                         needsTokens ? LinkTokenFile.read(directory) : LinkTokenSource.NONE,
                         allNames,
-                        asn -> worker.readHostNames(directory, deployment, asn)),
+                        asn -> worker.readHostNames(directory, deployment, asn),
+                        deployment.listHostSites()),
                 scenarios,
                 new WorkerSchedule(options.startWallMillis(), deployment.seed(), options.skippedVerifierCount()),
                 partial -> saveReport(machineId, options, false, partial));

@@ -20,7 +20,7 @@ import org.hopproof.net.Json;
  * @param isComplete whether the worker has finished its last phase
  */
 public record WorkerReport(int version, String machine, long startWallMillis, boolean isComplete, BenchReport report) {
-    static final int FORMAT_VERSION = 2;
+    static final int FORMAT_VERSION = 3;
 
     public WorkerReport {
         Binary.requireVersion("worker report", version, FORMAT_VERSION);

@@ -99,6 +99,9 @@ public final class RoutePlanner {
 
     /** Returns, for each of {@code verifiers}, the origins whose route to it contains {@code network}. */
     public int[][] findOriginsVia(int[] verifiers, int network) {
+        if (verifiers.length == 0) {
+            return new int[0][];
+        }
         BitSet[] verifiersByOrigin = new BitSet[topology.getSize()];
         visitOrigins((selector, origin) -> {
             selector.setOrigin(origin);

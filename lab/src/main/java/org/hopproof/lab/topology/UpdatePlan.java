@@ -1,6 +1,7 @@
 package org.hopproof.lab.topology;
 
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
@@ -27,6 +28,11 @@ public final class UpdatePlan {
     public interface PathSource {
         /** Sets the role and the path of the cleared {@code update}. */
         void readPath(int index, Update update);
+    }
+
+    @FunctionalInterface
+    public interface UpdateClassifier {
+        int classifyUpdate(int verifierAsn, Update update);
     }
 
     @FunctionalInterface
@@ -124,15 +130,28 @@ public final class UpdatePlan {
                 (index, update) -> readUpdate(kept[index], update));
     }
 
-    /** Returns the ordinal of the {@link Verdict} that {@code oracle} expects for each update. */
-    public byte[] computeVerdicts(Oracle oracle) {
-        byte[] verdicts = new byte[getSize()];
+    /** Returns a plan whose roles and paths {@code editor} has changed. It is called like a {@link PathSource}. */
+    public UpdatePlan editUpdates(PathSource editor) {
+        return new UpdatePlan(topology, verifiers, prefixes, (index, update) -> {
+            readUpdate(index, update);
+            editor.readPath(index, update);
+        });
+    }
+
+    /** Returns the value of {@code classifier}, which must fit in a byte, for each update. It runs on all cores. */
+    public byte[] classifyUpdates(UpdateClassifier classifier) {
+        byte[] classes = new byte[getSize()];
         visitUpdates(
                 getSize(),
                 this::readUpdate,
-                (index, update) -> verdicts[index] = (byte)
-                        oracle.getExpectedVerdict(getVerifier(index), update).ordinal());
-        return verdicts;
+                (index, update) -> classes[index] = (byte) classifier.classifyUpdate(getVerifier(index), update));
+        return classes;
+    }
+
+    /** Returns the ordinal of the {@link Verdict} that {@code oracle} expects for each update. */
+    public byte[] computeVerdicts(Oracle oracle) {
+        return classifyUpdates((verifier, update) ->
+                oracle.getExpectedVerdict(verifier, update).ordinal());
     }
 
     /**
@@ -143,21 +162,29 @@ public final class UpdatePlan {
         IndexGroups byVerifier = new IndexGroups(getSize(), topology.getSize(), index -> verifiers[index]);
         return IntStream.range(0, topology.getSize())
                 .parallel()
-                .mapToLong(verifier -> countDistinctLinks(byVerifier.getIndices(verifier)))
+                .mapToLong(verifier -> collectLinks(IntStream.of(byVerifier.getIndices(verifier)))
+                        .size())
                 .sum();
     }
 
-    private int countDistinctLinks(int[] indices) {
-        LongOpenHashSet links = new LongOpenHashSet();
-        for (int index : indices) {
-            for (int position = pathStarts[index] + 1; position < pathStarts[index + 1]; position++) {
-                int first = pathAsns[position - 1];
-                int second = pathAsns[position];
-                if (first != second) {
-                    links.add((long) Math.min(first, second) << 32 | Integer.toUnsignedLong(Math.max(first, second)));
-                }
-            }
-        }
-        return links.size();
+    /** Returns the distinct links on all paths, each as its two ASNs. */
+    public LongSet collectLinks() {
+        return collectLinks(IntStream.range(0, getSize()).parallel());
+    }
+
+    private LongSet collectLinks(IntStream indices) {
+        return indices.collect(
+                LongOpenHashSet::new,
+                (links, index) -> {
+                    for (int position = pathStarts[index] + 1; position < pathStarts[index + 1]; position++) {
+                        int first = pathAsns[position - 1];
+                        int second = pathAsns[position];
+                        if (first != second) {
+                            links.add((long) Math.min(first, second) << 32
+                                    | Integer.toUnsignedLong(Math.max(first, second)));
+                        }
+                    }
+                },
+                LongSet::addAll);
     }
 }

@@ -29,7 +29,10 @@ import org.hopproof.net.Transport;
  * updates go to a responder in this process that gives each the same result, and nothing goes to a real node.
  */
 public final class DriverWarmUp {
-    private static final int UPDATE_COUNT = 20_000;
+    /** Enough for the optimizing compiler, which a load generator on a small machine does not use. */
+    private static final int UPDATE_COUNT =
+            Math.min(300_000, 10_000 * Runtime.getRuntime().availableProcessors());
+
     private static final int ROUTER_COUNT = 16;
     private static final int HOP_COUNT = 5;
 

@@ -18,7 +18,7 @@ import org.hopproof.gateway.client.ClientProfile;
 import org.hopproof.net.Transport;
 
 /**
- * An open-loop load generator for the stream protocol. Each verifier belongs to one driver thread, so its updates keep
+ * An open-loop load generator for the stream protocol. Each session belongs to one driver thread, so the updates of a route keep
  * their order. Sessions and watched routes outlive a run, and runs may overlap. A host that is down or paused delays no
  * other: its updates go to a standby or are refused, and the driver reconnects in the background. Thread-safe.
  */
@@ -27,14 +27,27 @@ public final class LoadDriver implements AutoCloseable {
     public static final Duration DEFAULT_SEND_INTERVAL = Duration.ofMillis(1);
     static final long START_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
+    /** One thread, and one TLS connection, carry this many updates a second with time to spare. */
+    private static final int MAX_SESSION_RATE = 1_000_000;
+
+    /** A router with several sessions sends this many consecutive route ids on each. */
+    private static final int ROUTE_BLOCK_SIZE = 256;
+
     private final Transport transport;
     private final List<DriverThread> threads;
 
-    /** Router {@code n} has the slot {@code n / threadCount} on thread {@code n % threadCount}. */
+    /** The threads form one group of {@link #groupSize} for each session of a router. */
+    private final int sessionCount;
+
+    private final int groupSize;
+
+    /** Router {@code n} has the slot {@code n / groupSize} on thread {@code n % groupSize} of each group. */
     private final Int2IntOpenHashMap routerNumbersByAsn = new Int2IntOpenHashMap();
 
-    private LoadDriver(int threadCount, Duration timeout, Duration sendInterval) {
-        transport = new Transport("load", threadCount, Transport.Interceptor.NONE);
+    private LoadDriver(int threadCount, int sessionCount, Duration timeout, Duration sendInterval) {
+        this.sessionCount = sessionCount;
+        groupSize = threadCount / sessionCount;
+        transport = new Transport("load", groupSize * sessionCount, Transport.Interceptor.NONE);
         threads = transport.getEventLoops().stream()
                 .map(loop -> new DriverThread(transport, loop, timeout, sendInterval))
                 .toList();
@@ -54,7 +67,19 @@ public final class LoadDriver implements AutoCloseable {
      */
     public static LoadDriver connect(
             Collection<ClientProfile> profiles, int threadCount, Duration timeout, Duration sendInterval) {
-        LoadDriver driver = new LoadDriver(threadCount, timeout, sendInterval);
+        return connect(profiles, threadCount, 0, timeout, sendInterval);
+    }
+
+    /** Gives each router as many sessions, on different threads, as {@code routerRate} updates a second need. */
+    public static LoadDriver connect(
+            Collection<ClientProfile> profiles,
+            int threadCount,
+            double routerRate,
+            Duration timeout,
+            Duration sendInterval) {
+        int sessionCount = (int) Math.max(1, Math.min(threadCount, Math.ceil(routerRate / MAX_SESSION_RATE)));
+        LoadDriver driver = new LoadDriver(threadCount, sessionCount, timeout, sendInterval);
+        int groupSize = driver.groupSize;
         List<List<ClientProfile>> routers = profiles.stream()
                 .distinct()
                 .collect(Collectors.groupingBy(ClientProfile::asn, LinkedHashMap::new, Collectors.toList()))
@@ -65,11 +90,12 @@ public final class LoadDriver implements AutoCloseable {
                 .toList();
         List<CompletableFuture<Void>> connected = new ArrayList<>();
         // Each thread serves as few hosts as possible, because a write costs as much as dozens of updates.
-        for (int index = 0; index < threadCount; index++) {
+        for (int index = 0; index < driver.threads.size(); index++) {
+            int position = index % groupSize;
             List<List<ClientProfile>> share =
-                    routers.subList(routers.size() * index / threadCount, routers.size() * (index + 1) / threadCount);
+                    routers.subList(routers.size() * position / groupSize, routers.size() * (position + 1) / groupSize);
             for (int slot = 0; slot < share.size(); slot++) {
-                driver.routerNumbersByAsn.put(share.get(slot).get(0).asn(), slot * threadCount + index);
+                driver.routerNumbersByAsn.put(share.get(slot).get(0).asn(), slot * groupSize + position);
             }
             DriverThread thread = driver.threads.get(index);
             connected.add(
@@ -79,12 +105,17 @@ public final class LoadDriver implements AutoCloseable {
         return driver;
     }
 
+    public int getSessionsPerRouter() {
+        return sessionCount;
+    }
+
     /** Returns the ASNs of the verifiers that had asked a question before their sessions were opened. */
     public IntStream findWarmVerifiers() {
         return threads.stream()
                 .flatMapToInt(thread ->
                         IntStream.of(CompletableFuture.supplyAsync(thread::findWarmVerifiers, thread.eventLoop)
-                                .join()));
+                                .join()))
+                .distinct();
     }
 
     /** Installs one inspector on each driver thread. {@code inspectors} is called on the caller's thread. */
@@ -115,7 +146,7 @@ public final class LoadDriver implements AutoCloseable {
     }
 
     /**
-     * Encodes every update with its link tokens, which takes about 200 bytes of heap for each. {@code inspectors} is
+     * Encodes every update with its link tokens, which takes about 300 bytes of heap for each. {@code inspectors} is
      * called on the caller's thread, once for each driver thread.
      */
     public LoadRun prepareRun(
@@ -123,10 +154,13 @@ public final class LoadDriver implements AutoCloseable {
         IntArrayList[] shares =
                 threads.stream().map(thread -> new IntArrayList()).toArray(IntArrayList[]::new);
         for (int index = 0, size = workload.getSize(); index < size; index++) {
-            // A verifier with no profile goes to the last thread with the slot -1, and its updates are refused.
-            shares[Math.floorMod(routerNumbersByAsn.get(workload.getVerifier(index)), shares.length)].add(index);
+            // A verifier with no profile goes to the last thread of a group with the slot -1, and its updates are
+            // refused.
+            int position = Math.floorMod(routerNumbersByAsn.get(workload.getVerifier(index)), groupSize);
+            shares[position + groupSize * Math.floorMod(workload.getRouteId(index) / ROUTE_BLOCK_SIZE, sessionCount)]
+                    .add(index);
         }
-        IntUnaryOperator routerSlots = asn -> Math.floorDiv(routerNumbersByAsn.get(asn), shares.length);
+        IntUnaryOperator routerSlots = asn -> Math.floorDiv(routerNumbersByAsn.get(asn), groupSize);
         List<Sender> senders = new ArrayList<>();
         for (int index = 0; index < shares.length; index++) {
             EncodedUpdates updates = new EncodedUpdates(workload, linkTokens, shares[index].toIntArray(), routerSlots);

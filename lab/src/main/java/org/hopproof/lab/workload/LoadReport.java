@@ -12,7 +12,7 @@ public final class LoadReport {
     public static final long DEADLINE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final long MAX_LATENCY_MICROS = TimeUnit.HOURS.toMicros(1);
 
-    private final Histogram latencyMicros = new Histogram(MAX_LATENCY_MICROS, 2);
+    private final Histogram latencyMicros = createHistogram();
     private final long[] verdictCounts = new long[Verdict.values().length];
     private final long[] reasonCounts = new long[Reason.values().length];
     private final MissTimeline timeline = new MissTimeline();
@@ -22,6 +22,11 @@ public final class LoadReport {
     private long startDelayNanos;
     private long maxSendLagNanos;
 
+    /** Returns an empty histogram for up to an hour in microseconds, accurate to 1%. */
+    public static Histogram createHistogram() {
+        return new Histogram(MAX_LATENCY_MICROS, 2);
+    }
+
     void recordResult(Result result, long dueNanos, long latencyNanos) {
         latencyMicros.recordValue(Math.min(latencyNanos / 1000, MAX_LATENCY_MICROS));
         verdictCounts[result.verdict.ordinal()]++;
@@ -30,7 +35,7 @@ public final class LoadReport {
         boolean isDecidedInTime = isInTime && result.verdict.isDecided();
         answeredInTimeCount += isInTime ? 1 : 0;
         decidedInTimeCount += isDecidedInTime ? 1 : 0;
-        timeline.recordResult(dueNanos, !isDecidedInTime);
+        timeline.recordResult(dueNanos, !isDecidedInTime, result.reason);
         elapsedNanos = dueNanos + latencyNanos;
     }
 

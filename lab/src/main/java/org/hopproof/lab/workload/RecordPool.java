@@ -18,6 +18,11 @@ final class RecordPool {
     private static final int CHUNK_BYTES = 4 << 20;
     private static final int MAX_RECORD_BYTES = 256 << 10;
 
+    @FunctionalInterface
+    interface ResultVisitor {
+        void visitResult(int index, long location);
+    }
+
     private final List<ByteBuf> chunks = new ArrayList<>();
 
     /** Returns the record's location. {@code update} must have passed {@link UpdateCodec#checkSize}. */
@@ -27,10 +32,21 @@ final class RecordPool {
         return endRecord(location);
     }
 
-    long addResult(Result result) {
+    void addResult(int index, long latencyNanos, Result result) {
         long location = beginRecord();
-        ResultCodec.writeResult(getChunk(location), result);
-        return endRecord(location);
+        ResultCodec.writeResult(getChunk(location).writeInt(index).writeLong(latencyNanos), result);
+        endRecord(location);
+    }
+
+    /** Passes the index and the location of every record of a pool of results. */
+    void visitResults(ResultVisitor visitor) {
+        for (int chunkIndex = 0; chunkIndex < chunks.size(); chunkIndex++) {
+            ByteBuf chunk = chunks.get(chunkIndex);
+            for (int start = 0; start < chunk.writerIndex(); start = chunk.getInt(start)) {
+                visitor.visitResult(
+                        chunk.getInt(start + Integer.BYTES), (long) chunkIndex << 32 | (start + Integer.BYTES));
+            }
+        }
     }
 
     void readUpdate(long location, Update update) {
@@ -40,8 +56,12 @@ final class RecordPool {
         }
     }
 
-    void readResult(long location, Result result) {
-        ResultCodec.readResult(getChunk(location).readerIndex((int) location), getEnd(location), result);
+    /** Fills {@code result} and returns its latency in nanoseconds. */
+    long readResult(long location, Result result) {
+        ByteBuf chunk = getChunk(location).readerIndex((int) location + Integer.BYTES);
+        long latencyNanos = chunk.readLong();
+        ResultCodec.readResult(chunk, getEnd(location), result);
+        return latencyNanos;
     }
 
     /** A location is a chunk's index and an offset in it. The four bytes before that offset hold the record's end. */

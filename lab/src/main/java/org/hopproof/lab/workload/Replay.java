@@ -23,8 +23,9 @@ public final class Replay {
     private static final Logger LOG = LoggerFactory.getLogger(Replay.class);
     private static final int MIN_WARM_UP_SIZE = 20_000;
     private static final Duration WARM_UP_DURATION = Duration.ofSeconds(2);
+    private static final long MIN_RATE_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
     private static final int THREAD_COUNT =
-            Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 4));
+            Math.max(1, Math.min(8, Runtime.getRuntime().availableProcessors() / 4));
 
     /**
      * @param defaultVerifier the verifier of updates that name none, or 0
@@ -117,12 +118,18 @@ public final class Replay {
             ReplayOutput output,
             EventPlayer player)
             throws InterruptedException {
-        try (LoadDriver driver = LoadDriver.connect(profiles, THREAD_COUNT)) {
-            long durationNanos = workload.getSize() == 0 ? 0 : workload.getTimeNanos(workload.getSize() - 1);
+        long durationNanos = workload.getSize() == 0 ? 0 : workload.getTimeNanos(workload.getSize() - 1);
+        long routerCount = Math.max(
+                1, profiles.stream().mapToInt(ClientProfile::asn).distinct().count());
+        // A file without times has no rate, and keeps the order of each verifier's updates.
+        double routerRate =
+                durationNanos < MIN_RATE_INTERVAL_NANOS ? 0 : 1e9 * workload.getSize() / durationNanos / routerCount;
+        try (LoadDriver driver = LoadDriver.connect(
+                profiles, THREAD_COUNT, routerRate, LoadDriver.DEFAULT_TIMEOUT, LoadDriver.DEFAULT_SEND_INTERVAL)) {
             LOG.info(
                     "sending {} updates in {} sessions over {} ms",
                     workload.getSize(),
-                    profiles.size(),
+                    profiles.size() * driver.getSessionsPerRouter(),
                     durationNanos / 1_000_000);
             LoadRun run = driver.prepareRun(workload, linkTokens, output::createInspector);
             // The garbage from reading the file would otherwise be collected during the run.

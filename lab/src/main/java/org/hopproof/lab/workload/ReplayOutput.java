@@ -18,36 +18,43 @@ import org.hopproof.lab.workload.EventPlayer.Acknowledgement;
  */
 final class ReplayOutput {
     private final RecordedWorkload workload;
-    private final List<RecordPool> pools = new ArrayList<>();
-    private final byte[] poolIndices;
-    private final long[] locations;
-    private final long[] latencies;
+    private final List<Recorder> recorders = new ArrayList<>();
 
     ReplayOutput(RecordedWorkload workload) {
         this.workload = workload;
-        poolIndices = new byte[workload.getEntryCount()];
-        locations = new long[poolIndices.length];
-        latencies = new long[poolIndices.length];
+    }
+
+    /** The results of one driver thread, in order of arrival, so that no two threads write to one cache line. */
+    private static final class Recorder implements ResultInspector {
+        final RecordPool pool = new RecordPool();
+
+        @Override
+        public void onResult(int index, Result result, long latencyNanos) {
+            pool.addResult(index, latencyNanos, result);
+        }
     }
 
     ResultInspector createInspector() {
-        RecordPool pool = new RecordPool();
-        byte poolIndex = (byte) pools.size();
-        pools.add(pool);
-        return (index, result, latencyNanos) -> {
-            int entry = workload.getEntry(index);
-            poolIndices[entry] = poolIndex;
-            locations[entry] = pool.addResult(result);
-            latencies[entry] = latencyNanos;
-        };
+        Recorder recorder = new Recorder();
+        recorders.add(recorder);
+        return recorder;
     }
 
     /** Writes the results in input order, then the acknowledged changes. */
     void writeLines(OutputStream output, List<Acknowledgement> acknowledgements) throws IOException {
+        byte[] recorderIndices = new byte[workload.getEntryCount()];
+        long[] locations = new long[recorderIndices.length];
+        for (int recorder = 0; recorder < recorders.size(); recorder++) {
+            byte recorderIndex = (byte) recorder;
+            recorders.get(recorder).pool.visitResults((index, location) -> {
+                recorderIndices[workload.getEntry(index)] = recorderIndex;
+                locations[workload.getEntry(index)] = location;
+            });
+        }
         try (JsonGenerator generator = JsonLines.createGenerator(output)) {
             Result result = new Result();
-            for (int entry = 0; entry < poolIndices.length; entry++) {
-                writeResult(generator, entry, result);
+            for (int entry = 0; entry < locations.length; entry++) {
+                writeResult(generator, entry, recorders.get(recorderIndices[entry]).pool, locations[entry], result);
             }
             for (Acknowledgement acknowledgement : acknowledgements) {
                 writeAcknowledgement(generator, acknowledgement);
@@ -55,18 +62,20 @@ final class ReplayOutput {
         }
     }
 
-    private void writeResult(JsonGenerator generator, int entry, Result result) throws IOException {
+    private void writeResult(JsonGenerator generator, int entry, RecordPool pool, long location, Result result)
+            throws IOException {
         String error = workload.findError(entry);
+        long latencyNanos = 0;
         if (error == null) {
-            pools.get(poolIndices[entry]).readResult(locations[entry], result);
+            latencyNanos = pool.readResult(location, result);
         } else {
             result.setRefused(Reason.MALFORMED_PATH, error);
         }
         generator.writeStartObject();
         generator.writeNumberField("index", workload.getLineIndex(entry));
         ResultJson.writeFields(generator, result);
-        writeMillis(generator, "latency_ms", latencies[entry]);
-        writeMillis(generator, "received_ms", workload.getEntryTimeNanos(entry) + latencies[entry]);
+        writeMillis(generator, "latency_ms", latencyNanos);
+        writeMillis(generator, "received_ms", workload.getEntryTimeNanos(entry) + latencyNanos);
         generator.writeEndObject();
         JsonLines.endLine(generator);
     }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import org.HdrHistogram.Histogram;
 import org.hopproof.core.BadInputException;
+import org.hopproof.lab.cluster.Counter;
 import org.hopproof.net.Json;
 import org.junit.jupiter.api.Test;
 
@@ -27,8 +28,9 @@ class BenchReportTest {
                 1_000 - lateCount,
                 1_000 - lateCount,
                 1_500,
+                new DistinctLinks(0, new byte[0]),
                 Map.of("late", lateCount),
-                Map.of("0", lateCount),
+                Map.of(0, Map.of("late", lateCount)),
                 TrafficReport.encodeHistogram(latencies));
         PhaseReport phase = new PhaseReport(
                 "500/s",
@@ -36,13 +38,14 @@ class BenchReportTest {
                 List.of(traffic),
                 new ResourceUsage(
                         2_000,
-                        4_000,
-                        4_000,
+                        Map.of(Counter.SENT_QUESTIONS, 4_000L),
+                        Map.of(),
                         Map.of("host", 25L, "relay", 5L, "log", 10L),
                         Map.of(),
                         1,
                         8_000,
                         600,
+                        0,
                         500,
                         0,
                         0,
@@ -51,7 +54,9 @@ class BenchReportTest {
                 List.of(),
                 Map.of("routers", 10L),
                 Map.of("start_delay_ms", lateCount),
-                Map.of("routers", 15L));
+                Map.of("routers", 15L),
+                Map.of(PhaseReport.PROVER_SHARE, new Share(0, 4_000, 0, 0.001)),
+                TrafficReport.encodeHistogram(latencies));
         return new BenchReport(BenchReport.FORMAT_VERSION, "steady", 100, seed, 2, false, 10, 1, 4, List.of(phase));
     }
 

@@ -57,8 +57,8 @@ class BenchTest {
 
     private static BenchReport runUnchecked(Cluster cluster, BenchParameters parameters) throws IOException {
         BenchTarget whole = BenchTarget.ofLab(lab);
-        BenchTarget target =
-                new BenchTarget(cluster, lab, whole.linkTokens(), whole.processNames(), whole.hostNamesByAsn());
+        BenchTarget target = new BenchTarget(
+                cluster, lab, whole.linkTokens(), whole.processNames(), whole.hostNamesByAsn(), whole.hostSites());
         return Bench.runScenarios(target, List.of(parameters), null, report -> {});
     }
 

@@ -18,6 +18,8 @@ import org.hopproof.lab.topology.UpdatePlan;
 import org.hopproof.lab.workload.ResultInspector;
 import org.hopproof.lab.workload.Workload.Operation;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The one route goes from the hub AS1 up to AS2 and on to the verifier AS3. It is a leak once AS1 drops AS2. */
 class CheckersTest {
@@ -76,6 +78,36 @@ class CheckersTest {
                 .get()
                 .onResult(0, result, 0);
         assertThat(checker.getExamples()).singleElement().asString().contains("leak_proven is true");
+    }
+
+    @Test
+    void pushedVerdictIsCheckedAndTimedAgainstTwoRoundTrips() {
+        for (int elapsedSeconds : new int[] {-60, 60}) {
+            RouteTracker tracker =
+                    new RouteTracker(Traffic.of("test", PLAN, Operation.ANNOUNCE, 1), checker, (first, second) -> 320);
+            tracker.setStartNanos(System.nanoTime() - TimeUnit.SECONDS.toNanos(elapsedSeconds));
+            tracker.createInspector().onResult(0, Result.refuse(Reason.OVERLOADED, null), 0);
+            assertThat(tracker.isSettled()).isFalse();
+            tracker.createChangeInspector().onVerdictChange(3, 0, createResult(Verdict.VALID, Answer.PROVIDER, 1));
+            assertThat(tracker.isSettled()).isTrue();
+            assertThat(tracker.countTimelyDecisions(1).hasPassed()).isEqualTo(elapsedSeconds < 0);
+            tracker.createChangeInspector().onVerdictChange(3, 0, createResult(Verdict.INVALID, Answer.PROVIDER, 1));
+            assertThat(tracker.getDecisionMicros().getTotalCount()).isEqualTo(1);
+        }
+        assertThat(checker.getWrongCount()).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"740, 1", "741, 0"})
+    void decisionIsTimelyUpToTwoRoundTripsAndTheSlack(int latencyMillis, long expectedCount) {
+        RouteTracker tracker = new RouteTracker(
+                Traffic.of("test", PLAN, Operation.ANNOUNCE, 1), checker, (verifier, asn) -> asn == 1 ? 320 : 90);
+        tracker.createInspector()
+                .onResult(
+                        0,
+                        createResult(Verdict.VALID, Answer.PROVIDER, 1),
+                        TimeUnit.MILLISECONDS.toNanos(latencyMillis));
+        assertThat(tracker.countTimelyDecisions(1).count()).isEqualTo(expectedCount);
     }
 
     @Test

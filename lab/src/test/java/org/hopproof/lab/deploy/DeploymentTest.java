@@ -10,6 +10,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.hopproof.core.BadInputException;
 import org.hopproof.lab.bench.BenchParameters;
@@ -53,7 +55,8 @@ class DeploymentTest {
         directory = root.resolve("deployment");
         try (PortBlock ports = PortBlock.reserve(2 * PORTS_PER_MACHINE)) {
             int firstPort = ports.takePort();
-            machines = List.of(createMachine(firstPort), createMachine(firstPort + PORTS_PER_MACHINE));
+            machines =
+                    List.of(createMachine(firstPort, "europe"), createMachine(firstPort + PORTS_PER_MACHINE, "asia"));
             Deployment.Settings settings = new Deployment.Settings();
             settings.networkCount = NETWORK_COUNT;
             settings.replicaCount = 1;
@@ -84,7 +87,7 @@ class DeploymentTest {
 
     @Test
     void reportsOfAllMachinesMergeIntoOneRun() {
-        MergedRun run = MergedRun.merge(deployment, reports);
+        MergedRun run = MergedRun.merge(deployment, reports, Set.of());
         assertThat(run.missingMachines()).isEmpty();
         assertThat(run.report().sumWrongCounts()).isZero();
         assertThat(run.report().workerCount()).isEqualTo(2);
@@ -97,9 +100,37 @@ class DeploymentTest {
     }
 
     @Test
+    void excludedMachineNeedsNoReportAndLeavesTheTotals() {
+        Set<String> excluded = deployment.selectMachines(List.of("host-1"));
+        MergedRun run = MergedRun.merge(deployment, reports, excluded);
+        assertThat(run.excludedMachines()).containsExactly(machines.get(1).id());
+        assertThat(run.report().phases().get(0).sumOfferedCounts())
+                .isEqualTo(reports.get(0).report().phases().get(0).sumOfferedCounts());
+        assertThat(MergedRun.merge(deployment, List.of(reports.get(0)), excluded)
+                        .missingMachines())
+                .isEmpty();
+        assertThat(deployment.selectMachines(List.of("site=asia"))).isEqualTo(excluded);
+        assertThatThrownBy(() -> deployment.selectMachines(List.of("site=west")))
+                .hasMessageContaining("'site=west' is no machine");
+    }
+
+    @Test
+    void phaseIsSplitBySiteAndHostsUseTheRelaysOfTheirOwn() {
+        Map<String, PhaseReport> sites = MergedRun.merge(deployment, reports, Set.of())
+                .breakdowns()
+                .get(0)
+                .getReportsBySite();
+        assertThat(sites).containsOnlyKeys("europe", "asia");
+        assertThat(sites.get("asia").sumOfferedCounts())
+                .isEqualTo(reports.get(1).report().phases().get(0).sumOfferedCounts());
+        assertThat(deployment.relayNames())
+                .isEqualTo(Map.of("host-0", List.of("relay-0"), "host-1", List.of("relay-1")));
+    }
+
+    @Test
     void workerInjectsItsOwnFaultAndUndoesIt() throws IOException {
         PhaseReport phase =
-                MergedRun.merge(deployment, reports).report().phases().get(1);
+                MergedRun.merge(deployment, reports, Set.of()).report().phases().get(1);
         assertThat(phase.sums()).containsEntry("injected_faults", 1L);
         assertThat(phase.traffic())
                 .extracting(TrafficReport::name)
@@ -111,11 +142,12 @@ class DeploymentTest {
     void reportMayEndOnlyAtAPhaseThatNamesItsHostAsLost() {
         for (int phaseCount = 0; phaseCount <= 2; phaseCount++) {
             WorkerReport partial = truncateReport(reports.get(1), phaseCount);
-            MergedRun run = MergedRun.merge(deployment, List.of(reports.get(0), partial));
+            MergedRun run = MergedRun.merge(deployment, List.of(reports.get(0), partial), Set.of());
             assertThat(phaseCount == 2 ? run.lostMachines() : run.missingMachines())
                     .containsExactly(machines.get(1).id());
         }
-        assertThat(MergedRun.merge(deployment, List.of(reports.get(0))).hasPassed())
+        assertThat(MergedRun.merge(deployment, List.of(reports.get(0)), Set.of())
+                        .hasPassed())
                 .isFalse();
     }
 
@@ -130,11 +162,11 @@ class DeploymentTest {
     @Test
     void duplicateReportsAndReportsOfAnotherRunAreRefused() {
         WorkerReport first = reports.get(0);
-        assertThatThrownBy(() -> MergedRun.merge(deployment, List.of(first, first)))
+        assertThatThrownBy(() -> MergedRun.merge(deployment, List.of(first, first), Set.of()))
                 .hasMessageContaining("two reports");
         WorkerReport later =
                 new WorkerReport(first.version(), first.machine(), first.startWallMillis() + 1, true, first.report());
-        assertThatThrownBy(() -> MergedRun.merge(deployment, List.of(later, reports.get(1))))
+        assertThatThrownBy(() -> MergedRun.merge(deployment, List.of(later, reports.get(1)), Set.of()))
                 .hasMessageContaining("different runs");
     }
 
@@ -171,9 +203,9 @@ class DeploymentTest {
                 .hasMessageContaining("is not empty");
     }
 
-    private static Machine createMachine(int firstPort) {
+    private static Machine createMachine(int firstPort, String site) {
         Address address = new Address("127.0.0.1", firstPort);
-        return new Machine(address.toString(), address, List.of(ProcessKind.HOST), "");
+        return new Machine(address.toString(), address, List.of(ProcessKind.HOST), site);
     }
 
     private static Lab startMachine(Machine machine, Path dataDirectory) throws IOException {

@@ -9,13 +9,16 @@ import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.policy.Policy;
@@ -120,6 +123,25 @@ class LoadDriverTest {
         for (int index = 0; index < counts.length(); index++) {
             assertThat(counts.get(index)).isEqualTo(2);
         }
+    }
+
+    @Test
+    void fastRouterSpreadsItsRoutesOverSeveralSessions() {
+        AtomicIntegerArray counts = new AtomicIntegerArray(2_000);
+        Set<Thread> threads = ConcurrentHashMap.newKeySet();
+        try (LoadDriver driver = LoadDriver.connect(
+                federation.getProfiles().subList(1, 3),
+                3,
+                2_500_000,
+                Duration.ofSeconds(30),
+                LoadDriver.DEFAULT_SEND_INTERVAL)) {
+            driver.run(new TestWorkload(counts.length(), Operation.ANNOUNCE), () -> (index, result, latencyNanos) -> {
+                counts.incrementAndGet(index);
+                threads.add(Thread.currentThread());
+            });
+        }
+        assertThat(threads).hasSize(3);
+        assertThat(IntStream.range(0, counts.length()).map(counts::get)).containsOnly(1);
     }
 
     @Test

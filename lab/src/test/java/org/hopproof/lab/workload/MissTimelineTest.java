@@ -2,6 +2,8 @@ package org.hopproof.lab.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Map;
+import org.hopproof.core.verdict.Reason;
 import org.junit.jupiter.api.Test;
 
 class MissTimelineTest {
@@ -13,11 +15,15 @@ class MissTimelineTest {
             boolean isSent = millis < 20_200 || millis >= 20_300;
             boolean isMiss = millis % 50 == 0 || (millis >= 20_000 && millis < 20_650);
             if (isSent) {
-                (millis % 2 == 0 ? total : other).recordResult(millis * 1_000_000L, isMiss);
+                (millis % 2 == 0 ? total : other)
+                        .recordResult(millis * 1_000_000L, isMiss, millis % 50 == 0 ? Reason.NONE : Reason.TIMEOUT);
             }
         }
         total.addTimeline(other);
         assertThat(total.computeLongestOutageMillis()).isEqualTo(650);
-        assertThat(total.countMissesBySecond()).containsEntry("3", 20L).containsEntry("20", 557L);
+        assertThat(total.countMissesByTime())
+                .containsEntry(3_000, Map.of("late", 2L))
+                .containsEntry(20_600, Map.of("late", 2L, "timeout", 49L))
+                .doesNotContainKey(20_200);
     }
 }

@@ -168,7 +168,7 @@ public final class InterfaceBench {
             case MRT -> createFileTransfer(encoder, lab);
             case BIRD -> throw new IllegalArgumentException("the interface bird is no single transfer");
         };
-        ResourceMeter meter = new ResourceMeter(List.of(client), lab::getProcesses);
+        ResourceMeter meter = new ResourceMeter(lab);
         meter.start();
         long startNanos = System.nanoTime();
         transfer.sendTable();

@@ -1,0 +1,48 @@
+package org.hopproof.lab.bench;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import org.hopproof.core.Labels;
+import org.hopproof.daemon.NodeConfig;
+import org.hopproof.lab.cluster.LinkToken;
+import org.hopproof.lab.topology.Topology;
+import org.hopproof.lab.topology.TopologyGenerator;
+import org.hopproof.lab.workload.LinkTokenSource;
+
+/** What the federation and its routes are like during a benchmark. docs/benchmarks.md describes each. */
+public enum LoadCondition {
+    DEFAULT,
+    LIVE_ONLY,
+    STRIPPED;
+
+    /** Returns the name on the command line, such as {@code live-only}. */
+    @JsonValue
+    @Override
+    public String toString() {
+        return Labels.format(this).replace('_', '-');
+    }
+
+    /** Generates the topology whose policies a federation in this condition commits. */
+    public Topology generateTopology(int networkCount, long seed) {
+        Topology topology = TopologyGenerator.generate(networkCount, seed);
+        return this == STRIPPED ? StrippedRoutes.omitCustomers(topology, seed) : topology;
+    }
+
+    /** Edits the configuration of a host of a new federation. */
+    public void configureHost(NodeConfig config) {}
+
+    /**
+     * Returns the tokens that reach the verifiers. With {@link #LIVE_ONLY} no second half is the real one, so every
+     * lookup misses also in a federation that seals.
+     */
+    LinkTokenSource adaptTokens(LinkTokenSource source, Topology topology, long seed) {
+        return switch (this) {
+            case DEFAULT -> source;
+            case STRIPPED -> new StrippedRoutes(topology, seed).stripTokens(source);
+            case LIVE_ONLY ->
+                (asn, neighborAsn) -> {
+                    LinkToken token = source.findLinkToken(asn, neighborAsn);
+                    return token.secondHalf() == 0 ? token : new LinkToken(token.firstHalf(), token.secondHalf() ^ 1);
+                };
+        };
+    }
+}

@@ -1,0 +1,51 @@
+package org.hopproof.lab.cluster;
+
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.EnumMap;
+import java.util.Map;
+import org.hopproof.node.Host;
+import org.hopproof.node.HostStatistics;
+import org.hopproof.prover.budget.BudgetGroup;
+import org.hopproof.prover.budget.BudgetReport;
+import org.hopproof.relay.RelayDaemon;
+
+/** Reads the {@link Counter}s of the daemon in this process. Thread-safe. */
+public final class ProcessCounters {
+    private ProcessCounters() {}
+
+    static Map<Counter, Long> readHost(Host host) {
+        HostStatistics statistics = host.getStatistics();
+        BudgetGroup budgets = host.findBudgets();
+        Map<Counter, Long> counters = new EnumMap<>(Counter.class);
+        counters.put(Counter.SENT_QUESTIONS, statistics.verifier().sentQuestions());
+        counters.put(Counter.VERIFIED_ANSWERS, statistics.verifier().verifiedAnswers());
+        counters.put(Counter.RECEIVED_QUESTIONS, statistics.receivedQuestions());
+        if (budgets != null) {
+            counters.put(Counter.EXHAUSTED_BUDGETS, (long)
+                    budgets.countByStatus().getOrDefault(BudgetReport.Status.EXHAUSTED, 0));
+        }
+        counters.put(Counter.HOST_GC_MILLIS, readGcMillis());
+        counters.put(Counter.HOST_COMPILATION_MILLIS, readCompilationMillis());
+        return counters;
+    }
+
+    static Map<Counter, Long> readRelay(RelayDaemon relay) {
+        Map<Counter, Long> counters = new EnumMap<>(Counter.class);
+        counters.put(Counter.RELAYS, 1L);
+        counters.put(Counter.RELAY_GC_MILLIS, readGcMillis());
+        counters.put(Counter.RELAY_COMPILATION_MILLIS, readCompilationMillis());
+        return counters;
+    }
+
+    /** Returns the time that this JVM has spent in garbage collection. */
+    public static long readGcMillis() {
+        return ManagementFactory.getGarbageCollectorMXBeans().stream()
+                .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+                .sum();
+    }
+
+    public static long readCompilationMillis() {
+        return ManagementFactory.getCompilationMXBean().getTotalCompilationTime();
+    }
+}
