@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Map;
 import org.hopproof.cli.TargetOptions;
 import org.hopproof.core.BadInputException;
@@ -88,13 +89,13 @@ public final class PolicyCommand {
     @Command(
             name = "import",
             description = "Sets all three lists from a CAIDA as-rel file, or the providers from the ASPA records in"
-                    + " the JSON output of Routinator or rpki-client.")
+                    + " the JSON output of Routinator, rpki-client or FORT.")
     void importPolicy(@Mixin ChangeOptions options, @Mixin FileArgument argument) throws IOException {
         Path file = argument.findFile();
         if (file == null) {
             throw new BadInputException("give the as-rel or ASPA JSON file to import");
         }
-        options.submitChange(PolicyReader.importPolicy(file, options.getAsn()));
+        options.submitChange(PolicyReader.importPolicy(file, options.getAsn(), Instant.now()));
     }
 
     private static Map<PolicyList, int[]> requireLists(ListOptions options) {

@@ -20,6 +20,9 @@ import org.hopproof.formats.text.JsonValues;
 public final class AsRelReader {
     private static final Pattern SEPARATOR = Pattern.compile(" *[|,;\\t] *| +");
 
+    private static final Pattern ASN_START = Pattern.compile("(?i)(?:AS)?\\d");
+    private static final Pattern HEADER = Pattern.compile("(?i)<?provider[^|]*\\|<?customer.*");
+
     private record Neighbors(IntSet providers, IntSet peers, IntSet customers) {}
 
     private final Int2ObjectMap<Neighbors> neighborsByAsn = new Int2ObjectLinkedOpenHashMap<>();
@@ -41,6 +44,16 @@ public final class AsRelReader {
         if (columns.length < 3) {
             throw new BadInputException("'" + JsonValues.abbreviate(content)
                     + "' is not a link; expected provider|customer|-1 or peer|peer|0");
+        }
+        if (neighborsByAsn.isEmpty()
+                && !ASN_START.matcher(columns[0]).lookingAt()
+                && !ASN_START.matcher(columns[1]).lookingAt()) {
+            if (!HEADER.matcher(columns[0] + "|" + columns[1]).matches()) {
+                throw new BadInputException(
+                        "the header row '" + JsonValues.abbreviate(content)
+                                + "' does not name provider and then customer; put the columns in that order, or delete the row");
+            }
+            return;
         }
         addLink(Asn.parse(columns[0]), Asn.parse(columns[1]), columns[2].strip());
     }

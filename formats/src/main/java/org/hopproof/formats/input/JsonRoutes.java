@@ -15,8 +15,9 @@ import org.hopproof.net.Json;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the routes in a JSON value: updates, lists of ASNs, RIS Live messages, and the output of bgpkit-parser, FRR,
- * GoBGP and OpenBGPD, at any depth. Each is rewritten as an update, so that {@link UpdateJson} checks all values.
+ * Finds the routes in a JSON value: updates, lists of ASNs, RIS Live messages, {@link VendorJson}, and the output of
+ * bgpkit-parser, FRR, GoBGP and OpenBGPD, at any depth.
+ * Each is rewritten as an update, so that {@link UpdateJson} checks all values.
  */
 final class JsonRoutes {
     private static final List<String> PATH_FIELDS = List.of("as_path", "aspath", "path");
@@ -31,7 +32,7 @@ final class JsonRoutes {
             addUpdate(Json.MAPPER.createObjectNode().set("as_path", value), routes);
         } else if (!findRoutes(value, null, routes)) {
             routes.addError("as_path is missing; expected an update, a RIS Live message, or the JSON of bgpkit-parser,"
-                    + " FRR, GoBGP or OpenBGPD");
+                    + " pmacct, Junos, EOS, FRR, GoBGP or OpenBGPD");
         }
     }
 
@@ -41,7 +42,7 @@ final class JsonRoutes {
         record.timeMillis = line.timeMillis;
     }
 
-    private static void addUpdate(ObjectNode update, RouteQueue routes) {
+    static void addUpdate(ObjectNode update, RouteQueue routes) {
         routes.addRoute(record -> {
             copyLine(UpdateJson.parseLine(update.toString()), record);
             record.peerAsn = update.hasNonNull("peer_asn") ? JsonValues.readAsn("peer_asn", update.get("peer_asn")) : 0;
@@ -57,6 +58,9 @@ final class JsonRoutes {
         }
         if (type.startsWith("ris_") || value.has("announcements") || value.has("withdrawals")) {
             addRisMessage(value.has("data") ? value.get("data") : value, routes);
+            return true;
+        }
+        if (VendorJson.addRoutes(value, outerPrefix, routes)) {
             return true;
         }
         String prefix = findPrefix(value, outerPrefix);

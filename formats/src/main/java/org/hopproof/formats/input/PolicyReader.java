@@ -4,6 +4,7 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.nio.file.Path;
+import java.time.Instant;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
 import org.hopproof.formats.text.AspaJson;
@@ -27,10 +28,10 @@ public final class PolicyReader {
     }
 
     /** Reads an RPKI validator's JSON, which gives the providers only, or as-rel, which gives all three lists. */
-    public static PolicyChange importPolicy(Path file, int owner) throws IOException {
+    public static PolicyChange importPolicy(Path file, int owner, Instant now) throws IOException {
         return TextLines.parseText(file, reader -> {
             if (isJson(reader)) {
-                return new PolicyChange().set(PolicyList.PROVIDERS, AspaJson.readProviders(reader, owner));
+                return new PolicyChange().set(PolicyList.PROVIDERS, AspaJson.readProviders(reader, owner, now));
             }
             AsRelReader links = new AsRelReader();
             TextLines.parseLines(reader, links::parseLine);

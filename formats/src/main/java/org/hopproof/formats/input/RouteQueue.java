@@ -33,8 +33,8 @@ final class RouteQueue {
         return record;
     }
 
-    void addError(String message) {
-        addRoute(record -> record.error = message);
+    InputRecord addError(String message) {
+        return addRoute(record -> record.error = message);
     }
 
     void cancelRecord(InputRecord record) {

@@ -23,19 +23,36 @@ final class RouteTableText {
         /** Junos, EOS and VRP: the path has a left-aligned column. */
         OWN_COLUMN,
         /** OpenBGPD: the preference and the metric are always printed. */
-        TWO_NUMBERS
+        TWO_NUMBERS,
+        /** Junos's terse form: as {@link #OWN_COLUMN}, with the protocol in place of the next hop, which has its own line. */
+        TERSE
     }
 
     static final String PREFIX = "(?:\\d{1,3}(?:\\.\\d{1,3}){3}|\\p{XDigit}{0,4}:[\\p{XDigit}:.]{1,44})/\\d{1,3}";
 
+    private static final String STATUS = "[\\s*>=a-zA-Z?!#%&+|-]{0,20}";
+
     private static final Pattern HEADER = Pattern.compile(
-            "(?i)(?:ID\\s+)?(?:Network|Prefix)\\s+Next ?hop\\b.*path.*|flags\\s.*destination\\s+gateway\\s.*");
-    private static final Pattern ROW_START = Pattern.compile("(?<status>[\\s*>=a-zA-Z?!#%&+|-]{0,20}?)(?:(?<prefix>"
-            + PREFIX + ")|(?<classful>\\d{1,3}(?:\\.\\d{1,3}){3})(?=\\s+\\d+\\.\\d+\\.\\d+\\.\\d))(?=\\s|$)");
+            "(?i)(?:ID\\s+)?(?:Network|Prefix)\\s+Next[ -]?hop\\b.*path.*|flags\\s.*destination\\s+gateway\\s.*"
+                    + "|A (?:V )?Destination\\s.*AS path");
+    private static final Pattern ROW_START = Pattern.compile("(?<status>" + STATUS + "?)(?:(?<prefix>" + PREFIX
+            + ")|(?<classful>\\d{1,3}(?:\\.\\d{1,3}){3})(?=\\s+(?:\\d+\\.\\d+\\.\\d+\\.\\d|\\p{XDigit}*:)))(?=\\s|$)");
     private static final Pattern GOBGP_ROW = Pattern.compile("\\S{0,10}\\s*?(" + PREFIX
             + ")\\s+\\S+([^:]*?)(?:\\s(?:\\d+d )?\\d\\d:\\d\\d:\\d\\d)?\\s*+(\\[\\{Origin:.*)");
     private static final Pattern VALIDATION_STATE = Pattern.compile(".*(?:[NV!]-[?V!]|[*>]\\s+[NV!])\\s+");
-    private static final Pattern ORIGIN_CODE = Pattern.compile("(?<=[\\d\\s})\\]])[ieIE?](?=$|\\s+(?:Or-ID|C-LST))");
+
+    /** IOS XR prints the origin validation state after it, and EOS the attributes of a reflected route. */
+    private static final Pattern ORIGIN_CODE =
+            Pattern.compile("(?<=[\\d\\s})\\]])[ieIE?](?=$|\\s+(?:Or-ID|C-LST|[NVID]$))");
+
+    /** What may precede the numbers in a row: at most a next hop after the prefix, or after the status. */
+    private static final Pattern NEXT_HOP_COLUMN = Pattern.compile("\\s*[^\\s/\\[]*");
+
+    private static final Pattern STATUS_AND_NEXT_HOP = Pattern.compile(STATUS + "\\s*+[^\\s/\\[]*");
+    private static final Pattern TERSE_PROTOCOL = Pattern.compile("[*+@#?VIN\\s-]*?(?<!\\S)([A-Za-z]) +\\d+\\b");
+    private static final Pattern TERSE_NEXT_HOP = Pattern.compile("(?:[a-z]+\\s+)?>?[^\\s/]+(?:/[\\d/]+\\.\\d+)?");
+    private static final Pattern ROW_FRAGMENT =
+            Pattern.compile("(?!\\d+\\.\\d+\\.\\d+\\.)[\\d\\s.,{}()\\[\\]-]*([ieIE?](?: [NVID]| O.*)?)?");
     private static final Pattern NEXT_HOP = Pattern.compile("\\d\\.\\d+\\.\\d+\\.\\d|:\\p{XDigit}*:|\\bSelf\\b");
     private static final Pattern FIELD = Pattern.compile("\\S+");
     private static final Pattern NUMERIC_FIELD = Pattern.compile("(?!\\d+\\.\\d+\\.\\d+\\.)[\\d.,{}()\\[\\]]+|-");
@@ -52,6 +69,9 @@ final class RouteTableText {
     /** Whether the last line was a row without its path, which a long prefix or next hop pushes to the next line. */
     private boolean isRowOpen;
 
+    /** Whether the last line was a refused row, or a part of one, whose path has not ended. */
+    private boolean isRowTruncated;
+
     RouteTableText(RouteQueue routes) {
         this.routes = routes;
     }
@@ -65,74 +85,137 @@ final class RouteTableText {
         hasHeader = true;
         layout = line.startsWith("flags")
                 ? Layout.TWO_NUMBERS
-                : line.contains("LocPrf") && line.contains("Weight") ? Layout.WEIGHT_FIRST : Layout.OWN_COLUMN;
+                : line.startsWith("A ")
+                        ? Layout.TERSE
+                        : line.contains("LocPrf") && line.contains("Weight") ? Layout.WEIGHT_FIRST : Layout.OWN_COLUMN;
         return true;
     }
 
-    void finishTable() {
-        finishRow();
-        hasHeader = false;
-        layout = Layout.UNKNOWN;
-        prefix = null;
+    boolean hasHeader() {
+        return hasHeader;
     }
 
-    private void finishRow() {
+    boolean isRowComplete() {
+        return !isRowOpen && !isRowTruncated;
+    }
+
+    /** Returns whether the stripped {@code line} has a prefix where a row of the current header has one. */
+    boolean startsPrefixRow(String line) {
+        return hasHeader && ROW_START.matcher(line).lookingAt();
+    }
+
+    void finishTable() {
+        finishPrefix();
+        hasHeader = false;
+        layout = Layout.UNKNOWN;
+    }
+
+    /** Any line between two rows may have hidden a prefix, so the second does not inherit the first one's. */
+    void finishPrefix() {
         if (isRowOpen) {
-            isRowOpen = false;
             routes.addError("the row of " + prefix + " before this line has no path and origin code");
         }
+        isRowOpen = false;
+        isRowTruncated = false;
+        prefix = null;
     }
 
     /** Returns whether the stripped {@code line} is a row, or a part of one. */
     boolean parseRow(String line) {
+        Matcher fragment = ROW_FRAGMENT.matcher(line);
+        if (isRowTruncated && fragment.matches()) {
+            isRowTruncated = fragment.group(1) == null;
+            routes.skipped.countItem(RouterOutput.REFUSED_LINES);
+            return true;
+        }
+        if (hasHeader && line.length() == 1 && "NVID".contains(line) && !isRowOpen) {
+            // The wrapped validation state of the row above.
+            return true;
+        }
         if (line.contains("[{Origin:")) {
             routes.addRoute(record -> parseGobgpRow(line, record.update));
             return true;
         }
         Matcher start = ROW_START.matcher(line);
         boolean hasPrefix = start.lookingAt();
-        boolean hasStatus = hasPrefix ? !start.group("status").isBlank() : line.startsWith("*") || line.startsWith(">");
         String rest = hasPrefix ? line.substring(start.end()) : line;
+        if (layout == Layout.TERSE) {
+            return parseTerseRow(hasPrefix ? start : null, rest);
+        }
+        boolean hasStatus = hasPrefix ? !start.group("status").isBlank() : line.startsWith("*") || line.startsWith(">");
         Matcher originCode = ORIGIN_CODE.matcher(rest);
         boolean hasOriginCode = originCode.find();
         String columns = hasOriginCode ? rest.substring(0, originCode.start()) : rest;
         int numbersIndex = findNumericFields(columns);
-        boolean hasNextHop = (hasHeader || hasStatus)
-                ? numbersIndex > 0
-                : NEXT_HOP.matcher(columns.substring(0, numbersIndex)).find();
+        String leadingText = columns.substring(0, numbersIndex);
+        boolean hasAddress = NEXT_HOP.matcher(leadingText).find();
         boolean isRow = hasOriginCode
-                ? hasNextHop || isRowOpen
-                : (hasHeader || (hasStatus && rest.isEmpty()))
-                        && (hasPrefix
-                                || hasStatus
-                                || (isRowOpen && NEXT_HOP.matcher(rest).find()));
-        if (!isRow) {
+                ? isRowOpen || hasAddress || (hasHeader && hasPrefix) || ((hasHeader || hasStatus) && numbersIndex > 0)
+                : hasHeader
+                        ? hasPrefix || hasStatus || hasAddress
+                        : hasStatus && (hasAddress || (hasPrefix && rest.isEmpty()));
+        if (!isRow
+                || !(hasPrefix ? NEXT_HOP_COLUMN : STATUS_AND_NEXT_HOP)
+                        .matcher(leadingText)
+                        .matches()) {
             return false;
         }
         if (hasPrefix) {
-            finishRow();
-            prefix = start.group("prefix") != null ? start.group("prefix") : addClassfulLength(start.group("classful"));
+            startPrefix(start);
         }
-        isRowOpen = !hasOriginCode && columns.substring(numbersIndex).isBlank();
+        String numbers = columns.substring(numbersIndex);
+        isRowOpen = !hasOriginCode && numbers.isBlank();
         if (!isRowOpen) {
-            Layout rowLayout =
-                    hasPrefix && VALIDATION_STATE.matcher(start.group("status")).matches() && !hasHeader
-                            ? Layout.TWO_NUMBERS
-                            : hasOriginCode
-                                            && !hasHeader
-                                            && Character.isUpperCase(
-                                                    originCode.group().charAt(0))
-                                    ? Layout.OWN_COLUMN
-                                    : layout;
-            routes.addRoute(record -> {
-                if (!hasOriginCode) {
-                    throw new BadInputException("the row is truncated: it has no origin code");
-                }
-                setPrefix(record.update);
-                PathText.parseSegments(selectPath(columns.substring(numbersIndex), rowLayout), record.update);
-            });
+            addRow(
+                    hasOriginCode ? numbers : null,
+                    hasHeader || !hasOriginCode
+                            ? layout
+                            : inferLayout(hasPrefix ? start.group("status") : "", originCode.group()));
         }
         return true;
+    }
+
+    private static Layout inferLayout(String status, String originCode) {
+        if (VALIDATION_STATE.matcher(status).matches()) {
+            return Layout.TWO_NUMBERS;
+        }
+        return Character.isUpperCase(originCode.charAt(0)) ? Layout.OWN_COLUMN : Layout.UNKNOWN;
+    }
+
+    private boolean parseTerseRow(@Nullable Matcher start, String rest) {
+        Matcher protocol = TERSE_PROTOCOL.matcher(rest);
+        boolean hasProtocol = protocol.lookingAt();
+        if (!hasProtocol && !(start == null ? TERSE_NEXT_HOP.matcher(rest).matches() : rest.isEmpty())) {
+            return false;
+        }
+        if (start != null) {
+            startPrefix(start);
+        }
+        if (hasProtocol && protocol.group(1).equals("B")) {
+            Matcher originCode = ORIGIN_CODE.matcher(rest);
+            String columns = originCode.find() ? rest.substring(0, originCode.start()) : null;
+            addRow(columns == null ? null : columns.substring(findNumericFields(columns)), Layout.OWN_COLUMN);
+        } else {
+            routes.skipped.countItem(RouterOutput.OTHER_LINES);
+        }
+        return true;
+    }
+
+    private void startPrefix(Matcher start) {
+        finishPrefix();
+        prefix = start.group("prefix") != null ? start.group("prefix") : addClassfulLength(start.group("classful"));
+    }
+
+    /** {@code numbers} is the text between the next hop and the origin code, or null if that code is missing. */
+    private void addRow(@Nullable String numbers, Layout rowLayout) {
+        isRowTruncated = numbers == null;
+        routes.addRoute(record -> {
+            if (numbers == null) {
+                throw new BadInputException("the row is truncated: it has no origin code");
+            }
+            setPrefix(record.update);
+            PathText.parseSegments(selectPath(numbers, rowLayout), record.update);
+        });
     }
 
     private void setPrefix(Update update) {

@@ -19,8 +19,9 @@ import org.jspecify.annotations.Nullable;
  * RouterOutput}, which includes typed paths.
  */
 final class TextSource implements UpdateReader.Source {
-    /** An opening brace starts a JSON object unless an ASN follows, which makes it an AS_SET. */
-    private static final Pattern OBJECT_START = Pattern.compile("\\{\\s*(?:[^\\s\\d]|$)");
+    /** An opening brace starts a JSON object unless it starts an AS_SET or a prompt of Junos. */
+    private static final Pattern OBJECT_START =
+            Pattern.compile("\\{(?!(?:master|backup|primary|secondary)\\b)\\s*(?:[^\\s\\d]|$)");
 
     private static final Pattern ARRAY_START = Pattern.compile("\\[\\s*(?:[{\\[]|$)");
 
@@ -93,7 +94,7 @@ final class TextSource implements UpdateReader.Source {
         } catch (BadInputException notAnUpdate) {
             try {
                 JsonNode value = STRICT_READER.readTree(content);
-                if (value.hasNonNull("as_path")) {
+                if (value.hasNonNull("as_path") && !VendorJson.isPmacctRoute(value)) {
                     throw notAnUpdate;
                 }
                 JsonRoutes.addRoutes(value, routes);

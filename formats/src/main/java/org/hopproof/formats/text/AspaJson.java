@@ -14,13 +14,15 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
 import org.hopproof.net.Json;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads ASPA records from the JSON output of Routinator, rpki-client and StayRTR, from a list of such records, or from
+ * Reads ASPA records from the JSON output of Routinator, rpki-client and FORT, from a list of such records, or from
  * a single one. The ROAs, which are most of a validator's output, are skipped without being held in memory.
  */
 public final class AspaJson {
@@ -29,16 +31,19 @@ public final class AspaJson {
     /** Older rpki-client versions have one list for each address family. */
     private static final Set<String> LIST_FIELDS = Set.of("aspas", "provider_authorizations", "ipv4", "ipv6");
 
-    private static final Set<String> RECORD_FIELDS =
-            Set.of("customer", "customer_asid", "providers", "provider_set", "expires");
+    private static final Set<String> RECORD_FIELDS = Set.of(
+            "customer", "customer_asid", "providers", "provider_set", "expires", "valid_until", "validation", "source");
 
     /**
      * The union of one customer's records, across address families.
      *
      * @param providers empty for an AS0 record
-     * @param expirySeconds the Unix time at which the first of the records expires, or {@link Long#MAX_VALUE}
+     * @param expirySeconds the Unix time at which the first of the records expires, or {@link Long#MAX_VALUE};
+     *     {@link #FAILED} if the validator has rejected one
      */
     public record Attestation(int[] providers, long expirySeconds) {
+        static final long FAILED = Long.MIN_VALUE;
+
         private Attestation merge(Attestation other) {
             return new Attestation(
                     IntStream.concat(IntStream.of(providers), IntStream.of(other.providers))
@@ -63,12 +68,19 @@ public final class AspaJson {
     /**
      * Returns the providers that the records of {@code customer} name.
      *
-     * @throws BadInputException if there is no such record, so that a wrong file cannot erase the providers
+     * @throws BadInputException if there is no such record, or one has failed validation or expired before {@code now}
      */
-    public static int[] readProviders(Reader input, int customer) throws IOException {
+    public static int[] readProviders(Reader input, int customer, Instant now) throws IOException {
         Attestation attestation = readDocument(input).attestationsByCustomer().get(customer);
         if (attestation == null) {
             throw new BadInputException("no ASPA record has " + Asn.format(customer) + " as its customer");
+        }
+        if (attestation.expirySeconds() <= now.getEpochSecond()) {
+            throw new BadInputException("the ASPA record of " + Asn.format(customer)
+                    + (attestation.expirySeconds() == Attestation.FAILED
+                            ? " has failed validation"
+                            : " expired at " + Instant.ofEpochSecond(attestation.expirySeconds()))
+                    + "; import a validator's current output, or use 'policy set --providers'");
         }
         return attestation.providers();
     }
@@ -84,8 +96,8 @@ public final class AspaJson {
             throw new BadInputException(Json.describeError(e), e);
         }
         if (!reader.hasRecordList && reader.recordCount == 0) {
-            throw new BadInputException("no ASPA record has been found: expected a JSON object with aspas or"
-                    + " provider_authorizations. Routinator writes them only with --enable-aspa");
+            throw new BadInputException("no ASPA record has been found: expected a JSON object with aspas, aspa or"
+                    + " provider_authorizations. Routinator before 0.16 writes them only with --enable-aspa");
         }
         return new Document(reader.attestations, reader.generated);
     }
@@ -108,6 +120,8 @@ public final class AspaJson {
             parser.nextToken();
             if (LIST_FIELDS.contains(field)) {
                 readValue(parser);
+            } else if (field.equals("aspa") && parser.hasToken(JsonToken.START_OBJECT)) {
+                readProvidersByCustomer(parser);
             } else if (RECORD_FIELDS.contains(field)) {
                 record.set(field, Json.MAPPER.readTree(parser));
             } else if (field.equals("metadata")) {
@@ -116,8 +130,20 @@ public final class AspaJson {
                 parser.skipChildren();
             }
         }
-        if (!record.isEmpty()) {
+        if (Stream.of("customer", "customer_asid", "providers", "provider_set").anyMatch(record::has)) {
             addRecord(record);
+        }
+    }
+
+    /** FORT's form. */
+    private void readProvidersByCustomer(JsonParser parser) throws IOException {
+        hasRecordList = true;
+        for (String customer = parser.nextFieldName(); customer != null; customer = parser.nextFieldName()) {
+            parser.nextToken();
+            addRecord(Json.MAPPER
+                    .createObjectNode()
+                    .put("customer", customer)
+                    .set("providers", Json.MAPPER.readTree(parser)));
         }
     }
 
@@ -135,8 +161,19 @@ public final class AspaJson {
                 .filter(asn -> asn != 0)
                 .distinct()
                 .toArray();
-        long expirySeconds = record.path("expires").asLong(Long.MAX_VALUE);
-        attestations.merge(customer, new Attestation(providers, expirySeconds), Attestation::merge);
+        attestations.merge(customer, new Attestation(providers, readExpiry(record)), Attestation::merge);
+    }
+
+    /** {@code validation} and {@code valid_until} are from {@code rpki-client -f}, and {@code source} from Routinator's jsonext. */
+    private static long readExpiry(JsonNode record) {
+        if (!record.path("validation").asText("OK").equals("OK")) {
+            return Attestation.FAILED;
+        }
+        LongStream endTimes = record.path("source").findValuesAsText("notAfter").stream()
+                .mapToLong(text -> parseTime("notAfter", text).getEpochSecond());
+        LongStream expiries = Stream.of("expires", "valid_until")
+                .mapToLong(field -> record.path(field).asLong(Long.MAX_VALUE));
+        return Math.max(0, LongStream.concat(endTimes, expiries).min().orElseThrow());
     }
 
     /** Routinator writes {@code generated}, in Unix seconds, and rpki-client {@code buildtime}. */
@@ -145,10 +182,14 @@ public final class AspaJson {
             return Instant.ofEpochSecond(Math.min(metadata.path("generated").asLong(), 1L << 40));
         }
         String text = metadata.path("buildtime").asText();
+        return text.isEmpty() ? null : parseTime("buildtime", text);
+    }
+
+    private static Instant parseTime(String field, String text) {
         try {
-            return text.isEmpty() ? null : OffsetDateTime.parse(text).toInstant();
+            return OffsetDateTime.parse(text).toInstant();
         } catch (DateTimeParseException e) {
-            throw new BadInputException("buildtime '" + JsonValues.abbreviate(text) + "' is not an RFC 3339 time", e);
+            throw new BadInputException(field + " '" + JsonValues.abbreviate(text) + "' is not an RFC 3339 time", e);
         }
     }
 

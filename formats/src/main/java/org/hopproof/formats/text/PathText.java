@@ -15,7 +15,7 @@ public final class PathText {
     private static final Pattern LEADING_PREFIX = Pattern.compile("[\"']?([\\p{XDigit}.:]+/\\d+)");
     private static final Pattern REMARK = Pattern.compile(
             "(?i)(?<![a-z])(?:received|aggregat|atomic|originator|looped"
-                    + "|validation-state|history|suppressed|stale|removed|imported|cluster list|path (?:sourced|locally)|origin )");
+                    + "|validation-state|history|suppressed|stale|removed|imported|or-id|c-lst|cluster list|path (?:sourced|locally)|origin )");
     private static final Pattern ORIGIN_CODE = Pattern.compile("(?i)(?<![^\\d\\s,})\\]])(?:[ie?]|igp|egp|incomplete)$");
     private static final Pattern EMPTY_PATH = Pattern.compile("(?i)local|none|nil");
 
@@ -44,7 +44,7 @@ public final class PathText {
             path = path.substring(prefix.end()).strip();
         }
         if (ORIGIN_ONLY.matcher(path).matches()) {
-            throw createOriginOnlyError(path);
+            throw new BadInputException(describeOriginOnly(path));
         }
         path = removeRemark(path);
         Matcher originCode = ORIGIN_CODE.matcher(path);
@@ -63,9 +63,9 @@ public final class PathText {
     }
 
     /** Returns the error for the summary of a path that BIRD prints, such as {@code [AS64500i]}. */
-    public static BadInputException createOriginOnlyError(String summary) {
-        return new BadInputException("BIRD shows only the origin in '" + summary + "'; paste the output of"
-                + " 'show route all', which has the line BGP.as_path");
+    public static String describeOriginOnly(String summary) {
+        return "BIRD shows only the origin in '" + summary + "'; paste the output of"
+                + " 'show route all', which has the line BGP.as_path";
     }
 
     private static String removeRemark(String path) {
@@ -89,6 +89,10 @@ public final class PathText {
             String asnText = tokens.group(1);
             int depth = expectedClosers.length();
             if (asnText != null) {
+                if (asnText.endsWith("...") || asnText.endsWith("\u2026")) {
+                    throw new BadInputException("the path is truncated at '" + JsonValues.abbreviate(asnText)
+                            + "'; give the whole path, or the route as MRT");
+                }
                 int asn = Asn.parse(JsonValues.abbreviate(asnText));
                 isEveryAsnDecimal &= asnText.endsWith(".0");
                 if (depth == 0 || expectedClosers.charAt(0) == '}') {

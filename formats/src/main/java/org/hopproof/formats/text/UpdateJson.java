@@ -59,6 +59,7 @@ public final class UpdateJson {
     private static void readFields(JsonParser parser, UpdateLine line) throws IOException {
         Update update = line.update;
         boolean hasPath = false;
+        boolean hasPmacctPrefix = false;
         for (String field = parser.nextFieldName(); field != null; field = parser.nextFieldName()) {
             if (parser.nextToken() == JsonToken.VALUE_NULL) {
                 continue;
@@ -77,8 +78,15 @@ public final class UpdateJson {
                     readPath(parser, update);
                     hasPath = true;
                 }
-                default -> parser.skipChildren();
+                default -> {
+                    hasPmacctPrefix |= field.equals("ip_prefix");
+                    parser.skipChildren();
+                }
             }
+        }
+        if (hasPmacctPrefix && update.ipVersion == 0) {
+            throw new BadInputException(
+                    "ip_prefix marks pmacct's JSON, not an update; read it with 'hopproof verify --input'");
         }
         if (!hasPath) {
             throw new BadInputException("as_path is missing");

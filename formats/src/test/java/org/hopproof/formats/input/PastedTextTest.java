@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.hopproof.formats.bgp.TestMessages.describeRoute;
 import static org.hopproof.formats.bgp.TestMessages.mutateBytes;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
@@ -23,7 +25,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PastedTextTest {
-    /** Each file is a text, a line {@code --- expected}, and one line for each of its routes. */
+    /**
+     * Each file is a text, a line {@code --- expected}, and one line for each of its routes. Those of BIRD, FRR and GoBGP
+     * are real output; the others are model-written in the router's layout.
+     */
     private static final Path OUTPUTS = Path.of("src/test/resources/outputs");
 
     private static List<String> parseRoutes(String text) {
@@ -140,9 +145,11 @@ class PastedTextTest {
                 "64502.0 64501.0 ~ decimal numbers",
                 "7, x, 9 ~ 'x' is not an ASN",
                 "[AS9i] ~ BIRD shows only the origin",
-                "BGP.as_path: 7 8 ... ~ '...' is not an ASN",
+                "BGP.as_path: 7 8 ... ~ the path is truncated",
                 "*> 192.0.2.0/24     198.51.100.1             0           200 7 8 9 i ~ paste the table with its header",
                 "BGP4MP_LOCAL|1|A|198.51.100.1|7|192.0.2.0/24|1 8 9|IGP ~ the recording router sent",
+                "<route-information> ~ XML is not supported",
+                "AS path: 7 8 ~ it has no origin code",
                 "TIME: 01/08/27 13:43:37 ~ run bgpdump with -m",
                 "{\"prefix\": \"192.0.2.0/24\"} ~ as_path is missing",
                 "[[7, 8], [9]] ~ holds 2 routes",
@@ -159,5 +166,90 @@ class PastedTextTest {
     void readsARowWithThousandsOfPrepends() {
         String row = "*> 192.0.2.0/24     198.51.100.1             0             0 " + "7 ".repeat(4000) + "9 i";
         assertThat(PastedText.parseRoute(row).pathLength).isEqualTo(4001);
+    }
+
+    static List<Path> listTextOutputs() throws IOException {
+        return listOutputs().stream()
+                .filter(file -> !file.getFileName().toString().matches(".*(json|ris-live|unknown).*"))
+                .toList();
+    }
+
+    private static List<String> parsePaths(String text) {
+        try {
+            return PastedText.parseRoutes(text).stream()
+                    .map(record -> record.error == null ? describeRoute(record.update) : "refused")
+                    .toList();
+        } catch (BadInputException e) {
+            return List.of("refused");
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("listTextOutputs")
+    void neitherInventsNorSilentlyLosesARouteWhenATerminalWrapsLines(Path file) throws IOException {
+        String text = Files.readString(file).split("--- expected", 2)[0];
+        List<String> expected = parsePaths(text);
+        for (int width = 60; width <= 100; width++) {
+            List<String> actual = parsePaths(text.replaceAll("(.{" + width + "})(?=.)", "$1\n"));
+            if (actual.contains("refused")) {
+                assertThat(actual)
+                        .filteredOn(route -> !route.equals("refused"))
+                        .as("%s, width %d", file, width)
+                        .isSubsetOf(expected);
+            } else {
+                assertThat(actual).as("%s, width %d", file, width).isEqualTo(expected);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ios.txt", "ios-xr.txt", "nx-os.txt", "eos.txt", "frr-detail.txt", "junos.txt"})
+    void readsTheSameRoutesWithAPagerPromptOnAnyLine(String fileName) throws IOException {
+        List<String> lines = Files.readString(OUTPUTS.resolve(fileName))
+                .split("--- expected", 2)[0]
+                .lines()
+                .toList();
+        List<String> expected = parsePaths(String.join("\n", lines)).stream()
+                .filter(route -> !route.equals("refused"))
+                .toList();
+        for (int index = 0; index < lines.size(); index++) {
+            List<String> paged = new ArrayList<>(lines);
+            paged.set(index, " --More--         " + lines.get(index));
+            assertThat(parsePaths(String.join("\n", paged)))
+                    .filteredOn(route -> !route.equals("refused"))
+                    .as("line %d", index + 1)
+                    .isEqualTo(expected);
+        }
+    }
+
+    /** In the expected routes, LEAK and VALID stand for two paths, and P for their usual prefix. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '~', textBlock = """
+            junos-terse.txt ~ P VALID; P LEAK
+            ios-pager-detail.txt ~ P VALID; P LEAK
+            ios-pager-table.txt ~ 192.0.2.0/24 64503 64504; P LEAK; P VALID
+            junos-wrapped-path.txt ~ refused
+            ios-wrapped-row.txt ~ refused; 192.0.2.0/24 64503 64504
+            pmacct-log.jsonl ~ P LEAK
+            ios-attribute-bytes.txt ~ P 64503 64504
+            ios-classful-ipv6-next-hop.txt ~ 192.0.2.128/25 64503 64504; 198.18.0.0/24 LEAK
+            xr-validity-suffix.txt ~ 192.0.2.0/24 LEAK; 192.0.2.0/24 VALID; P LEAK
+            ios-vrf-detail.txt ~ P LEAK; P LEAK
+            eos.json ~ P LEAK
+            junos.json ~ P LEAK
+            sros-table.txt ~ refused
+            leading-lines.txt ~ 203.0.113.0/25 LEAK
+            junos-extensive.txt ~ P LEAK
+            xr-hyphenated-header.txt ~ P LEAK
+            eos-local-route.txt ~ 192.0.2.0/24
+            bird-truncated-path.txt ~ refused
+            """)
+    void readsTheExternalSamples(String fileName, String expected) throws IOException {
+        Path file = Path.of(System.getProperty("hopproof.shared"), "cases", "inputs", fileName);
+        assumeTrue(Files.exists(file), "the samples are absent");
+        assertThat(String.join("; ", parsePaths(Files.readString(file))))
+                .isEqualTo(expected.replace("P ", "203.0.113.0/24 ")
+                        .replace("LEAK", "64502 64501 64500")
+                        .replace("VALID", "64503 64501 64500"));
     }
 }

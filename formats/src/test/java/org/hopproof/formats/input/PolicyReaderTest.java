@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 import org.apache.commons.compress.compressors.xz.XZCompressorOutputStream;
@@ -51,7 +52,7 @@ class PolicyReaderTest {
                 "\n{\"customer\": \"AS7\", \"providers\": [\"AS8\"]}"
             })
     void importsFromAPipe(String content) throws Exception {
-        assertThat(formatProviders(PolicyReader.importPolicy(createPipe(content), OWNER)))
+        assertThat(formatProviders(PolicyReader.importPolicy(createPipe(content), OWNER, Instant.EPOCH)))
                 .isEqualTo("[8]");
     }
 
@@ -73,7 +74,8 @@ class PolicyReaderTest {
         try (OutputStream output = new XZCompressorOutputStream(Files.newOutputStream(file))) {
             output.write("8|7|-1\n".getBytes(UTF_8));
         }
-        assertThat(formatProviders(PolicyReader.importPolicy(file, OWNER))).isEqualTo("[8]");
+        assertThat(formatProviders(PolicyReader.importPolicy(file, OWNER, Instant.EPOCH)))
+                .isEqualTo("[8]");
     }
 
     @ParameterizedTest
@@ -87,7 +89,7 @@ class PolicyReaderTest {
             })
     void namesWhatItCannotImport(String content, String expectedMessage) throws IOException {
         Path file = Files.writeString(directory.resolve("links"), content + "\n9|7|-1\n");
-        assertThatThrownBy(() -> PolicyReader.importPolicy(file, OWNER))
+        assertThatThrownBy(() -> PolicyReader.importPolicy(file, OWNER, Instant.EPOCH))
                 .isInstanceOf(BadInputException.class)
                 .hasMessageContaining(expectedMessage);
     }
@@ -105,5 +107,32 @@ class PolicyReaderTest {
         assertThatThrownBy(() -> PolicyReader.readPolicyFile(file, OWNER))
                 .hasMessageContaining("line 2")
                 .hasMessageContaining(expectedToken);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "provider,customer,relationship\n8,7,-1",
+                "{\"aspa\": {\"AS7\": [\"AS8\"], \"9\": [1]}}",
+                "{\"customer_asid\": 7, \"providers\": [8], \"expires\": 101, \"validation\": \"OK\"}"
+            })
+    void importsAHeaderRowAndEachValidatorsCurrentRecord(String content) throws IOException {
+        Path file = Files.writeString(directory.resolve("input"), content);
+        assertThat(formatProviders(PolicyReader.importPolicy(file, OWNER, Instant.ofEpochSecond(100))))
+                .isEqualTo("[8]");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '~', textBlock = """
+            {"customer_asid": 7, "providers": [8], "expires": 100} ~ expired at 1970-01-01T00:01:40Z
+            {"customer_asid": 7, "providers": [8], "valid_until": 99} ~ expired at
+            {"customer": 7, "providers": [8], "source": [{"validity": {"notAfter": "1970-01-01T00:00:09Z"}}]} ~ expired at
+            {"customer_asid": 7, "providers": [8], "validation": "Failed"} ~ has failed validation
+            customer,provider,relationship ~ line 1: the header row
+            """)
+    void refusesAnExpiredOrFailedRecordAndReversedColumns(String content, String expectedMessage) throws IOException {
+        Path file = Files.writeString(directory.resolve("input"), content);
+        assertThatThrownBy(() -> PolicyReader.importPolicy(file, OWNER, Instant.ofEpochSecond(100)))
+                .hasMessageContaining(expectedMessage);
     }
 }

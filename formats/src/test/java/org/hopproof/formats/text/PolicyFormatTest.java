@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.stream.IntStream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.policy.Policy;
@@ -102,22 +103,26 @@ class PolicyFormatTest {
     @Test
     void importsAllThreeListsFromAsRel() throws IOException {
         Path file = writeFile("# source\n7|64500|-1|bgp\n64500|8|0\n64500|9|-1\n7|8|0\n");
-        assertThat(PolicyReader.importPolicy(file, OWNER).apply(CURRENT))
+        assertThat(PolicyReader.importPolicy(file, OWNER, Instant.EPOCH).apply(CURRENT))
                 .isEqualTo(new Policy(OWNER, new int[] {7}, new int[] {8}, new int[] {9}));
-        assertThatThrownBy(() -> PolicyReader.importPolicy(file, 5)).hasMessageContaining("no link involves AS5");
+        assertThatThrownBy(() -> PolicyReader.importPolicy(file, 5, Instant.EPOCH))
+                .hasMessageContaining("no link involves AS5");
     }
 
     @Test
     void importsOnlyTheProvidersFromAspaRecords() throws IOException {
         Path file = writeFile(ASPA);
-        assertThat(PolicyReader.importPolicy(file, OWNER).apply(CURRENT)).isEqualTo(replaceProviders(7, 8));
-        assertThatThrownBy(() -> PolicyReader.importPolicy(file, 5)).hasMessageContaining("no ASPA record has AS5");
+        assertThat(PolicyReader.importPolicy(file, OWNER, Instant.EPOCH).apply(CURRENT))
+                .isEqualTo(replaceProviders(7, 8));
+        assertThatThrownBy(() -> PolicyReader.importPolicy(file, 5, Instant.EPOCH))
+                .hasMessageContaining("no ASPA record has AS5");
     }
 
     @Test
     void readsAnAs0RecordAsNoProvider() throws IOException {
         Path file = writeFile("{\"aspas\": [{\"customer\": \"AS64500\", \"providers\": [\"AS0\"]}]}");
-        assertThat(PolicyReader.importPolicy(file, OWNER).apply(CURRENT)).isEqualTo(replaceProviders());
+        assertThat(PolicyReader.importPolicy(file, OWNER, Instant.EPOCH).apply(CURRENT))
+                .isEqualTo(replaceProviders());
     }
 
     @ParameterizedTest
@@ -128,7 +133,7 @@ class PolicyFormatTest {
     void importsRealValidatorOutput(String fileName, int asn, String expected) throws IOException {
         Path file = Path.of(System.getProperty("hopproof.shared"), "samples", fileName);
         assumeTrue(Files.exists(file), "the sample files are absent");
-        assertThat(PolicyReader.importPolicy(file, asn).toJson()).hasToString(expected);
+        assertThat(PolicyReader.importPolicy(file, asn, Instant.EPOCH).toJson()).hasToString(expected);
     }
 
     @Test
@@ -137,6 +142,6 @@ class PolicyFormatTest {
                 PolicyFile.format(CURRENT),
                 text -> PolicyFile.parse(text, OWNER).apply(CURRENT));
         TextFuzzer.fuzzParser(PolicyJson.toJson(CURRENT).toString(), text -> PolicyFile.parse(text, OWNER));
-        TextFuzzer.fuzzParser(ASPA, text -> AspaJson.readProviders(new StringReader(text), OWNER));
+        TextFuzzer.fuzzParser(ASPA, text -> AspaJson.readProviders(new StringReader(text), OWNER, Instant.EPOCH));
     }
 }

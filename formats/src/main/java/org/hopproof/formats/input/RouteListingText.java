@@ -1,0 +1,288 @@
+package org.hopproof.formats.input;
+
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.hopproof.core.BadInputException;
+import org.hopproof.core.path.Asn;
+import org.hopproof.core.path.Update;
+import org.hopproof.formats.text.JsonValues;
+import org.hopproof.formats.text.PathText;
+import org.hopproof.formats.text.PrefixText;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Listings that give each route several lines. Their attributes are too many to know, so each route has two witnesses,
+ * and one without the other is refused. Not thread-safe.
+ *
+ * <pre>
+ * Layout                          Witness of the route     End marker of its path
+ * Junos                           [BGP/170], Preference:   the origin code
+ * BIRD                            [AS64500i]               that ASN
+ * Cisco, EOS, FRR and OpenBGPD    the next hop's line      that line, or a remark after the path
+ * </pre>
+ */
+final class RouteListingText {
+    /** A prefix, as group 1, after an optional route distinguisher. */
+    static final String DESTINATION = "(?:\\[[\\d.]+:\\d+]|[\\d.]+:\\d+:(?=\\d+\\.)|(?:\\d{5,}|\\d+\\.[\\d.]+):\\d+:)?("
+            + RouteTableText.PREFIX + ")";
+
+    private static final String UNWRAP_ADVICE =
+            "; turn off the terminal's line wrapping, or give JSON or only the ASNs";
+
+    private static final Pattern PATH_START = Pattern.compile(
+            "(?i)[\\s\"'\u2018\u201C{(\\[]*(?:(?:AS ?)?\\d(?!\\d*(?:\\.\\d+\\.\\d|\\p{XDigit}*:))|local\\s*(?:[,(]|$)|[ie?]])");
+    private static final Pattern PATH_LABEL = Pattern.compile(
+            "(?i)(BGP\\.as_path|bgp_path|AS[ _-]?path)(?:\\s*[:=]|\\s(?=\\s*(?:\\d|nil\\b)))\\s*(?:Merged\\[\\d+]:)?(.*)");
+
+    /** Junos uses the label of the path for its parts and for a remark as well. */
+    private static final Pattern NOT_A_PATH = Pattern.compile("\\s*(?:Recorded|AS[24] PA\\[.*)");
+
+    private static final Pattern JUNOS_ORIGIN_CODE = Pattern.compile("(?<![A-Za-z])[IE?](?![A-Za-z])");
+    private static final Pattern REMARK = Pattern.compile("[, ] ?\\(?[A-Za-z]{4}");
+
+    private static final Pattern ENTRY_HEADER =
+            Pattern.compile("BGP routing table entry (?:for|information of) (?:" + DESTINATION + "\\b)?");
+    private static final Pattern ROUTE_HEADER = Pattern.compile(
+            "(?:\\* )?" + DESTINATION
+                    + "\\s+(?:[*+@#-]?\\[[A-Za-z]{3}|\\(\\d+ entr|(?:unicast|unreachable|blackhole|prohibit|multipath|via|dev)\\s)");
+    private static final Pattern BIRD_ROUTE = Pattern.compile(
+            "\\[[A-Za-z_][\\w.:-]* [^\\]]*].{0,24}\\(\\d+[/\\d?-]*\\)(?: (\\[(?:AS(\\d{1,10}))?[ie?]]))?");
+    private static final Pattern JUNOS_ROUTE = Pattern.compile("\\[(\\w+)/\\d|^[*+@#-]?(\\w+) +Preference: ");
+    private static final Pattern NEXT_HOP_LINE =
+            Pattern.compile("\\S+ .{0,60}from \\S+ \\(\\d+\\.|Nexthop \\S+ \\(via ");
+    private static final Pattern ATTRIBUTE = Pattern.compile(
+            "BGP\\.\\w+:|bgp_\\w+:|Type: |Origin (?:IGP|EGP|(?i:incomplete))|Paths: |Last update|Refresh Epoch|Path #\\d"
+                    + "|Not advertised|Advertised |TSI:|(?:> +)?to \\S+ via |via \\S+ on ");
+
+    private final RouteQueue routes;
+    private final CommunityLines communities = new CommunityLines();
+    private @Nullable String prefix;
+    private boolean hasEntry;
+
+    /** Lines that are indented further are attributes, even if they start with a number. */
+    private int attributeIndentation = Integer.MAX_VALUE;
+
+    /** The last route. Its large communities, and with them its link tokens, follow its path. */
+    private @Nullable InputRecord openRoute;
+
+    /** The error of a route whose path has not followed yet. */
+    private @Nullable InputRecord routeWithoutPath;
+
+    /** The origin that BIRD's summary of the route names. */
+    private @Nullable String summaryOrigin;
+
+    /** Whether a path has been read, or refused, since the last next hop. */
+    private boolean hasPath;
+
+    private boolean needsNextHop;
+    private boolean isAfterRefusedPath;
+
+    /** Junos lists the paths that it has advertised before the routes. */
+    private boolean isInAdvertisements;
+
+    /** The indentation of a line that announces a list of peers or update groups, which look like paths; else -1. */
+    private int listIndentation = -1;
+
+    private boolean isFirstListLine;
+
+    RouteListingText(RouteQueue routes) {
+        this.routes = routes;
+    }
+
+    static boolean startsWithPath(String content) {
+        return PATH_START.matcher(content).lookingAt();
+    }
+
+    boolean isIncomplete(InputRecord record) {
+        return record == openRoute || record == routeWithoutPath;
+    }
+
+    boolean hasEntry() {
+        return hasEntry;
+    }
+
+    boolean isAttributeIndentation(int indentation) {
+        return indentation > attributeIndentation;
+    }
+
+    boolean isAfterPath() {
+        return needsNextHop || isAfterRefusedPath;
+    }
+
+    /** Returns whether a line that starts with a number is the rest of a wrapped path. */
+    boolean isAfterRefusedPath() {
+        return isAfterRefusedPath;
+    }
+
+    void finishListing() {
+        startEntry(null, Integer.MAX_VALUE);
+        hasEntry = false;
+    }
+
+    void startEntry(@Nullable String entryPrefix, int entryAttributeIndentation) {
+        finishRoute();
+        prefix = entryPrefix;
+        hasEntry = true;
+        attributeIndentation = entryAttributeIndentation;
+        listIndentation = -1;
+        isFirstListLine = false;
+    }
+
+    private void finishRoute() {
+        refuseUnconfirmedPath();
+        openRoute = null;
+        routeWithoutPath = null;
+        summaryOrigin = null;
+        hasPath = false;
+        isAfterRefusedPath = false;
+        isInAdvertisements = false;
+    }
+
+    private void refuseUnconfirmedPath() {
+        if (needsNextHop && openRoute != null && openRoute.error == null) {
+            openRoute.error = "the path is incomplete: the line of its next hop does not follow" + UNWRAP_ADVICE;
+        }
+        needsNextHop = false;
+    }
+
+    /** Returns whether {@code content} starts the description of a prefix, or of one of its routes in BIRD or Junos. */
+    boolean parseEntryHeader(String content) {
+        Matcher entry = ENTRY_HEADER.matcher(content);
+        if (entry.lookingAt()) {
+            startEntry(entry.group(1), Integer.MAX_VALUE);
+            return true;
+        }
+        Matcher header = ROUTE_HEADER.matcher(content);
+        Matcher bird = BIRD_ROUTE.matcher(content);
+        Matcher junos = JUNOS_ROUTE.matcher(content);
+        boolean hasPrefix = header.lookingAt();
+        boolean isBirdRoute = bird.find();
+        boolean isJunosRoute = !isBirdRoute && junos.find();
+        if (!hasPrefix && !isBirdRoute && !isJunosRoute) {
+            return false;
+        }
+        startEntry(hasPrefix ? header.group(1) : prefix, 0);
+        if (isBirdRoute && bird.group(1) != null) {
+            summaryOrigin = bird.group(2);
+            routeWithoutPath = routes.addError(PathText.describeOriginOnly(bird.group(1)));
+        } else if (isJunosRoute && ("BGP".equals(junos.group(1)) || "BGP".equals(junos.group(2)))) {
+            routeWithoutPath = routes.addError("the route has no line 'AS path:'; paste all of its lines");
+        }
+        return true;
+    }
+
+    /** Returns whether {@code content} is a path with a label. Only with {@code isInEntry} does it get the entry's prefix. */
+    boolean parseLabeledPath(String content, boolean isInEntry) {
+        Matcher label = PATH_LABEL.matcher(content);
+        if (!label.matches()) {
+            return false;
+        }
+        String text = label.group(2);
+        if (isInAdvertisements || NOT_A_PATH.matcher(text).matches()) {
+            skipLine();
+            return true;
+        }
+        if (routeWithoutPath != null) {
+            routes.cancelRecord(routeWithoutPath);
+        }
+        String origin = summaryOrigin;
+        InputRecord route = addPath(text, isInEntry ? prefix : null);
+        openRoute = route;
+        if (label.group(1).equals("AS path") && !JUNOS_ORIGIN_CODE.matcher(text).find()) {
+            refuseIncompletePath(route, "it has no origin code");
+        } else if (origin != null && !endsWithOrigin(route.update, origin)) {
+            refuseIncompletePath(route, "it does not end with its origin AS" + origin);
+        } else {
+            needsNextHop = hasEntry
+                    && attributeIndentation > 0
+                    && !REMARK.matcher(text).find();
+        }
+        return true;
+    }
+
+    private static boolean endsWithOrigin(Update route, String origin) {
+        return route.hasAsSet
+                || route.pathLength == 0
+                || Asn.toLong(route.path[route.pathLength - 1]) == Long.parseLong(origin);
+    }
+
+    private void refuseIncompletePath(InputRecord route, String cause) {
+        if (route.error == null) {
+            route.error = "the path is incomplete: " + cause + UNWRAP_ADVICE;
+        }
+        isAfterRefusedPath = true;
+    }
+
+    /** Adds a line of router output that looks like a path, and is one only if its end marker follows. */
+    void addUnlabeledPath(String content) {
+        if (needsNextHop) {
+            refuseUnconfirmedPath();
+            isAfterRefusedPath = true;
+            routes.skipped.countItem(RouterOutput.REFUSED_LINES);
+        } else {
+            openRoute = addPath(content, prefix);
+            needsNextHop = !REMARK.matcher(content).find();
+        }
+    }
+
+    /** An indented path may be the start of a partial listing, so its communities may follow. */
+    InputRecord addTypedPath(String content, boolean isIndented) {
+        InputRecord route = addPath(content, null);
+        openRoute = isIndented ? route : null;
+        return route;
+    }
+
+    private InputRecord addPath(String text, @Nullable String routePrefix) {
+        finishRoute();
+        hasPath = true;
+        return routes.addRoute(record -> {
+            if (routePrefix != null) {
+                PrefixText.parse(routePrefix, record.update);
+            }
+            PathText.parse(TextLines.removeComment(text), record.update);
+        });
+    }
+
+    /** Returns whether {@code content} is an attribute that only a router's listing has. */
+    boolean parseAttribute(String content, int indentation) {
+        boolean isListLine = listIndentation >= 0 && (isFirstListLine || indentation > listIndentation);
+        isFirstListLine = content.startsWith("Advertised ") && content.endsWith(":") && !isInAdvertisements;
+        listIndentation = isFirstListLine ? Math.max(2, indentation) : isListLine ? listIndentation : -1;
+        if (NEXT_HOP_LINE.matcher(content).lookingAt()) {
+            if (!hasPath && hasEntry) {
+                finishRoute();
+                routes.addError(
+                        "no path precedes the next hop '" + JsonValues.abbreviate(content) + "'" + UNWRAP_ADVICE);
+            }
+            attributeIndentation = indentation > 1 ? indentation : Integer.MAX_VALUE;
+            hasPath = false;
+            needsNextHop = false;
+        } else if (!isListLine
+                && !isInAdvertisements
+                && !parseCommunities(content)
+                && !ATTRIBUTE.matcher(content).lookingAt()) {
+            return false;
+        }
+        isInAdvertisements |= content.equals("TSI:");
+        skipLine();
+        return true;
+    }
+
+    private boolean parseCommunities(String content) {
+        try {
+            return communities.parseLine(content, openRoute == null ? new Update() : openRoute.update);
+        } catch (BadInputException e) {
+            if (openRoute == null) {
+                throw e;
+            }
+            openRoute.error = "a large community of the route is malformed: " + e.getMessage();
+            return true;
+        }
+    }
+
+    void skipLine() {
+        refuseUnconfirmedPath();
+        isAfterRefusedPath = false;
+        routes.skipped.countItem(RouterOutput.OTHER_LINES);
+    }
+}
