@@ -40,6 +40,13 @@ groups:
           summary: "A privacy budget on {{ $labels.instance }} is in state {{ $labels.state }}"
           description: Questions without a token are refused. Run "hopproof budget show".
 
+      - alert: HopproofPossibleLeakUnproven
+        expr: increase(hopproof_blocked_hops_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Routes on {{ $labels.instance }} may leak, and another network's budget refuses the proof"
+          description: These routes are accepted. "hopproof status" names the networks whose operators to ask.
+
       - alert: HopproofMissedDeadlines
         expr: >-
           sum without (reason) (rate(hopproof_verdict_reasons_total{reason=~"timeout|overloaded"}[5m]))

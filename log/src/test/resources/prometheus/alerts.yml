@@ -78,6 +78,22 @@ tests:
               summary: A privacy budget on a is in state exhausted
               description: Questions without a token are refused. Run "hopproof budget show".
 
+  - name: HopproofPossibleLeakUnproven
+    interval: 1m
+    input_series:
+      - {series: 'hopproof_blocked_hops_total{instance="a"}', values: 0 0 1x20}
+      - {series: 'hopproof_blocked_hops_total{instance="b"}', values: 3x22}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: HopproofPossibleLeakUnproven, exp_alerts: []}
+      - eval_time: 12m
+        alertname: HopproofPossibleLeakUnproven
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations:
+              summary: Routes on a may leak, and another network's budget refuses the proof
+              description: These routes are accepted. "hopproof status" names the networks whose operators to ask.
+      - {eval_time: 20m, alertname: HopproofPossibleLeakUnproven, exp_alerts: []}
+
   - name: HopproofMissedDeadlines
     interval: 1m
     input_series:

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -13,10 +14,12 @@ import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import org.hopproof.core.commitment.OwnCommitment;
 import org.hopproof.core.policy.Policy;
+import org.hopproof.core.verdict.Answer;
 import org.hopproof.verifier.cache.AnswerCache;
+import org.hopproof.verifier.cache.LinkEnd;
 import org.hopproof.verifier.evaluation.OwnPolicy;
+import org.hopproof.verifier.fetch.LogReader;
 import org.hopproof.verifier.fetch.Querier;
-import org.hopproof.verifier.fetch.SubjectLimit;
 import org.hopproof.verifier.watch.NeighborScan;
 import org.hopproof.verifier.watch.NeighborScan.NeighborRole;
 import org.hopproof.verifier.watch.PolicyPreview;
@@ -28,13 +31,13 @@ import org.jspecify.annotations.Nullable;
 public final class NetworkVerifier implements Verifier, WatchedTable {
     final OwnPolicy ownPolicy;
     final List<Listener> leakListeners = new CopyOnWriteArrayList<>();
+    final BlockedHops blockedHops = new BlockedHops();
     private final int asn;
     private final VerifierGroup group;
 
     // Created at first use, because most networks of a lab never verify.
     private @Nullable List<EventLoop> eventLoops;
     private @Nullable AnswerCache cache;
-    private @Nullable Map<String, SubjectLimit> routerLimits;
 
     NetworkVerifier(int asn, IntFunction<@Nullable OwnCommitment> commitmentsByEpoch, VerifierGroup group) {
         this.asn = asn;
@@ -61,27 +64,11 @@ public final class NetworkVerifier implements Verifier, WatchedTable {
     }
 
     @Override
-    public VerifierClient createClient(String name) {
-        return createClient(name, new SubjectLimit(group.subjectMemory));
-    }
-
-    @Override
-    public synchronized VerifierClient createRouterClient(String name) {
-        if (routerLimits == null) {
-            routerLimits = new HashMap<>();
-        }
-        return createClient(name, routerLimits.computeIfAbsent(name, unused -> {
-            SubjectLimit limit = new SubjectLimit(group.subjectMemory);
-            limit.addHolderCount(1);
-            return limit;
-        }));
-    }
-
-    private synchronized VerifierClient createClient(String name, SubjectLimit subjectLimit) {
+    public synchronized VerifierClient createClient(String name) {
         if (cache == null) {
             cache = new AnswerCache(group.answerMemory);
         }
-        Querier querier = new Querier(asn, cache, subjectLimit, null);
+        Querier querier = new Querier(asn, cache, null);
         return (eventLoop, listener) -> new Session(this, querier, name, group.getLoop(eventLoop), listener);
     }
 
@@ -133,6 +120,19 @@ public final class NetworkVerifier implements Verifier, WatchedTable {
                     sums.forEach((key, count) -> result.add(new NeighborCount(key.neighbor(), key.role(), count)));
                     return result;
                 });
+    }
+
+    @Override
+    public List<BlockedHop> listBlockedHops() {
+        return blockedHops.listHops(LogReader.toMillis(group.clock.getMonotonicNanos())).stream()
+                .filter(hop -> !isAnswered(hop))
+                .toList();
+    }
+
+    private synchronized boolean isAnswered(BlockedHop hop) {
+        long[] words = new long[2];
+        Objects.requireNonNull(cache).loadWords(new int[] {hop.prover(), hop.subject()}, 1, words);
+        return LinkEnd.getCurrentAnswer(words[0], group.viewSupplier.get().directory()) != Answer.NONE;
     }
 
     /** Calls {@code visitor} for each of this network's route tables, on the table's event loop. */

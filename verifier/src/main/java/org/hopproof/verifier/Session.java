@@ -39,7 +39,6 @@ final class Session extends RequestSource implements VerifierSession, RouteTable
         this.clientName = clientName;
         this.loop = loop;
         this.listener = listener;
-        querier.subjectLimit().addHolderCount(1);
     }
 
     @Override
@@ -97,7 +96,6 @@ final class Session extends RequestSource implements VerifierSession, RouteTable
 
     @Override
     public void close() {
-        querier.subjectLimit().addHolderCount(isClosed ? 0 : -1);
         isClosed = true;
         if (table != null) {
             table.close();
@@ -145,6 +143,11 @@ final class Session extends RequestSource implements VerifierSession, RouteTable
     public void onMalformedRoute(long routeId, Update route, Result result) {
         WatchedTable.RouteReport report = new WatchedTable.RouteReport(id, clientName, routeId, route, result);
         verifier.leakListeners.forEach(leakListener -> runGuarded(() -> leakListener.onMalformedRoute(report)));
+    }
+
+    @Override
+    public void onBlockedHop(int prover, int subject) {
+        loop.counters.blockedHopCount += verifier.blockedHops.addHop(prover, subject, loop.log.getNowMillis()) ? 1 : 0;
     }
 
     void flushResults() {

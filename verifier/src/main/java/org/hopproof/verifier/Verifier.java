@@ -31,14 +31,6 @@ public interface Verifier {
     /** Opens the only session of an unnamed client, on the home event loop. */
     VerifierSession openSession(VerdictListener listener);
 
-    /**
-     * Like {@link #createClient}, for a configured router. Its limit on questions without a token is kept under {@code
-     * name} for as long as the host runs, so a reconnect starts no new one.
-     */
-    default VerifierClient createRouterClient(String name) {
-        return createClient(name);
-    }
-
     /** Returns a source of routes that is reported as {@code name}. It holds no resources besides its sessions. */
     default VerifierClient createClient(String name) {
         return (eventLoop, listener) -> openSession(listener);

@@ -10,5 +10,6 @@ final class VerifierCounters {
     final long[] lookupCounts = new long[Verdict.values().length];
     long provenLeakCount;
     long leakingRouteCount;
+    long blockedHopCount;
     long pushedChangeCount;
 }

@@ -32,14 +32,14 @@ import org.jspecify.annotations.Nullable;
 public final class VerifierGroup {
     private static final double ANSWER_HEAP_SHARE = 0.25;
     private static final double ROUTE_HEAP_SHARE = 0.35;
-    private static final double SUBJECT_HEAP_SHARE = 0.03;
 
     private static final List<Reason> QUESTION_FAILURES =
             List.of(Reason.UNREACHABLE, Reason.TIMEOUT, Reason.BAD_PROOF, Reason.BUDGET_EXCEEDED, Reason.OVERLOADED);
 
     final List<VerifierLoop> loops = new CopyOnWriteArrayList<>();
     final MemoryLimit answerMemory = createLimit(ANSWER_HEAP_SHARE);
-    final MemoryLimit subjectMemory = createLimit(SUBJECT_HEAP_SHARE);
+    final Supplier<LogView> viewSupplier;
+    final Clock clock;
     private final MemoryLimit routeMemory = createLimit(ROUTE_HEAP_SHARE);
     private final List<EventLoop> eventLoops;
     private final AtomicInteger assignedCount = new AtomicInteger();
@@ -51,6 +51,8 @@ public final class VerifierGroup {
             Supplier<LogView> viewSupplier,
             Clock clock) {
         this.eventLoops = List.copyOf(eventLoops);
+        this.viewSupplier = viewSupplier;
+        this.clock = clock;
         if (eventLoops.size() > RequestScheduler.MAX_LOOP_COUNT) {
             throw new IllegalArgumentException(
                     "threads is " + eventLoops.size() + "; the limit is " + RequestScheduler.MAX_LOOP_COUNT);
@@ -93,7 +95,8 @@ public final class VerifierGroup {
                 connectedHostCount,
                 sumByLabel(verdicts, loop -> loop.counters.lookupCounts),
                 sumCounter(loop -> loop.counters.provenLeakCount),
-                sumCounter(loop -> loop.counters.leakingRouteCount));
+                sumCounter(loop -> loop.counters.leakingRouteCount),
+                sumCounter(loop -> loop.counters.blockedHopCount));
     }
 
     /** Returns all event loops, starting at the next home loop. */

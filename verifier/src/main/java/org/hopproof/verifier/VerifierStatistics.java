@@ -9,6 +9,7 @@ import java.util.Map;
  * @param lookups results of paths that are not watched, by verdict
  * @param provenLeaks how often a watched route began to have a proven leak
  * @param leakingRoutes the watched routes that have one now
+ * @param blockedHops how often a hop entered a {@link WatchedTable#listBlockedHops} list
  * @param reasons those of {@code verdicts} that are not Valid, by reason; {@code timeout} counts the missed deadlines
  * @param watchedRouteBytes an upper bound on the memory of the watched routes
  */
@@ -25,4 +26,5 @@ public record VerifierStatistics(
         int connectedHosts,
         Map<String, Long> lookups,
         long provenLeaks,
-        long leakingRoutes) {}
+        long leakingRoutes,
+        long blockedHops) {}

@@ -2,6 +2,7 @@ package org.hopproof.verifier;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.hopproof.core.crypto.SecretHash;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Result;
@@ -18,6 +19,14 @@ public interface WatchedTable {
 
     /** The number of watched routes whose path starts with {@code neighbor} and that state {@code role}. */
     record NeighborCount(int neighbor, Role role, long routeCount) {}
+
+    /** A question that {@code prover} refuses for lack of budget, and whose answer could prove that a watched route leaks. */
+    record BlockedHop(int prover, int subject) {
+        @Override
+        public int hashCode() {
+            return (int) SecretHash.hashLong((long) prover << 32 | Integer.toUnsignedLong(subject));
+        }
+    }
 
     /** Called on the event loop of the route's session, so from several threads at once. It must not block. */
     interface Listener {
@@ -39,4 +48,7 @@ public interface WatchedTable {
     void removeListener(Listener listener);
 
     CompletableFuture<List<NeighborCount>> countRoutesByNeighbor();
+
+    /** Returns up to 1,000 hops that were blocked in the last ten minutes and are still unanswered, oldest first. */
+    List<BlockedHop> listBlockedHops();
 }

@@ -2,10 +2,11 @@ package org.hopproof.verifier;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.verifier.SimulatedFederation.createTaggedPath;
-import static org.hopproof.verifier.fetch.SubjectLimit.MAX_ORDINARY_COUNT;
-import static org.hopproof.verifier.fetch.SubjectLimit.MAX_SUBJECT_COUNT;
 
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Arrays;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.hopproof.core.path.LinkTokens;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.policy.Policy;
@@ -147,88 +148,52 @@ class LinkTokenTest extends SimulationTestBase {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void burstOfForgedRoutesSpendsOnlyItsClientsShare(boolean hasForgedTokens) {
-        VerifierClient client = verifier.createClient("forger");
-        Router[] partitions = {new Router(client, 0), new Router(client, 1)};
-        for (int i = 0; i < STRANGER_COUNT; i++) {
-            Update update = createPath(EAST, WEST, FIRST_STRANGER + i);
-            attachForgedTokens(update, hasForgedTokens ? 1 : 0);
-            partitions[i % 2].session.announce(i, update);
-        }
-        federation.advanceTime(10_000);
-
-        assertThat(countSubjectsWithoutToken(WEST)).isBetween(1L, (long) MAX_ORDINARY_COUNT);
-        assertThat(partitions[0].verifyUpdate(createTaggedPath(PEERING_PATH)).verdict)
-                .isEqualTo(Verdict.VALID);
-        // The provider answers of LEAKER corroborate the questions that prove its leak.
-        assertThat(partitions[0].verifyUpdate(createPath(LEAKED_PATH)).verdict).isEqualTo(Verdict.INVALID);
-        assertThat(router.verifyUpdate(createPath(EAST, NON_MEMBER, WEST)).leakProven)
-                .isTrue();
-    }
-
-    @Test
-    void subjectLimitOfARouterOutlastsAReconnect() {
-        for (int i = 0; i < STRANGER_COUNT; i++) {
-            Router connection = new Router(verifier.createRouterClient("BGP session"), i % 2);
-            connection.announceRoute(1, createPath(WEST, FIRST_STRANGER + i));
-            connection.session.close();
-        }
-        assertThat(countSubjectsWithoutToken(WEST)).isEqualTo(MAX_ORDINARY_COUNT);
-
-        assertThat(router.verifyUpdate(createPath(WEST, FIRST_STRANGER + STRANGER_COUNT - 1)).reason)
-                .isEqualTo(Reason.PEERING_UNCONFIRMED);
-    }
-
-    @ParameterizedTest
     @CsvSource({"ANSWERS, 0", "ANSWERS, 1", "STALLS, 0", "STALLS, 1", "STALLS, 9", "DOWN, 0", "DOWN, 1", "BLOCKS, 0"})
-    void unconfirmedPeeringsLeaveAReserveForLeaksWithoutTokens(Behavior leakerBehavior, int forgedTokenCount) {
-        for (int i = 0; i < MAX_ORDINARY_COUNT; i++) {
-            router.verifyUpdate(createPath(WEST, FIRST_STRANGER + i));
-            router.verifyUpdate(createPath(EAST, FIRST_STRANGER + i));
-        }
-        assertThat(router.verifyUpdate(createPath(WEST, STUB)).reason).isEqualTo(Reason.BUDGET_EXCEEDED);
-
-        for (int leaker = FIRST_STRANGER + MAX_ORDINARY_COUNT; leaker < FIRST_STRANGER + MAX_SUBJECT_COUNT; leaker++) {
+    void everyLeakerWithoutTokensIsProvenOnOneSession(Behavior leakerBehavior, int forgedTokenCount) {
+        for (int leaker = FIRST_STRANGER; leaker < FIRST_STRANGER + STRANGER_COUNT; leaker++) {
             federation.provers.get(leaker).behavior = leakerBehavior;
             Update leak = createPath(STUB, EAST, leaker, WEST, ORIGIN);
             attachForgedTokens(leak, forgedTokenCount);
-            router.session.verify(leaker, leak, false);
+            router.session.announce(leaker, leak);
             federation.advanceTime(VerifierSession.TIME_LIMIT_MILLIS);
-
             assertThat(router.results.get((long) leaker).leakProven).isTrue();
         }
     }
 
-    @Test
-    void forgedLeaksStopAtTheLimitAndAnotherClientStillProvesItsLeak() {
-        Router forger = new Router(verifier.createClient("forger"), 1);
-        for (int i = 0; i < STRANGER_COUNT; i++) {
-            forger.session.announce(i, createPath(EAST, FIRST_STRANGER + i, WEST));
+    /** Under an unkeyed multiply-and-shift hash, such a token has the same lower 32 bits as the real one. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void tokensThatCollideUnderAPublicHashDoNotStandForTheRealOnes(int forgedRouteCount) {
+        for (int route = 0; route < forgedRouteCount; route++) {
+            Update forged = createPath(PEERING_PATH);
+            LinkTokens.attachToken(forged, WEST, LinkTokens.EXPORT_MARKER, findCollision(WEST, EAST, route));
+            LinkTokens.attachToken(forged, EAST, LinkTokens.IMPORT_MARKER, findCollision(EAST, WEST, route));
+            assertThat(router.verifyUpdate(forged).reason).isEqualTo(Reason.PEERING_UNCONFIRMED);
         }
-        federation.advanceTime(10_000);
+        assertThat(router.verifyUpdate(createTaggedPath(PEERING_PATH)).verdict).isEqualTo(Verdict.VALID);
+    }
 
-        assertThat(countSubjectsWithoutToken(WEST)).isEqualTo(MAX_SUBJECT_COUNT);
-        assertThat(countSubjectsWithoutToken(EAST)).isEqualTo(MAX_SUBJECT_COUNT);
-        assertThat(forger.verifyUpdate(createPath(LEAKED_PATH)).verdict).isEqualTo(Verdict.INVALID);
-        assertThat(router.verifyUpdate(createPath(EAST, NON_MEMBER, WEST)).leakProven)
-                .isTrue();
+    /** The second route's candidates have the same 64-bit chained public hash as the real list. */
+    @Test
+    void searchOfCollidingCandidatesDoesNotHideALeak() {
+        exhaustBudgets();
+        long realToken = SimulatedProver.getLinkToken(EAST, NON_MEMBER);
+        for (int route = 0; route < 3; route++) {
+            long[] candidates = {1, 2, 3, 4, 5 + route, route == 2 ? realToken : 9};
+            if (route == 1) {
+                setCollidingCandidates(candidates, new long[] {1, 2, 3, 4, 7, realToken});
+            }
+            Update leak = createPath(EAST, NON_MEMBER, WEST);
+            LinkTokens.attachToken(
+                    leak, WEST, LinkTokens.EXPORT_MARKER, SimulatedProver.getLinkToken(WEST, NON_MEMBER));
+            Arrays.stream(candidates)
+                    .forEach(token -> LinkTokens.attachToken(leak, EAST, LinkTokens.IMPORT_MARKER, token));
+            assertThat(router.verifyUpdate(leak).leakProven).isEqualTo(route == 2);
+        }
     }
 
     @Test
-    void pathsThroughNonMembersThatCannotBeProvenLeaksLeaveTheReserve() {
-        for (int i = 0; i < STRANGER_COUNT; i++) {
-            federation.revokeMember(FIRST_STRANGER + i);
-            router.announceRoute(2L * i, createPath(WEST, FIRST_STRANGER + i, NON_MEMBER));
-            router.announceRoute(2L * i + 1, createPath(NON_MEMBER, FIRST_STRANGER + i, WEST));
-        }
-
-        assertThat(router.verifyUpdate(createPath(EAST, NON_MEMBER, WEST)).leakProven)
-                .isTrue();
-    }
-
-    @Test
-    void burstOfHonestRoutesWithoutTokensIsNotLimited() {
+    void burstOfHonestRoutesWithoutTokensIsDecided() {
         for (int i = 0; i < STRANGER_COUNT; i++) {
             federation.commitPolicy(new Policy(FIRST_STRANGER + i, listAsns(WEST), NONE, NONE));
         }
@@ -239,6 +204,30 @@ class LinkTokenTest extends SimulationTestBase {
         federation.advanceTime(20);
 
         assertThat(router.results.values()).hasSize(STRANGER_COUNT).allMatch(result -> result.verdict == Verdict.VALID);
+    }
+
+    private static long findCollision(int asn, int neighbor, int skippedCount) {
+        long realHash = HashCommon.mix(SimulatedProver.getLinkToken(asn, neighbor));
+        return LongStream.iterate(1, upperHalf -> upperHalf + 1)
+                .map(upperHalf -> HashCommon.invMix(realHash ^ upperHalf << 32))
+                .filter(token -> (token & ~LinkTokens.TOKEN_MASK) == 0)
+                .skip(skippedCount)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Changes the last two of {@code candidates} so that their public hash in a search at EAST is that of {@code real}. */
+    private static void setCollidingCandidates(long[] candidates, long[] real) {
+        long prefixHash =
+                HashCommon.mix(HashCommon.mix(HashCommon.mix((long) EAST << 32 | NON_MEMBER)) + (99L << 32) + 1);
+        for (int index = 0; index < 4; index++) {
+            prefixHash = HashCommon.mix(prefixHash + real[index]);
+        }
+        long realSum = HashCommon.mix(prefixHash + real[4]) + real[5];
+        candidates[4] = 100;
+        do {
+            candidates[5] = realSum - HashCommon.mix(prefixHash + ++candidates[4]);
+        } while ((candidates[5] & ~LinkTokens.TOKEN_MASK) != 0);
     }
 
     private void exhaustBudgets() {

@@ -98,21 +98,6 @@ class ProvenLeakTest extends SimulationTestBase {
     }
 
     @Test
-    void subjectWithoutALeafIsUnprovenUntilTheProverCommitsAgain() {
-        int newProvider = 50;
-        federation.admitMember(newProvider);
-        federation.commitPolicy(new Policy(newProvider, listAsns(WEST), NONE, NONE));
-
-        Result result = router.announceRoute(1, createPath(WEST, newProvider, STUB));
-        assertThat(result.reason).isEqualTo(Reason.NO_COMMITMENT);
-        assertThat(result.leakProven).isFalse();
-
-        federation.commitPolicy(new Policy(STUB, listAsns(newProvider), NONE, NONE));
-        federation.advanceTime(500);
-        assertThat(router.results.get(1L).verdict).isEqualTo(Verdict.VALID);
-    }
-
-    @Test
     void publicRecordStandsInOnlyWhileItsNetworkIsNoMember() {
         // NON_MEMBER sends to LEAKER, which is not its provider, and LEAKER passes the route up.
         assertThat(router.announceRoute(1, createPath(EAST, LEAKER, NON_MEMBER)).leakProven)

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
@@ -39,6 +40,14 @@ abstract class SimulationTestBase {
 
     static Update createPath(int... path) {
         return Update.of(Role.OBSERVER, path);
+    }
+
+    /** Advances the time until {@code condition} holds, and fails after {@code timeoutMillis}. */
+    void waitUntil(int timeoutMillis, BooleanSupplier condition) {
+        for (int millis = 0; !condition.getAsBoolean(); millis++) {
+            assertThat(millis).as("milliseconds waited").isLessThan(timeoutMillis);
+            federation.advanceTime(1);
+        }
     }
 
     private static List<Policy> createPolicies() {

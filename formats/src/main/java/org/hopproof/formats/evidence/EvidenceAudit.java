@@ -195,15 +195,16 @@ public final class EvidenceAudit {
             throw new MismatchException(name + " has no commitment in the log");
         }
         int subjectIndex = history.getDirectory().findIndex(subject);
-        if (subjectIndex < 0 || subjectIndex >= commitment.leafCount()) {
-            require(
-                    lineVersion == FIRST_FORMAT_VERSION && answer == Answer.NOT_PROVIDER,
-                    name + " has no leaf in that commitment");
+        boolean hasLeaf = subjectIndex >= 0 && subjectIndex < commitment.leafCount();
+        require(hasLeaf || answer == Answer.NOT_PROVIDER, name + " has no leaf in that commitment");
+        if (!hasLeaf && lineVersion == FIRST_FORMAT_VERSION) {
             return;
         }
+        // A provider byte of 1 in the network's own leaf excludes every subject without a leaf.
+        int leafSubject = hasLeaf ? subject : asn;
         Evidence proof = result.evidence.stream()
                 .filter(candidate ->
-                        candidate.asn() == asn && candidate.subject() == subject && candidate.epoch() == epoch)
+                        candidate.asn() == asn && candidate.subject() == leafSubject && candidate.epoch() == epoch)
                 .findFirst()
                 .orElseThrow(() -> new MismatchException(name + " has no proof"));
         byte[] opening = proof.opening();
@@ -211,8 +212,8 @@ public final class EvidenceAudit {
                 openings.verifyOpening(
                         asn,
                         epoch,
-                        subject,
-                        subjectIndex,
+                        leafSubject,
+                        history.getDirectory().findIndex(leafSubject),
                         commitment.leafCount(),
                         commitment.root(),
                         opening,
@@ -220,7 +221,7 @@ public final class EvidenceAudit {
                         opening.length),
                 name + " does not match the root in the log");
         require(
-                OpeningVerifier.isProvider(opening, 0) == (answer == Answer.PROVIDER),
+                OpeningVerifier.isProvider(opening, 0) == (answer == Answer.PROVIDER || !hasLeaf),
                 name + " is not what its proof shows");
         byte[] peerKey = proof.peerKey();
         require(

@@ -62,6 +62,7 @@ final class Metrics {
         series.addCounter("verdict_reasons", "Those that are not valid.", "reason", verifier.reasons());
         series.addCounter("lookups", "Results of paths that are not watched.", "verdict", verifier.lookups());
         series.addCounter("proven_leaks", "Watched routes that began to leak.", verifier.provenLeaks());
+        series.addCounter("blocked_hops", "Refused questions that could prove a leak.", verifier.blockedHops());
         series.addCounter("sent_questions", "Hop questions sent.", verifier.sentQuestions());
         series.addCounter("verified_answers", "Answers whose proof was accepted.", verifier.verifiedAnswers());
         series.addCounter("failed_questions", "Questions with no answer.", "reason", verifier.failedQuestions());

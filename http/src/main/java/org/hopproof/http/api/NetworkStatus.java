@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param receivedQuestions counted from the start of the host
  * @param leakCount the watched routes that have a proven leak now
  * @param unindexedLeakCount those of them that no listing shows, because the index was at its memory limit
+ * @param blockedHops the refused questions whose answers could prove that a watched route leaks
  * @param hosts the network's hosts; empty if it has no standby
  * @param replicated whether every standby has confirmed the last acknowledged change
  */
@@ -27,9 +28,13 @@ public record NetworkStatus(
         long leakCount,
         long unindexedLeakCount,
         int openIncidentCount,
+        List<BlockedHop> blockedHops,
         List<NetworkHost> hosts,
         boolean replicated,
         List<Router> routers) {
+    /** The budget of {@code asn} refuses its answer about {@code subject}. */
+    public record BlockedHop(long asn, long subject) {}
+
     /** A configured BGP or BMP router. {@code since} is when {@code isEstablished} last changed. */
     public record Router(String protocol, String address, boolean isEstablished, String since, long routeCount) {}
 }

@@ -109,17 +109,27 @@ record StatusEndpoints(Host host, NodeServices services, EventLoopMonitor eventL
         ProverStatus status = node.getProver().getStatus();
         LeakCounts leaks = services.leaks().getCounts(node.getAsn());
         List<RouterStatus> routers = services.getRouters(node.getAsn());
+        List<NetworkStatus.BlockedHop> blockedHops = node.getWatchedTable().listBlockedHops().stream()
+                .map(hop -> new NetworkStatus.BlockedHop(Asn.toLong(hop.prover()), Asn.toLong(hop.subject())))
+                .toList();
+        List<String> warnings = findRouterWarnings(request, routers);
+        blockedHops.stream()
+                .limit(MAX_NAMED_NEIGHBOR_COUNT)
+                .forEach(hop -> warnings.add(
+                        "a route may leak, but the privacy budget of AS" + hop.asn() + " refuses the answer about AS"
+                                + hop.subject() + "; ask its operator to run 'hopproof budget show'"));
         return new NetworkStatus(
                 Asn.toLong(node.getAsn()),
                 Labels.format(request.getAccess()),
                 Labels.format(status.state()),
                 status.epoch(),
                 status.operatorAction() != null ? status.operatorAction() : findBudgetAction(node),
-                findRouterWarnings(request, routers),
+                warnings,
                 node.getReceivedQuestionCount(),
                 leaks.routeCount(),
                 leaks.unindexedRouteCount(),
                 leaks.openIncidentCount(),
+                blockedHops,
                 node.getProver().getHosts(),
                 node.getProver().isReplicated(),
                 routers.stream()

@@ -598,6 +598,15 @@ components:
         leak_count: {type: integer, format: int64, description: The watched routes that have a proven leak now}
         unindexed_leak_count: {type: integer, format: int64, description: Those of them that no listing shows}
         open_incident_count: {type: integer}
+        blocked_hops:
+          type: array
+          description: Refused questions of the last ten minutes whose answers could prove that a watched route leaks.
+          maxItems: 1000
+          items:
+            type: object
+            properties:
+              asn: {type: integer, format: int64}
+              subject: {type: integer, format: int64}
         replicated: {type: boolean, description: Whether every standby has confirmed the last change}
         warnings: {type: array, description: Routers that are down; for the operator also neighbors that the policy lacks, items: {type: string}}
         routers:

@@ -73,7 +73,7 @@ public abstract class RouterConnection extends ChannelInboundHandlerAdapter {
         this.router = router;
         this.headerLength = headerLength;
         maxRouteCount = ListenerSettings.getMaxRouteCount(router.settings);
-        VerifierClient client = router.context.verifier().createRouterClient(router.describeSession());
+        VerifierClient client = router.context.verifier().createClient(router.describeSession());
         List<EventLoop> eventLoops = router.context.verifier().getEventLoops();
         partitions = new PartitionSession[Math.min(eventLoops.size(), MAX_PARTITION_COUNT)];
         int firstLoopIndex = router.getAddress().hashCode() * partitions.length;

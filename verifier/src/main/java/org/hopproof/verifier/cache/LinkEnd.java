@@ -19,9 +19,6 @@ public final class LinkEnd {
     /** The last failure was that of a question without link tokens, so it says nothing about one with them. */
     public static final int FAILED_WITHOUT_TOKEN = 1 << 8;
 
-    /** The last failure was this node's own limit on subjects, so it says nothing about the witness of a leak. */
-    public static final int FAILED_AT_SUBJECT_LIMIT = 1 << 9;
-
     private static final int ANSWER_MASK = 3;
     private static final int FAILURE_SHIFT = 2;
     private static final int FAILURE_MASK = 15;
@@ -65,7 +62,6 @@ public final class LinkEnd {
     /** Returns {@code word} with a failure in {@code epoch}, and no flag of an earlier one. An answer from the same epoch stays. */
     public static long addFailure(long word, int epoch, Reason reason) {
         long base = getEpoch(word) == epoch ? word : create(getIndex(word), epoch, Answer.NONE);
-        return (base & ~(FAILURE_MASK << FAILURE_SHIFT | FAILED_WITHOUT_TOKEN | FAILED_AT_SUBJECT_LIMIT))
-                | reason.ordinal() << FAILURE_SHIFT;
+        return (base & ~(FAILURE_MASK << FAILURE_SHIFT | FAILED_WITHOUT_TOKEN)) | reason.ordinal() << FAILURE_SHIFT;
     }
 }

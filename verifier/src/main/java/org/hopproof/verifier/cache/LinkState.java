@@ -33,6 +33,11 @@ public final class LinkState {
         return asn < otherAsn ? 0 : 1;
     }
 
+    /** Returns whether this is the entry of a network's own leaf, which speaks for the subjects without one. */
+    public boolean isOwnLeaf() {
+        return getAsn(0) == getAsn(1);
+    }
+
     public int getAsn(int end) {
         return (int) (end == 0 ? key >> 32 : key);
     }

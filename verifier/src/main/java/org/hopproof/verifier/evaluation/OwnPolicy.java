@@ -53,13 +53,17 @@ public final class OwnPolicy {
             return (neighborCode & HAS_LEAF) != 0;
         }
 
-        /** Returns the proof of the answer about {@code neighbor}, which must have a leaf. */
-        Evidence createProof(int neighbor, Directory directory) {
-            int index = directory.findIndex(neighbor);
+        boolean excludesOutsideProviders() {
+            return committed.excludesOutsideProviders();
+        }
+
+        /** Returns the proof of the leaf of {@code subject}. */
+        Evidence createProof(int subject, Directory directory) {
+            int index = directory.findIndex(subject);
             return new Evidence(
                     getPolicy().asn(),
                     getEpoch(),
-                    neighbor,
+                    subject,
                     committed.createOpening(index),
                     committed.findPeerKey(index));
         }

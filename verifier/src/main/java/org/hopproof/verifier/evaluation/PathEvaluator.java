@@ -1,5 +1,6 @@
 package org.hopproof.verifier.evaluation;
 
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.hopproof.core.path.NormalizedPath;
 import org.hopproof.core.path.Role;
@@ -106,23 +107,21 @@ final class PathEvaluator {
         }
     }
 
-    /** Returns whether a leak must also be proven under the downstream procedure. */
-    boolean mayBeDownstream(NormalizedPath path) {
-        return VerdictRules.selectsDownstream(path.getRole(), RELATIONS[relationOrdinal]);
+    /** Cites the own leaf of the end at {@code endIndex}, which answers not_provider for a subject without a leaf. */
+    void citeExclusion(int endIndex, int epoch) {
+        int hop = endIndex >> 1;
+        int answers = (result.hopCodes[hop] & 15) | Answer.NOT_PROVIDER.ordinal() << (2 * (endIndex & 1));
+        result.hopCodes[hop] = HOP_CODES[answers];
+        result.epochs[endIndex] = epoch;
     }
 
-    /** Returns whether the end at {@code endIndex} says, or may yet say, that the other end is not its provider. */
-    boolean mayEndRamp(NormalizedPath path, int endIndex) {
-        int hop = endIndex >> 1;
-        int side = endIndex & 1;
-        Answer answer = side == 0 ? result.getSenderAnswer(hop) : result.getReceiverAnswer(hop);
-        if (answer != Answer.NONE) {
-            return answer != Answer.PROVIDER;
+    /** Tells the source which of the refused ends keep the path that was decided last from being a proven leak. */
+    void reportBlockedEnds(PathRequest request, IntPredicate isRefused) {
+        NormalizedPath path = request.path;
+        for (int endIndex : VerdictRules.findBlockedEnds(
+                result, path.getHopCount(), RELATIONS[relationOrdinal], path.getRole(), isRefused)) {
+            request.source.reportBlockedHop(path.getEndAsn(endIndex), path.getEndAsn(endIndex ^ 1));
         }
-        int asn = path.asns[hop + side];
-        int index = log.getDirectory().findIndex(asn);
-        return (index >= 0 && log.getDirectory().getEpoch(index) != 0)
-                || findAspaAnswer(aspaSupplier.get(), asn, path.asns[hop + 1 - side]) == Answer.NOT_PROVIDER;
     }
 
     private static byte[] computeHopCodes() {
@@ -181,7 +180,10 @@ final class PathEvaluator {
                 : OwnPolicy.Snapshot.getRelation(code);
         int hop = result.hopCount - 1;
         result.asns[hop + 1] = request.querier.asn();
-        if (!OwnPolicy.Snapshot.hasLeaf(code)) {
+        boolean hasLeaf = OwnPolicy.Snapshot.hasLeaf(code);
+        // The own leaf says not_provider for a neighbor without a leaf, and cannot hold a peer claim.
+        if (!hasLeaf
+                && (!own.excludesOutsideProviders() || relation == Relation.PROVIDER || relation == Relation.PEER)) {
             result.setHop(hop, HopType.UNPROVEN, Answer.NONE, 0, Answer.NONE, 0);
             return relation;
         }
@@ -196,7 +198,7 @@ final class PathEvaluator {
         }
         EvidenceCollector evidence = request.querier.evidence();
         if (evidence != null) {
-            evidence.addProof(own.createProof(neighbor, directory));
+            evidence.addProof(own.createProof(hasLeaf ? neighbor : request.querier.asn(), directory));
         }
         return relation;
     }

@@ -16,6 +16,12 @@ public final class PathRequest extends AnswerRequest {
     /** Background work limits itself, so it is neither held nor refused. */
     public boolean isBackground;
 
+    /** Whether this background request repeats one that lacked an answer. Those have a limit of their own. */
+    public boolean isRetry;
+
+    /** Whether this background request asks nothing. */
+    public boolean isCacheOnly;
+
     final int id;
     RequestSource source;
     long arrivalMillis;
@@ -25,6 +31,9 @@ public final class PathRequest extends AnswerRequest {
 
     /** When the request stops trusting its first guesses and asks for every missing answer. */
     long hedgeMillis;
+
+    /** Whether that time has come. */
+    boolean isHedged;
 
     /** The longest round trip among the questions of the first round. */
     int roundTripMillis;

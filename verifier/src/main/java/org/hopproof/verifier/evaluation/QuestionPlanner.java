@@ -10,9 +10,10 @@ import org.hopproof.verifier.fetch.AnswerFetcher;
 /**
  * Chooses the questions for the gap of the path that a {@link PathEvaluator} has just read. Confined to one event loop.
  *
- * <p>The first round asks the likely customer of each unproven hop, and every other end that is too distant for a
- * second round. The second asks for every missing answer, also when the verdict must stay Unknown, because the
- * neighbors of a silent leaker still prove its leak. See journal/questioning.md.
+ * <p>An unproven hop is asked at its likely customer, and at the other end if that fails or is too distant for a second
+ * round. Only the path and that hop decide this, or a prover could read the cache from the questions that it gets. The
+ * missing end of a proven hop is asked once the settled answers leave that hop in the gap, also when the verdict must
+ * stay Unknown, because the neighbors of a silent leaker still prove its leak. See journal/questioning.md.
  */
 final class QuestionPlanner {
     /** Above this sum of two round trips, the second would leave too little of the deadline. */
@@ -34,7 +35,12 @@ final class QuestionPlanner {
     /** By the index of an end, the value of {@link #planNumber} when it was last fetched. */
     private final long[] fetchedPlans;
 
+    /** By the index of an end, why it got no answer when it was last fetched. */
+    private final Reason[] causes;
+
     private long planNumber;
+    private boolean hasExclusion;
+    private boolean hasRefusal;
 
     QuestionPlanner(PathEvaluator evaluator, AnswerFetcher fetcher) {
         this.evaluator = evaluator;
@@ -42,123 +48,86 @@ final class QuestionPlanner {
         result = evaluator.result;
         words = evaluator.words;
         fetchedPlans = new long[words.length];
+        causes = new Reason[words.length];
     }
 
     /** Fetches what the gap lacks, and returns the cause of the answers that stay missing. */
     Reason fetchGap(PathRequest request) {
         planNumber++;
-        request.isLeakWitness = false;
         isCauseFromUnprovenHop = false;
+        hasExclusion = false;
+        hasRefusal = false;
         if (missingCause != Reason.NONE) {
             missingCause = Reason.NONE;
         }
-        int gapLength = evaluator.gapEnd - evaluator.gapStart;
-        boolean isApexOnly = evaluator.isDownstream && gapLength == 1;
-        if (request.round == 0 && request.mayWait) {
-            fetchFirstRound(request);
-            // After a failure nothing is gained by waiting for the guesses.
-            if (request.isBlocked || (request.awaitedAnswerCount > 0 && missingCause == Reason.NONE)) {
-                return missingCause;
+        int gapStart = evaluator.gapStart;
+        int gapEnd = evaluator.gapEnd;
+        int roundTripMillis = 0;
+        for (int hop = gapStart; hop < gapEnd; hop++) {
+            if (result.getHopType(hop) == HopType.UNPROVEN) {
+                roundTripMillis = Math.max(roundTripMillis, fetchUnprovenHop(request, hop));
             }
         }
-        if (!isApexOnly && request.awaitedAnswerCount == 0) {
-            fetchLeakWitnesses(request);
+        request.roundTripMillis = request.round == 0 ? roundTripMillis : request.roundTripMillis;
+        int firstNonUpHop = gapStart;
+        while (firstNonUpHop < gapEnd && mayExtendRamp(request, 2 * firstNonUpHop)) {
+            firstNonUpHop++;
         }
-        for (int endIndex = 2 * evaluator.gapStart; endIndex < 2 * evaluator.gapEnd; endIndex++) {
-            fetchIfMissing(request, endIndex);
+        int lastNonDownHop = evaluator.isDownstream ? gapEnd - 1 : gapEnd;
+        while (evaluator.isDownstream && lastNonDownHop >= gapStart && mayExtendRamp(request, 2 * lastNonDownHop + 1)) {
+            lastNonDownHop--;
         }
-        if (isApexOnly && result.getHopType(evaluator.gapStart) == HopType.UNLISTED) {
-            fetchPeerClaims(request, evaluator.gapStart);
+        for (int hop = gapStart; hop < gapEnd; hop++) {
+            if (result.getHopType(hop) == HopType.DOWN && hop < lastNonDownHop) {
+                fetchIfMissing(request, 2 * hop);
+            } else if (result.getHopType(hop) == HopType.UP && hop > firstNonUpHop) {
+                fetchIfMissing(request, 2 * hop + 1);
+            }
+        }
+        boolean isApexOnly = evaluator.isDownstream && gapEnd - gapStart == 1;
+        if (isApexOnly && !hasExclusion && result.getHopType(gapStart) == HopType.UNLISTED) {
+            fetchPeerClaims(request, gapStart);
         }
         return missingCause;
     }
 
-    /** In a valley-free path, each hop before an up or peer hop is up, and each hop after a down or peer hop is down. */
-    private void fetchFirstRound(PathRequest request) {
-        int gapStart = evaluator.gapStart;
-        int gapEnd = evaluator.gapEnd;
+    /** Reports the refusals of the last plan that keep the decided path from being a proven leak. */
+    void reportRefusals(PathRequest request) {
+        if (hasRefusal) {
+            evaluator.reportBlockedEnds(request, endIndex -> getCause(endIndex) == Reason.BUDGET_EXCEEDED);
+        }
+    }
+
+    /** Returns the round trip of the end that is asked first. */
+    private int fetchUnprovenHop(PathRequest request, int hop) {
         int hopCount = request.path.getHopCount();
-        boolean isDownstream = evaluator.isDownstream;
-        int upEnd = !isDownstream ? gapEnd : hopCount >= 2 ? 1 : 0;
-        int downStart = isDownstream && hopCount >= 4 ? hopCount - 1 : hopCount;
-        for (int hop = gapStart; hop < gapEnd && isDownstream; hop++) {
-            HopType type = result.getHopType(hop);
-            if (type != HopType.UNPROVEN && type != HopType.DOWN) {
-                upEnd = hop;
-            }
-            if (type != HopType.UNPROVEN && type != HopType.UP) {
-                downStart = Math.min(downStart, hop);
-            }
+        boolean isSurelyUp = !evaluator.isDownstream || (hop == 0 && hopCount >= 2);
+        boolean isSurelyDown = evaluator.isDownstream && hop == hopCount - 1 && hopCount >= 4;
+        int endIndex = isSurelyUp || (!isSurelyDown && 2 * hop <= hopCount) ? 2 * hop : 2 * hop + 1;
+        fetchIfMissing(request, endIndex);
+        int roundTripMillis = getRoundTripMillis(endIndex);
+        if (request.isHedged
+                || !isPending(endIndex)
+                || LinkEnd.getFailure(words[endIndex]) != Reason.NONE
+                || roundTripMillis + getRoundTripMillis(endIndex ^ 1)
+                        > (isSurelyUp || isSurelyDown ? MAX_TWO_ROUNDS_MILLIS : MAX_GUESSED_TWO_ROUNDS_MILLIS)) {
+            fetchIfMissing(request, endIndex ^ 1);
         }
-        int roundTripMillis = 0;
-        for (int hop = gapStart; hop < gapEnd; hop++) {
-            if (result.getHopType(hop) == HopType.UNPROVEN) {
-                boolean isLikelyUp = hop < upEnd || (hop < downStart && 2 * hop <= hopCount);
-                int endIndex = isLikelyUp ? 2 * hop : 2 * hop + 1;
-                endIndex ^= hasAnswer(endIndex) ? 1 : 0;
-                fetchIfMissing(request, endIndex);
-                roundTripMillis = Math.max(roundTripMillis, getRoundTripMillis(endIndex));
-                if (LinkEnd.getFailure(words[endIndex]) != Reason.NONE || (hop < upEnd && hop >= downStart)) {
-                    fetchIfMissing(request, endIndex ^ 1);
-                }
-            }
-        }
-        request.roundTripMillis = roundTripMillis;
-        for (int endIndex = 2 * gapStart; endIndex < 2 * gapEnd; endIndex++) {
-            if (fetchedPlans[endIndex] != planNumber && !hasAnswer(endIndex)) {
-                int hop = endIndex >> 1;
-                boolean isGuessed = hop >= upEnd && hop < downStart && result.getHopType(hop) == HopType.UNPROVEN;
-                if (roundTripMillis + getRoundTripMillis(endIndex)
-                        > (isGuessed ? MAX_GUESSED_TWO_ROUNDS_MILLIS : MAX_TWO_ROUNDS_MILLIS)) {
-                    fetchIfMissing(request, endIndex);
-                }
-            }
-        }
+        return roundTripMillis;
     }
 
-    /**
-     * Asks, with the reserve of the subject limit, the ends that could prove a leak together: a sender that ends the
-     * up-ramp and, in the downstream procedure, a later receiver that ends the down-ramp.
-     */
-    private void fetchLeakWitnesses(PathRequest request) {
-        boolean isDownstream = evaluator.mayBeDownstream(request.path);
-        int firstHop = evaluator.gapStart;
-        while (firstHop < evaluator.gapEnd && !evaluator.mayEndRamp(request.path, 2 * firstHop)) {
-            firstHop++;
-        }
-        int lastHop = evaluator.gapEnd - (isDownstream ? 1 : 0);
-        while (isDownstream && lastHop > firstHop && !evaluator.mayEndRamp(request.path, 2 * lastHop + 1)) {
-            lastHop--;
-        }
-        if (isLeakProven(firstHop, lastHop, isDownstream)) {
-            return;
-        }
-        // The limit may have refused one of them in the first round.
-        planNumber++;
-        request.isLeakWitness = true;
-        for (int hop = firstHop; hop < lastHop; hop++) {
-            fetchIfMissing(request, 2 * hop);
-            if (isDownstream) {
-                fetchIfMissing(request, 2 * hop + 3);
-            }
-        }
-        request.isLeakWitness = false;
+    /** Returns whether the end says provider, or may yet say it in answer to {@link #fetchUnprovenHop}. */
+    private boolean mayExtendRamp(PathRequest request, int endIndex) {
+        return getAnswer(endIndex) == Answer.PROVIDER
+                || (!request.isHedged && result.getHopType(endIndex >> 1) == HopType.UNPROVEN && isPending(endIndex));
     }
 
-    /** Returns whether the cached answers of the ends that {@link #fetchLeakWitnesses} would ask prove a leak. */
-    private boolean isLeakProven(int firstHop, int lastHop, boolean isDownstream) {
-        boolean hasUpRampEnded = false;
-        for (int hop = firstHop; hop < lastHop; hop++) {
-            hasUpRampEnded |= endsRamp(result.getSenderAnswer(hop));
-            if (hasUpRampEnded && (!isDownstream || endsRamp(result.getReceiverAnswer(hop + 1)))) {
-                return true;
-            }
-        }
-        return false;
+    private boolean isPending(int endIndex) {
+        return getAnswer(endIndex) == Answer.NONE && getCause(endIndex) == Reason.NONE;
     }
 
-    private static boolean endsRamp(Answer answer) {
-        return answer != Answer.NONE && answer != Answer.PROVIDER;
+    private Reason getCause(int endIndex) {
+        return fetchedPlans[endIndex] == planNumber ? causes[endIndex] : Reason.NONE;
     }
 
     /** Asks both ends again if their claims were never tried together, or were withheld and this route has new tokens. */
@@ -190,9 +159,9 @@ final class QuestionPlanner {
         return cause != Reason.NONE && cause != Reason.TIMEOUT;
     }
 
-    private boolean hasAnswer(int endIndex) {
+    private Answer getAnswer(int endIndex) {
         int hop = endIndex >> 1;
-        return ((endIndex & 1) == 0 ? result.getSenderAnswer(hop) : result.getReceiverAnswer(hop)) != Answer.NONE;
+        return (endIndex & 1) == 0 ? result.getSenderAnswer(hop) : result.getReceiverAnswer(hop);
     }
 
     private int getRoundTripMillis(int endIndex) {
@@ -203,9 +172,17 @@ final class QuestionPlanner {
     }
 
     private void fetchIfMissing(PathRequest request, int endIndex) {
-        if (fetchedPlans[endIndex] != planNumber && !hasAnswer(endIndex) && !request.isBlocked) {
+        if (fetchedPlans[endIndex] != planNumber && getAnswer(endIndex) == Answer.NONE && !request.isBlocked) {
             fetchedPlans[endIndex] = planNumber;
-            recordCause(endIndex >> 1, fetcher.fetchAnswer(request, endIndex, words, false));
+            request.exclusionEpoch = 0;
+            Reason cause = fetcher.fetchAnswer(request, endIndex, words, false);
+            causes[endIndex] = cause;
+            hasRefusal |= cause == Reason.BUDGET_EXCEEDED;
+            recordCause(endIndex >> 1, cause);
+            if (request.exclusionEpoch != 0) {
+                hasExclusion = true;
+                evaluator.citeExclusion(endIndex, request.exclusionEpoch);
+            }
         }
     }
 

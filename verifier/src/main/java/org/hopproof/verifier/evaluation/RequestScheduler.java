@@ -1,5 +1,6 @@
 package org.hopproof.verifier.evaluation;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -64,6 +65,19 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
             LongConsumer otherLoops,
             long maxWaitingBytes) {}
 
+    /** A request that reached its deadline with questions in flight. */
+    private static final class LateRequest {
+        final RequestSource source;
+        final long requestId;
+        int awaitedAnswerCount;
+
+        LateRequest(PathRequest request) {
+            source = request.source;
+            requestId = request.requestId;
+            awaitedAnswerCount = request.awaitedAnswerCount;
+        }
+    }
+
     private final int loopIndex;
     private final ScheduledExecutorService eventLoop;
     private final LogReader log;
@@ -82,11 +96,15 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
     /** Handles in order of arrival. */
     private final LongArrayFIFOQueue heldRequests = new LongArrayFIFOQueue();
 
+    /** By the handle that their questions hold. Each question ends within about a second. */
+    private final Long2ObjectOpenHashMap<LateRequest> lateRequests = new Long2ObjectOpenHashMap<>();
+
     private long wakeUpMillis = NEVER;
     private long progressMillis = Long.MIN_VALUE;
     private long oldestHeldMillis;
     private long waitingBytes;
     private int backgroundCount;
+    private int retryCount;
 
     @SuppressWarnings("unused") // Written so that the compiler keeps the loads.
     private long prefetchSink;
@@ -111,6 +129,10 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
 
     public boolean acceptsBackgroundRequest() {
         return backgroundCount < MAX_BACKGROUND_COUNT;
+    }
+
+    public boolean acceptsRetry() {
+        return retryCount < MAX_BACKGROUND_COUNT;
     }
 
     /** Reads the time and the log for the following requests. Held requests go before them. */
@@ -140,6 +162,8 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
             request.querier = source.querier;
         }
         request.isBackground = false;
+        request.isRetry = false;
+        request.isCacheOnly = false;
         return request;
     }
 
@@ -166,6 +190,7 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
         }
         request.arrivalMillis = arrivalMillis;
         request.hedgeMillis = NEVER;
+        request.isHedged = false;
         request.round = 0;
         request.roundTripMillis = 0;
         request.isAdmitted = request.isBackground;
@@ -183,6 +208,14 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
             // A blocked request has not sent all of its round yet.
             request.round += request.isBlocked ? 0 : 1;
             runStep(request, false);
+        } else if (request.handle != handle && !lateRequests.isEmpty()) {
+            LateRequest late = lateRequests.get(handle);
+            if (late != null) {
+                if (--late.awaitedAnswerCount == 0) {
+                    lateRequests.remove(handle);
+                }
+                late.source.handleLateOutcome(late.requestId);
+            }
         }
     }
 
@@ -250,7 +283,7 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
             decideWithoutQuestions(request, wasRead);
             return true;
         }
-        request.mayWait = nowMillis < getDeadlineMillis(request);
+        request.mayWait = !request.isCacheOnly && nowMillis < getDeadlineMillis(request);
         long sentCount = counters.sentQuestionCount;
         Reason missingCause;
         for (boolean needsRead = !wasRead; ; needsRead = true) {
@@ -259,7 +292,6 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
             }
             request.renewHandle();
             request.isBlocked = false;
-            request.isThrottled = false;
             request.isOutdated = false;
             missingCause = planner.fetchGap(request);
             if (!request.isOutdated) {
@@ -267,7 +299,7 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
             }
             log.refreshIfOutdated();
         }
-        if (request.awaitedAnswerCount > 0 || request.isBlocked || request.isThrottled) {
+        if (request.awaitedAnswerCount > 0 || request.isBlocked) {
             if (!request.isAdmitted && (counters.sentQuestionCount != sentCount || !request.isBlocked)) {
                 request.isAdmitted = true;
                 admission.recordRoundTrip(request.roundTripMillis);
@@ -276,6 +308,7 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
             return false;
         }
         evaluator.decidePath(request, missingCause);
+        planner.reportRefusals(request);
         return true;
     }
 
@@ -313,7 +346,7 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
             oldestHeldMillis = heldRequests.isEmpty() ? request.arrivalMillis : oldestHeldMillis;
             heldRequests.enqueue(request.handle);
             scheduleWakeUp(nowMillis + 1);
-        } else if (request.isBlocked || request.isThrottled) {
+        } else if (request.isBlocked) {
             // Only one prover is congested, so the request must not delay the held ones.
             dueMillis = nowMillis + 2 + (nowMillis - request.arrivalMillis) / 4;
         }
@@ -332,7 +365,8 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
     private void chargeRequest(PathRequest request, int sign) {
         waitingBytes += (long) sign * request.chargedBytes;
         request.source.waitingCount += sign;
-        backgroundCount += request.isBackground ? sign : 0;
+        backgroundCount += request.isBackground && !request.isRetry ? sign : 0;
+        retryCount += request.isRetry ? sign : 0;
     }
 
     private void completeRequest(PathRequest request) {
@@ -406,6 +440,10 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
                         continue;
                     }
                     request.round = 1;
+                    request.isHedged = true;
+                }
+                if (nowMillis >= getDeadlineMillis(request) && request.awaitedAnswerCount > 0) {
+                    lateRequests.put(request.handle, new LateRequest(request));
                 }
                 runStep(request, false);
             }

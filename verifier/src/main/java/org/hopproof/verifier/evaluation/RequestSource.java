@@ -19,6 +19,12 @@ public abstract class RequestSource {
     /** Receives the one result of a request. Both arguments are reused after the call. */
     protected abstract void completeRequest(PathRequest request, Result result);
 
+    /** Reports that {@code prover} refuses the answer about {@code subject} that could prove a leak. */
+    protected void reportBlockedHop(int prover, int subject) {}
+
+    /** Reports that a question has ended for which the request with {@code requestId} had waited until its deadline. */
+    protected void handleLateOutcome(long requestId) {}
+
     /** Loads what {@link #completeRequest} will read, and returns a value that depends on it. */
     protected long prefetchCompletion(PathRequest request) {
         return 0;

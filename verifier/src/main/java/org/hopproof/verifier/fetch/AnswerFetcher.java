@@ -20,7 +20,7 @@ import org.hopproof.verifier.cache.LinkState;
  * that query. A not_provider answer leaves its hop unproven, so the query asks the other end at once.
  *
  * <p>A question with link tokens tells the prover to refuse unless one is valid, so a forged token spends no budget.
- * The query then sends a question without a token, which the {@link SubjectLimit} must grant.
+ * The query then sends a question without a token.
  * Candidates that could occupy the link for longer pass a {@link TokenSearcher} first.
  */
 public final class AnswerFetcher implements AnswerListener {
@@ -45,6 +45,9 @@ public final class AnswerFetcher implements AnswerListener {
     /** How long a failed question is not repeated. Longer than the deadline, so that no request asks in a loop. */
     static final int FAILURE_CACHE_MILLIS = 250;
 
+    /** How long a network that has refused the question about its own leaf, as release 0.2.0 does, is not asked again. */
+    private static final int OWN_LEAF_REFUSAL_MILLIS = 30_000;
+
     private final int loopIndex;
     private final LogReader log;
     private final QuestionSender sender;
@@ -57,7 +60,6 @@ public final class AnswerFetcher implements AnswerListener {
     private final LinkState loadedLink = new LinkState();
     private final LongArrayList linkTokens = new LongArrayList();
     private final LongArrayList readyWaiters = new LongArrayList();
-    private SubjectLimit.Decision limitDecision = SubjectLimit.Decision.GRANTED;
 
     @SuppressWarnings("unused") // Written so that the compiler keeps the loads.
     private long prefetchSink;
@@ -95,27 +97,29 @@ public final class AnswerFetcher implements AnswerListener {
      */
     public Reason fetchAnswer(AnswerRequest request, int endIndex, long[] words, boolean needsClaim) {
         Directory directory = log.getDirectory();
-        int prover = request.path.asns[(endIndex + 1) >> 1];
-        int subject = request.path.asns[((endIndex ^ 1) + 1) >> 1];
-        int end = LinkState.getEnd(prover, subject);
+        int prover = request.path.getEndAsn(endIndex);
+        int subject = request.path.getEndAsn(endIndex ^ 1);
         LinkState link = loadedLink;
-        if (!request.querier.cache().loadLink(LinkState.getKey(prover, subject), link)) {
-            int proverIndex = directory.findIndex(prover);
-            int subjectIndex = directory.findIndex(subject);
-            if (proverIndex < 0 || subjectIndex < 0) {
-                return Reason.NO_COMMITMENT;
-            }
-            link.reset(
-                    LinkState.getKey(prover, subject),
-                    end == 0 ? proverIndex : subjectIndex,
-                    end == 0 ? subjectIndex : proverIndex);
+        boolean isListed = loadLink(request, prover, subject);
+        int end = LinkState.getEnd(prover, subject);
+        if (isListed) {
             words[endIndex] = link.getWord(end);
             words[endIndex ^ 1] = link.getWord(1 - end);
         }
-        if (!hasLeaf(link, end)) {
-            return Reason.NO_COMMITMENT;
-        }
-        if (!request.path.isSubjectAllowed(endIndex)) {
+        if (!isListed || !hasLeaf(link, end)) {
+            end = LinkState.getEnd(prover, prover);
+            if (!loadLink(request, prover, prover) || !hasLeaf(link, end)) {
+                return Reason.NO_COMMITMENT;
+            }
+            Answer ownLeaf = LinkEnd.getCurrentAnswer(link.getWord(end), directory);
+            if (ownLeaf == Answer.PROVIDER) {
+                request.exclusionEpoch = LinkEnd.getEpoch(link.getWord(end));
+                return Reason.NONE;
+            }
+            if (ownLeaf != Answer.NONE) {
+                return Reason.NO_COMMITMENT;
+            }
+        } else if (!request.path.isSubjectAllowed(endIndex)) {
             return Reason.BUDGET_EXCEEDED;
         }
         boolean isOwnQuery = link.owner != LinkState.NO_OWNER && link.owner >>> QUERY_BITS == loopIndex;
@@ -136,8 +140,7 @@ public final class AnswerFetcher implements AnswerListener {
             request.isOutdated = true;
             return Reason.NONE;
         }
-        boolean mayUseReserve = request.isLeakWitness && (link.getWord(end) & LinkEnd.FAILED_AT_SUBJECT_LIMIT) != 0;
-        Reason failure = mayUseReserve ? Reason.NONE : getRecentFailure(link, end);
+        Reason failure = getRecentFailure(link, end);
         boolean mayTokensPass = hasNewTokens && hasFailedForLackOfToken(link.getWord(end));
         if (request.mayWait && (failure == Reason.NONE || mayTokensPass) && needsSearch(link, end, linkTokens)) {
             TokenSearcher.Search search = searcher.awaitSearch(request, link, end, linkTokens);
@@ -284,28 +287,37 @@ public final class AnswerFetcher implements AnswerListener {
         int end = tag & 1;
         LinkQuery.End asked = endQuestion(query, end);
         try {
-            int flags = 0;
             if (reason == Reason.BUDGET_EXCEEDED && asked.requiresToken) {
                 asked.wereTokensRefused = true;
                 // A remembered link token that was refused is forgotten.
                 query.link.setAnswerToken(end, query.link.getAnswerToken(end));
-                Reason failure = hasLeaf(query.link, end) ? sendQuestion(query, end) : Reason.NO_COMMITMENT;
-                if (failure == Reason.NONE) {
+                if (hasLeaf(query.link, end) && sendQuestion(query, end) == Reason.NONE) {
                     return;
                 }
-                flags = failure == Reason.BUDGET_EXCEEDED ? LinkEnd.FAILED_AT_SUBJECT_LIMIT : 0;
             }
-            storeFailure(query, end, reason);
-            query.link.setWord(end, query.link.getWord(end) | flags);
+            boolean lacksClaim = reason == Reason.BUDGET_EXCEEDED && query.link.isOwnLeaf();
+            storeFailure(query, end, lacksClaim ? Reason.NO_COMMITMENT : reason);
         } finally {
             publishOutcome(query, end);
         }
     }
 
+    /** Fills {@link #loadedLink}, and returns false if the directory does not list both ends. */
+    private boolean loadLink(AnswerRequest request, int asn, int otherAsn) {
+        long key = LinkState.getKey(asn, otherAsn);
+        if (request.querier.cache().loadLink(key, loadedLink)) {
+            return true;
+        }
+        int lowerIndex = log.getDirectory().findIndex(Math.min(asn, otherAsn));
+        int higherIndex = log.getDirectory().findIndex(Math.max(asn, otherAsn));
+        loadedLink.reset(key, lowerIndex, higherIndex);
+        return lowerIndex >= 0 && higherIndex >= 0;
+    }
+
     private static void loadLinkTokens(
             NormalizedPath path, int endIndex, LinkState link, int end, LongArrayList candidates) {
         candidates.clear();
-        for (int index = 0; index < path.tokenCount; index++) {
+        for (int index = 0; index < path.tokenCount && !link.isOwnLeaf(); index++) {
             if (path.isCandidate(index, endIndex, false)) {
                 candidates.add(path.getToken(index));
             }
@@ -335,7 +347,6 @@ public final class AnswerFetcher implements AnswerListener {
 
     private static Reason awaitAnswer(AnswerRequest request, LinkQuery query, int end) {
         query.getEnd(end).addWaiter(request.handle);
-        query.getEnd(end).isLeakWitness |= request.isLeakWitness;
         request.awaitedAnswerCount++;
         return Reason.NONE;
     }
@@ -352,9 +363,10 @@ public final class AnswerFetcher implements AnswerListener {
     private Reason getRecentFailure(LinkState link, int end) {
         long word = link.getWord(end);
         Reason failure = LinkEnd.getFailure(word);
+        int cacheMillis = failure == Reason.NO_COMMITMENT ? OWN_LEAF_REFUSAL_MILLIS : FAILURE_CACHE_MILLIS;
         // The absolute value, because another event loop may have read the clock later than this one.
         return failure != Reason.NONE
-                        && Math.abs((long) ((int) log.getNowMillis() - link.failureMillis)) < FAILURE_CACHE_MILLIS
+                        && Math.abs((long) ((int) log.getNowMillis() - link.failureMillis)) < cacheMillis
                         && LinkEnd.getEpoch(word) == log.getDirectory().getEpoch(LinkEnd.getIndex(word))
                 ? failure
                 : Reason.NONE;
@@ -379,7 +391,10 @@ public final class AnswerFetcher implements AnswerListener {
     /** Lets the query ask {@code end} by itself, with the tokens of the first request that has usable ones. */
     private void offerEnd(LinkQuery query, int end, AnswerRequest request, int endIndex) {
         LinkQuery.End offered = query.getEnd(end);
-        if (offered.isInFlight || offered.linkTokenCount > 0 || !request.path.isSubjectAllowed(endIndex)) {
+        if (offered.isInFlight
+                || offered.linkTokenCount > 0
+                || query.link.isOwnLeaf()
+                || !request.path.isSubjectAllowed(endIndex)) {
             return;
         }
         loadLinkTokens(request.path, endIndex, query.link, end, linkTokens);
@@ -406,7 +421,6 @@ public final class AnswerFetcher implements AnswerListener {
         asked.wereTokensRefused = false;
         offerEnd(query, end, request, endIndex);
         offerEnd(query, 1 - end, request, endIndex ^ 1);
-        asked.isLeakWitness |= request.isLeakWitness;
         Reason failure;
         try {
             failure = sendQuestion(query, end);
@@ -425,18 +439,10 @@ public final class AnswerFetcher implements AnswerListener {
             request.isBlocked = true;
             return Reason.NONE;
         }
-        if (failure == Reason.UNREACHABLE) {
-            return reportFailure(request, failure);
-        }
-        if (limitDecision == SubjectLimit.Decision.BUSY) {
-            request.isThrottled = true;
-            return Reason.NONE;
-        }
-        request.lacksLinkToken = true;
-        return failure;
+        return reportFailure(request, failure);
     }
 
-    /** Sends the candidates unless they were refused. {@link Reason#BUDGET_EXCEEDED} means the subject limit. */
+    /** Sends the candidates unless they were refused. */
     private Reason sendQuestion(LinkQuery query, int end) {
         Directory directory = log.getDirectory();
         LinkState link = query.link;
@@ -444,19 +450,10 @@ public final class AnswerFetcher implements AnswerListener {
         int tokenCount = asked.wereTokensRefused ? 0 : asked.linkTokenCount;
         LinkQuery.describeQuestion(question, query.querier, link, end, directory);
         question.answerToken = link.getAnswerToken(end);
-        question.requiresToken = tokenCount > 0;
+        // Release 0.2.0 would charge a question about its own leaf, and refuses it for free with this flag.
+        question.requiresToken = tokenCount > 0 || link.isOwnLeaf();
         for (int index = 0; index < Question.LINK_TOKEN_COUNT; index++) {
             question.linkTokens[index] = index < tokenCount ? asked.getLinkToken(index) : 0;
-        }
-        // A subject that the prover has answered before is free.
-        if (tokenCount == 0 && question.answerToken == 0 && !asked.hasReservation && !isCorroborated(query)) {
-            SubjectLimit limit = query.querier.subjectLimit();
-            limitDecision =
-                    limit.reserveSubject(question.prover, question.subject, asked.isLeakWitness, log.getNowMillis());
-            if (limitDecision != SubjectLimit.Decision.GRANTED) {
-                return Reason.BUDGET_EXCEEDED;
-            }
-            asked.hasReservation = true;
         }
         asked.epoch = question.proverEpoch;
         Reason failure = sender.sendQuestion(directory, link.getIndex(end), question, query.id << 1 | end);
@@ -464,25 +461,11 @@ public final class AnswerFetcher implements AnswerListener {
             asked.leafCount = directory.getLeafCount(link.getIndex(end));
             asked.subjectEpoch = question.subjectEpoch;
             asked.requiresToken = tokenCount > 0;
-            asked.wasSentWithoutToken |= tokenCount == 0;
             asked.hasClaim = false;
             asked.isInFlight = true;
             counters.sentQuestionCount++;
         }
         return failure;
-    }
-
-    /** Returns whether an answer shows that the link exists. */
-    private boolean isCorroborated(LinkQuery query) {
-        for (int end = 0; end < 2; end++) {
-            Answer answer = LinkEnd.getCurrentAnswer(query.link.getWord(end), log.getDirectory());
-            if (answer == Answer.PROVIDER
-                    || answer == Answer.PEER
-                    || query.getEnd(end).isReleased()) {
-                return true;
-            }
-        }
-        return false;
     }
 
     private LinkQuery.End endQuestion(LinkQuery query, int end) {
@@ -544,27 +527,12 @@ public final class AnswerFetcher implements AnswerListener {
     /** Writes the query's link to the cache, and closes the query if it has no question in flight. */
     private void storeLink(LinkQuery query) {
         if (query.isIdle()) {
-            settleReservation(query, 0);
-            settleReservation(query, 1);
             query.link.owner = LinkState.NO_OWNER;
             queries.release(query.id);
         }
         LongArrayList otherLoopsWaiters = query.querier.cache().storeLink(query.link);
         for (int index = 0; otherLoopsWaiters != null && index < otherLoopsWaiters.size(); index++) {
             waiters.resumeRequest(otherLoopsWaiters.getLong(index));
-        }
-    }
-
-    private void settleReservation(LinkQuery query, int end) {
-        LinkQuery.End asked = query.getEnd(end);
-        if (asked.hasReservation) {
-            asked.hasReservation = false;
-            SubjectLimit limit = query.querier.subjectLimit();
-            limit.settleSubject(
-                    query.link.getAsn(end),
-                    query.link.getAsn(1 - end),
-                    isCorroborated(query),
-                    asked.wasSentWithoutToken);
         }
     }
 }

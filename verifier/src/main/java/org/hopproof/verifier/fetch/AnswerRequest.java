@@ -22,9 +22,6 @@ public class AnswerRequest {
     /** Whether it may also send one. */
     public boolean maySend;
 
-    /** Whether the answer that is fetched could complete the proof of a leak. */
-    public boolean isLeakWitness;
-
     // Set by the fetcher, and cleared by the caller.
 
     public int awaitedAnswerCount;
@@ -32,8 +29,8 @@ public class AnswerRequest {
     /** Whether a question was left out for lack of {@link #maySend}, or for the transport's back pressure. */
     public boolean isBlocked;
 
-    /** Whether a question was left out until others of the same client to its prover have ended. */
-    public boolean isThrottled;
+    /** The epoch in which the prover's own leaf answers not_provider for a subject without a leaf, or 0. */
+    public int exclusionEpoch;
 
     /** Whether another event loop changed a link after the caller read it. */
     public boolean isOutdated;

@@ -34,7 +34,7 @@ public final class EvidenceCollector {
                 cache.claimLink(link);
             }
         }
-        return new Querier(source.asn(), cache, source.subjectLimit(), new EvidenceCollector());
+        return new Querier(source.asn(), cache, new EvidenceCollector());
     }
 
     /** Adds {@code proof}, unless one of the same epoch is present: that one may hold the peer key. */
@@ -62,8 +62,9 @@ public final class EvidenceCollector {
     }
 
     private void addCited(List<Evidence> cited, Answer answer, int asn, int subject) {
-        Evidence proof = proofs.get(new Citation(asn, subject));
-        if (answer != Answer.NONE && proof != null) {
+        // A subject without a leaf is answered by the network's own leaf.
+        Evidence proof = proofs.getOrDefault(new Citation(asn, subject), proofs.get(new Citation(asn, asn)));
+        if (answer != Answer.NONE && proof != null && !cited.contains(proof)) {
             cited.add(proof);
         }
     }

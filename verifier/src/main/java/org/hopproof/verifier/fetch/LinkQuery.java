@@ -31,9 +31,6 @@ final class LinkQuery {
         private long[] furtherWaiters = NO_VALUES;
         private long[] furtherLinkTokens = NO_VALUES;
 
-        /** Whether the {@link SubjectLimit} counts the subject, after a question without a token. */
-        boolean hasReservation;
-
         /** The hash of all the route's candidates, including those that a search has excluded. */
         int tokenHash;
 
@@ -42,12 +39,8 @@ final class LinkQuery {
         /** Whether a route allows this question; see {@code NormalizedPath.isSubjectAllowed}. */
         boolean isAllowed;
 
-        /** Whether the answer could prove a leak, which gives the question the reserve of the {@link SubjectLimit}. */
-        boolean isLeakWitness;
-
         boolean isInFlight;
         boolean requiresToken;
-        boolean wasSentWithoutToken;
         boolean hasClaim;
         int epoch;
         int subjectEpoch;
@@ -60,8 +53,6 @@ final class LinkQuery {
             tokenHash = 0;
             wereTokensRefused = false;
             isAllowed = false;
-            isLeakWitness = false;
-            wasSentWithoutToken = false;
             hasClaim = false;
         }
 
@@ -99,10 +90,6 @@ final class LinkQuery {
             }
             PeerClaimOpener.copyClaim(answer, offset, claim);
             hasClaim = true;
-        }
-
-        boolean isReleased() {
-            return hasClaim && PeerClaimOpener.isReleased(claim);
         }
     }
 

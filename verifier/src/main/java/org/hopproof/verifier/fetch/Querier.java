@@ -8,8 +8,4 @@ import org.jspecify.annotations.Nullable;
  *
  * @param evidence keeps the proofs; {@code cache} is then private to one request
  */
-public record Querier(
-        int asn,
-        AnswerCache cache,
-        SubjectLimit subjectLimit,
-        @Nullable EvidenceCollector evidence) {}
+public record Querier(int asn, AnswerCache cache, @Nullable EvidenceCollector evidence) {}

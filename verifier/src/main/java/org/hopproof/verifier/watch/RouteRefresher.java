@@ -1,7 +1,9 @@
 package org.hopproof.verifier.watch;
 
+import static org.hopproof.verifier.watch.WatchedPaths.DECIDED;
 import static org.hopproof.verifier.watch.WatchedPaths.DEFERRED;
 import static org.hopproof.verifier.watch.WatchedPaths.EVALUATING;
+import static org.hopproof.verifier.watch.WatchedPaths.EXPIRING;
 import static org.hopproof.verifier.watch.WatchedPaths.FREE;
 import static org.hopproof.verifier.watch.WatchedPaths.LACKS_TOKEN;
 import static org.hopproof.verifier.watch.WatchedPaths.POSTPONED;
@@ -13,11 +15,11 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongOpenCustomHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.IntConsumer;
 import org.hopproof.core.crypto.SecretHash;
 import org.hopproof.verifier.cache.AnswerCache;
 import org.hopproof.verifier.cache.LinkState;
 import org.hopproof.verifier.evaluation.OwnPolicy;
+import org.hopproof.verifier.evaluation.RequestScheduler;
 import org.hopproof.verifier.fetch.LogReader;
 import org.jspecify.annotations.Nullable;
 
@@ -29,8 +31,24 @@ import org.jspecify.annotations.Nullable;
  * in a short window. A path that rests on one of its peerings may need any of thousands of answers. It is deferred to
  * a window sized so that the network would get {@link #TARGET_QUESTIONS_PER_SECOND} if every member needed as many
  * answers as this session. Both windows use public data only. The work is a scan of the paths in small slices.
+ *
+ * <p>Changes and retries have a scan each. That of the changes never waits for a prover: when too many requests are
+ * open, it evaluates a path from the cache and leaves the questions to a retry. It also ends the verdicts that have
+ * expired, so no other member can delay that.
  */
 final class RouteRefresher {
+    /** How a path is evaluated again. */
+    enum Mode {
+        CHANGE,
+        RETRY,
+        CACHE_ONLY
+    }
+
+    @FunctionalInterface
+    interface PathRefresher {
+        void refreshPath(int pathId, Mode mode);
+    }
+
     private static final int TARGET_QUESTIONS_PER_SECOND = 200_000;
 
     /** The provider answers of one network that a verifier is assumed to need. */
@@ -43,6 +61,9 @@ final class RouteRefresher {
 
     /** The time that a refresh gets before the old verdict expires. */
     private static final int REFRESH_MARGIN_MILLIS = 2_000;
+
+    /** Expiries within this time share one scan. */
+    private static final int EXPIRY_RESOLUTION_MILLIS = 500;
 
     private static final int MAX_TRACKED_CHANGES = 4_096;
     private static final int SCAN_COST = 1;
@@ -90,9 +111,11 @@ final class RouteRefresher {
     private final OwnPolicy ownPolicy;
     private final AnswerCache cache;
     private final LogReader log;
-    private final IntConsumer pathRefresher;
+    private final RequestScheduler scheduler;
+    private final PathRefresher pathRefresher;
     private final Timer changeTimer = new Timer();
     private final Timer deferredTimer = new Timer();
+    private final Timer expiryTimer = new Timer();
     private final Timer retryTimer = new Timer();
     private final Timer postponedTimer = new Timer();
     private final Timer tokenTimer = new Timer();
@@ -103,16 +126,25 @@ final class RouteRefresher {
     private int lastWriteCount;
     private boolean wasLogUsable;
     private int scannedFlags;
+    private int retriedFlags;
 
-    /** The next path of the running scan, or 0. */
+    /** The next path of the running scan for changes, or 0. */
     private int cursor;
 
+    /** The same for retries. */
+    private int retryCursor;
+
     RouteRefresher(
-            WatchedPaths paths, OwnPolicy ownPolicy, AnswerCache cache, LogReader log, IntConsumer pathRefresher) {
+            WatchedPaths paths,
+            OwnPolicy ownPolicy,
+            AnswerCache cache,
+            WatchScheduler watcher,
+            PathRefresher pathRefresher) {
         this.paths = paths;
         this.ownPolicy = ownPolicy;
         this.cache = cache;
-        this.log = log;
+        log = watcher.log;
+        scheduler = watcher.scheduler;
         this.pathRefresher = pathRefresher;
         lastSnapshot = ownPolicy.findSnapshot(log.getDirectory());
         wasLogUsable = log.isUsable();
@@ -141,6 +173,13 @@ final class RouteRefresher {
         retryTimer.setIfEarlier(getNowMillis() + RETRY_INTERVAL_MILLIS);
     }
 
+    /** Makes sure that a scan ends the path's old verdict at its expiry. */
+    void scheduleExpiry(int pathId) {
+        if (paths.hasFlag(pathId, DECIDED)) {
+            expiryTimer.setIfEarlier(paths.getExpiryMillis(pathId) + EXPIRY_RESOLUTION_MILLIS);
+        }
+    }
+
     /** Retries the postponed paths once none has been refused for a while, so that they do not prolong an overload. */
     void postponeRetry() {
         postponedTimer.set(getNowMillis() + RETRY_INTERVAL_MILLIS);
@@ -162,47 +201,85 @@ final class RouteRefresher {
         }
         lastSnapshot = snapshot;
         wasLogUsable = log.isUsable();
-        if (cursor != 0) {
-            return;
+        if (cursor == 0) {
+            if (changeTimer.resetIfDue(nowMillis)) {
+                scannedChanges = waitingChanges;
+                waitingChanges = null;
+            }
+            scannedFlags = (deferredTimer.resetIfDue(nowMillis) ? DEFERRED : 0)
+                    | (expiryTimer.resetIfDue(nowMillis) ? EXPIRING : 0);
+            cursor = scannedChanges != null || scannedFlags != 0 ? WatchedPaths.FIRST_ID : 0;
         }
-        if (changeTimer.resetIfDue(nowMillis)) {
-            scannedChanges = waitingChanges;
-            waitingChanges = null;
-        }
-        scannedFlags = (deferredTimer.resetIfDue(nowMillis) ? DEFERRED : 0)
-                | (wasLogUsable && retryTimer.resetIfDue(nowMillis) ? RETRY : 0)
-                | (wasLogUsable && postponedTimer.resetIfDue(nowMillis) ? POSTPONED : 0);
-        if (tokenTimer.isDue(nowMillis) && cache.getWriteCount() != lastWriteCount) {
-            tokenTimer.resetIfDue(nowMillis);
-            lastWriteCount = cache.getWriteCount();
-            scannedFlags |= LACKS_TOKEN;
-        }
-        if (scannedChanges != null || scannedFlags != 0) {
-            cursor = WatchedPaths.FIRST_ID;
+        if (retryCursor == 0) {
+            retriedFlags = (wasLogUsable && retryTimer.resetIfDue(nowMillis) ? RETRY : 0)
+                    | (wasLogUsable && postponedTimer.resetIfDue(nowMillis) ? POSTPONED : 0);
+            if (tokenTimer.isDue(nowMillis) && cache.getWriteCount() != lastWriteCount) {
+                tokenTimer.resetIfDue(nowMillis);
+                lastWriteCount = cache.getWriteCount();
+                retriedFlags |= LACKS_TOKEN;
+            }
+            retryCursor = retriedFlags != 0 ? WatchedPaths.FIRST_ID : 0;
         }
     }
 
     boolean isScanning() {
-        return cursor != 0;
+        return cursor != 0 || retryCursor != 0;
     }
 
-    /** Continues the scan for about {@code workUnits} paths. */
-    void continueScan(int workUnits) {
+    /** Continues a scan for about {@code workUnits} paths. Returns false if it must wait for open requests to end. */
+    boolean continueScan(int workUnits) {
+        if (cursor != 0) {
+            scanChanges(workUnits);
+        } else if (scheduler.acceptsRetry()) {
+            scanRetries(workUnits);
+        } else {
+            return false;
+        }
+        return true;
+    }
+
+    private void scanChanges(int workUnits) {
         int remainingUnits = workUnits;
         while (remainingUnits > 0 && cursor < paths.getEndId()) {
             int pathId = cursor;
             cursor = paths.getNextId(pathId);
             remainingUnits -= SCAN_COST;
             // An open request ends on the newest view, so its path needs nothing.
-            if (!paths.hasFlag(pathId, FREE | EVALUATING)
-                    && (markIfChanged(pathId) || paths.hasFlag(pathId, scannedFlags))) {
-                pathRefresher.accept(pathId);
+            if (paths.hasFlag(pathId, FREE | EVALUATING)) {
+                continue;
+            }
+            if (markIfChanged(pathId) || paths.hasFlag(pathId, scannedFlags & DEFERRED)) {
+                // Paths that wait for a silent prover must not occupy the requests of the others.
+                boolean isRetry = paths.hasFlag(pathId, RETRY);
+                boolean mayAsk = isRetry ? scheduler.acceptsRetry() : scheduler.acceptsBackgroundRequest();
+                pathRefresher.refreshPath(pathId, !mayAsk ? Mode.CACHE_ONLY : isRetry ? Mode.RETRY : Mode.CHANGE);
                 remainingUnits -= EVALUATION_COST;
+            } else if (paths.hasFlag(pathId, scannedFlags & EXPIRING) && paths.hasFlag(pathId, DECIDED)) {
+                if (paths.getExpiryMillis(pathId) - getNowMillis() > 0) {
+                    scheduleExpiry(pathId);
+                } else {
+                    pathRefresher.refreshPath(pathId, Mode.CACHE_ONLY);
+                    remainingUnits -= EVALUATION_COST;
+                }
             }
         }
         if (cursor >= paths.getEndId()) {
             finishScan();
         }
+    }
+
+    private void scanRetries(int workUnits) {
+        int remainingUnits = workUnits;
+        while (remainingUnits > 0 && retryCursor < paths.getEndId()) {
+            int pathId = retryCursor;
+            retryCursor = paths.getNextId(pathId);
+            remainingUnits -= SCAN_COST;
+            if (!paths.hasFlag(pathId, FREE | EVALUATING) && paths.hasFlag(pathId, retriedFlags)) {
+                pathRefresher.refreshPath(pathId, Mode.RETRY);
+                remainingUnits -= EVALUATION_COST;
+            }
+        }
+        retryCursor = retryCursor < paths.getEndId() ? retryCursor : 0;
     }
 
     /** Returns whether the path must be refreshed now. A path that only rests on a changed peering is deferred. */

@@ -39,6 +39,8 @@ public final class RouteTable extends RequestSource {
         void onTableClose(int leakCount);
 
         void onMalformedRoute(long routeId, Update route, Result result);
+
+        void onBlockedHop(int prover, int subject);
     }
 
     /** Sixteen full tables. */
@@ -71,7 +73,7 @@ public final class RouteTable extends RequestSource {
         routes = new WatchedRoutes(paths, prefixSource);
         this.watcher = watcher;
         this.listener = listener;
-        refresher = new RouteRefresher(paths, ownPolicy, querier.cache(), watcher.log, this::refreshPath);
+        refresher = new RouteRefresher(paths, ownPolicy, querier.cache(), watcher, this::refreshPath);
         watcher.addTable(this);
     }
 
@@ -138,6 +140,7 @@ public final class RouteTable extends RequestSource {
         if (keepsOldResult) {
             paths.setFlags(pathId, EVALUATING | DEFERRED, false);
             paths.setFlags(pathId, MIXED, true);
+            refresher.scheduleExpiry(pathId);
         } else {
             paths.setResult(pathId, resultCode, findPeeringHop(result, request.path.getHopCount()));
             paths.setFlags(pathId, DECIDED, result.verdict == Verdict.VALID || result.leakProven);
@@ -163,6 +166,22 @@ public final class RouteTable extends RequestSource {
     }
 
     @Override
+    protected void reportBlockedHop(int prover, int subject) {
+        if (!isClosed) {
+            listener.onBlockedHop(prover, subject);
+        }
+    }
+
+    @Override
+    protected void handleLateOutcome(long requestId) {
+        int pathId = (int) requestId;
+        if (!isClosed && paths.hasFlag(pathId, RETRY) && !paths.hasFlag(pathId, EVALUATING)) {
+            // A route that lacks more than this answer gets it from its next retry.
+            refreshPath(pathId, RouteRefresher.Mode.CACHE_ONLY);
+        }
+    }
+
+    @Override
     protected long prefetchCompletion(PathRequest request) {
         int route = paths.getFirstRoute((int) request.requestId);
         return route == NO_ROUTE ? 0 : routes.getRouteId(route);
@@ -180,7 +199,7 @@ public final class RouteTable extends RequestSource {
     private boolean keepsOldResult(PathRequest request, Result result, int pathId) {
         boolean isRefused = result.verdict == Verdict.REFUSED;
         if (!paths.hasFlag(pathId, DECIDED)) {
-            return isRefused;
+            return isRefused || (request.isCacheOnly && result.reason == Reason.TIMEOUT && !result.leakProven);
         }
         if (!(request.isRetryable || isRefused) || result.reason == Reason.STALE_LOG) {
             return false;
@@ -240,10 +259,12 @@ public final class RouteTable extends RequestSource {
         return -1;
     }
 
-    private void refreshPath(int pathId) {
+    private void refreshPath(int pathId, RouteRefresher.Mode mode) {
         PathRequest request = watcher.scheduler.createRequest(this);
         paths.loadPath(pathId, request.path);
         request.isBackground = true;
+        request.isRetry = mode == RouteRefresher.Mode.RETRY;
+        request.isCacheOnly = mode == RouteRefresher.Mode.CACHE_ONLY;
         submitRequest(request, pathId, watcher.log.getNowMillis());
     }
 

@@ -145,10 +145,11 @@ public final class WatchScheduler {
     private void runSlice() {
         isSliceScheduled = false;
         long endNanos = log.readNanos() + SLICE_NANOS;
-        while (!scanningTables.isEmpty() && scheduler.acceptsBackgroundRequest() && endNanos - log.readNanos() > 0) {
+        int waitingCount = 0;
+        while (waitingCount < scanningTables.size() && endNanos - log.readNanos() > 0) {
             log.refresh();
             RouteTable table = scanningTables.removeFirst();
-            table.refresher.continueScan(WORK_UNITS_PER_STEP);
+            waitingCount = table.refresher.continueScan(WORK_UNITS_PER_STEP) ? 0 : waitingCount + 1;
             if (table.refresher.isScanning()) {
                 scanningTables.add(table);
             }
