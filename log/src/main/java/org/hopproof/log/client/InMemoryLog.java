@@ -12,8 +12,8 @@ import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.DirectoryEditor;
 import org.hopproof.log.directory.Federation;
 import org.hopproof.log.directory.Outcome;
-import org.hopproof.log.directory.Screening;
 import org.hopproof.log.directory.SigningKey;
+import org.hopproof.log.directory.VerifiedBatch;
 
 /**
  * The log's state machine with its own federation key and without replication, for unit tests and JIT warm-up.
@@ -61,8 +61,8 @@ public final class InMemoryLog implements LogClient {
         if (!isAvailable) {
             return createUnavailable();
         }
-        Screening screening = Screening.verifyCommands(federation, commands, command -> null);
-        return CompletableFuture.completedFuture(screening.mergeOutcomes(executeCommands(screening.getPassed())));
+        VerifiedBatch batch = VerifiedBatch.verifyCommands(federation, commands, command -> null);
+        return CompletableFuture.completedFuture(batch.mergeOutcomes(executeCommands(batch.getValidCommands())));
     }
 
     private synchronized List<Outcome> executeCommands(List<Command> commands) {

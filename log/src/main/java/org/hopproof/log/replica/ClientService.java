@@ -19,7 +19,7 @@ import org.hopproof.log.directory.ChainHead;
 import org.hopproof.log.directory.Command;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.Outcome;
-import org.hopproof.log.directory.Screening;
+import org.hopproof.log.directory.VerifiedBatch;
 import org.hopproof.log.wire.RpcException;
 import org.hopproof.log.wire.SessionGrant;
 import org.hopproof.net.Clock;
@@ -188,12 +188,12 @@ final class ClientService {
             throw new RpcException(RpcException.Code.OVERLOADED, "its queue of commands is full");
         }
         return authorizeKey(client.key(), client.grant())
-                .thenApplyAsync(ignored -> screenCommands(client, payload), verifier)
-                .thenCompose(screening -> proposeCommands(client, screening))
+                .thenApplyAsync(ignored -> decodeAndVerifyCommands(client, payload), verifier)
+                .thenCompose(batch -> proposeCommands(client, batch))
                 .whenComplete((outcomes, failure) -> queuedBytes.release(payload.length));
     }
 
-    private Screening screenCommands(Client client, byte[] payload) {
+    private VerifiedBatch decodeAndVerifyCommands(Client client, byte[] payload) {
         if (!canAppend(client.key(), client.grant())) {
             throw new CompletionException(new RpcException(RpcException.Code.DENIED, "this key may only read the log"));
         }
@@ -203,7 +203,7 @@ final class ClientService {
                     + RemoteLogClient.MAX_BATCH_COUNT);
         }
         limits.checkCommands(client.account(), commands);
-        return Screening.verifyCommands(
+        return VerifiedBatch.verifyCommands(
                 feed.getDirectory().getFederation(), commands, command -> findRefusal(client, command));
     }
 
@@ -214,14 +214,13 @@ final class ClientService {
                 : "a binding or a route must be sent by the host that it names";
     }
 
-    private CompletableFuture<List<Outcome>> proposeCommands(Client client, Screening screening) {
-        List<Command> passed = screening.getPassed();
-        CompletableFuture<List<Outcome>> executed = passed.isEmpty()
+    private CompletableFuture<List<Outcome>> proposeCommands(Client client, VerifiedBatch batch) {
+        List<Command> validCommands = batch.getValidCommands();
+        CompletableFuture<List<Outcome>> executed = validCommands.isEmpty()
                 ? CompletableFuture.completedFuture(List.of())
-                : consensus.proposeCommands(DirectoryStateMachine.encodeEntry(passed));
-        return executed.thenApply(screening::mergeOutcomes).thenApply(outcomes -> {
-            limits.chargeCommands(
-                    client.account(), countHostedNetworks(client.key()), screening.getCommands(), outcomes);
+                : consensus.proposeCommands(DirectoryStateMachine.encodeEntry(validCommands));
+        return executed.thenApply(batch::mergeOutcomes).thenApply(outcomes -> {
+            limits.chargeCommands(client.account(), countHostedNetworks(client.key()), batch.getCommands(), outcomes);
             outcomes.forEach(
                     outcome -> (outcome.isAccepted() ? acceptedCommandCount : rejectedCommandCount).increment());
             return outcomes;
