@@ -116,3 +116,27 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has lost a relay"
           description: With no relay it can neither ask nor answer. "hopproof status" names the relay.
+
+      - alert: HopproofNoRelay
+        expr: hopproof_connected_relays == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} is connected to no relay"
+          description: It can neither ask nor answer. Compare "relays" in its configuration with the federation's list.
+
+      - alert: HopproofAspaRefreshFailing
+        expr: hopproof_aspa_refresh_failed == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot refresh its ASPA records"
+          description: The last ones stay in use until they are stale. "hopproof status" gives the cause.
+
+      - alert: HopproofAspaUnavailable
+        expr: sum without (state) (hopproof_aspa_source{state=~"stale|missing"}) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has no current ASPA records"
+          description: Leaks that only public records prove are accepted. Check the RPKI validator.

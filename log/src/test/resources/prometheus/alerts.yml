@@ -232,3 +232,48 @@ tests:
             exp_annotations:
               summary: a has lost a relay
               description: With no relay it can neither ask nor answer. "hopproof status" names the relay.
+
+  - name: HopproofNoRelay
+    interval: 1m
+    input_series:
+      - {series: 'hopproof_connected_relays{instance="a"}', values: 0x20}
+      - {series: 'hopproof_connected_relays{instance="b"}', values: 1x20}
+    alert_rule_test:
+      - {eval_time: 30s, alertname: HopproofNoRelay, exp_alerts: []}
+      - eval_time: 1m
+        alertname: HopproofNoRelay
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical}
+            exp_annotations:
+              summary: a is connected to no relay
+              description: It can neither ask nor answer. Compare "relays" in its configuration with the federation's list.
+
+  - name: HopproofAspaRefreshFailing
+    interval: 1m
+    input_series:
+      - {series: 'hopproof_aspa_refresh_failed{instance="a"}', values: 1x20}
+      - {series: 'hopproof_aspa_refresh_failed{instance="b"}', values: 1x5 0x15}
+    alert_rule_test:
+      - {eval_time: 30s, alertname: HopproofAspaRefreshFailing, exp_alerts: []}
+      - eval_time: 15m
+        alertname: HopproofAspaRefreshFailing
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations:
+              summary: a cannot refresh its ASPA records
+              description: The last ones stay in use until they are stale. "hopproof status" gives the cause.
+
+  - name: HopproofAspaUnavailable
+    interval: 1m
+    input_series:
+      - {series: 'hopproof_aspa_source{instance="a",state="stale"}', values: 1x20}
+      - {series: 'hopproof_aspa_source{instance="b",state="stale"}', values: 0x20}
+    alert_rule_test:
+      - {eval_time: 30s, alertname: HopproofAspaUnavailable, exp_alerts: []}
+      - eval_time: 5m
+        alertname: HopproofAspaUnavailable
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical}
+            exp_annotations:
+              summary: a has no current ASPA records
+              description: Leaks that only public records prove are accepted. Check the RPKI validator.

@@ -124,6 +124,7 @@ final class Metrics {
                 .collect(Collectors.toMap(AspaStatus.State::getLabel, state -> state == aspa.state() ? 1 : 0));
         double ageSeconds = aspa.ageSeconds() == null ? Double.NaN : aspa.ageSeconds();
         series.addGauge("aspa_source", "1 for the state of the ASPA source.", "state", states);
+        series.addGauge("aspa_refresh_failed", "1 if the last refresh failed.", aspa.error() == null ? 0 : 1);
         series.addGauge("aspa_records", "Public ASPA records in use.", aspa.recordCount());
         series.addGauge("aspa_age_seconds", "Age of the last ASPA document.", ageSeconds);
     }

@@ -12,7 +12,8 @@ import org.hopproof.net.HttpUrls;
  * @param maxAgeSeconds the age from which the records are stale and not used
  */
 public record AspaSettings(String source, Integer refreshSeconds, Integer maxAgeSeconds) {
-    private static final int DEFAULT_MAX_AGE_SECONDS = 86_400;
+    /** The default expire interval of the RPKI-to-Router protocol (RFC 8210). */
+    private static final int DEFAULT_MAX_AGE_SECONDS = 7200;
 
     public AspaSettings {
         if (source == null || source.isBlank()) {
@@ -23,7 +24,8 @@ public record AspaSettings(String source, Integer refreshSeconds, Integer maxAge
             HttpUrls.parse("source", source);
         }
         refreshSeconds = Objects.requireNonNullElse(refreshSeconds, isUrl ? 300 : 2);
-        maxAgeSeconds = Objects.requireNonNullElse(maxAgeSeconds, DEFAULT_MAX_AGE_SECONDS);
+        maxAgeSeconds =
+                Objects.requireNonNullElse(maxAgeSeconds, Math.max(DEFAULT_MAX_AGE_SECONDS, 2 * refreshSeconds));
         if (refreshSeconds < 1 || maxAgeSeconds <= refreshSeconds) {
             throw new BadInputException("refresh_seconds " + refreshSeconds
                     + " must be at least 1 and less than max_age_seconds " + maxAgeSeconds);

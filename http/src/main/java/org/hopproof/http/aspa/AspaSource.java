@@ -1,5 +1,6 @@
 package org.hopproof.http.aspa;
 
+import com.fasterxml.jackson.core.JacksonException;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.InputStream;
@@ -36,7 +37,21 @@ import org.slf4j.LoggerFactory;
 public final class AspaSource implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(AspaSource.class);
     private static final int TIMEOUT_MILLIS = 60_000;
-    private static final int MAX_RETRY_SECONDS = 10;
+    private static final int FIRST_RETRY_SECONDS = 10;
+    private static final int MAX_RETRY_SECONDS = 300;
+
+    /** Each header of a conditional request, and the response header that gives its value. */
+    private static final Map<String, String> CONDITION_HEADERS =
+            Map.of("If-None-Match", "ETag", "If-Modified-Since", "Last-Modified");
+
+    /**
+     * The last complete response, which status 304 repeats.
+     *
+     * @param modifiedMillis 0 without a Last-Modified header
+     * @param document null if it was refused with {@code error}
+     */
+    private record Download(
+            Map<String, String> conditions, long modifiedMillis, AspaJson.@Nullable Document document, String error) {}
 
     /** @param generatedSeconds the Unix time that the document states, or else that of its file or its download */
     private record Snapshot(AspaJson.Document document, long generatedSeconds) {}
@@ -50,8 +65,11 @@ public final class AspaSource implements AutoCloseable {
     private final Clock clock;
     private final Consumer<AspaRecords> listener;
 
-    /** Identifies the version of the file that was parsed last. Used only by the refresh. */
+    /** Identifies the version of the file that was parsed last. Only the refresh uses this and the next two. */
     private List<Object> fileVersion = List.of();
+
+    private Download lastDownload = new Download(Map.of(), 0, null, "the validator has sent no document");
+    private int failureCount;
 
     private @Nullable Snapshot snapshot;
     private @Nullable String error;
@@ -81,23 +99,31 @@ public final class AspaSource implements AutoCloseable {
     }
 
     private void refreshSource() {
-        int delaySeconds = settings.refreshSeconds();
+        long delaySeconds = settings.refreshSeconds();
         try {
             if (file == null) {
-                setSnapshot(downloadDocument(), null);
+                refreshUrl();
             } else {
                 refreshFile(file);
             }
+            failureCount = 0;
         } catch (NoSuchFileException e) {
             fileVersion = List.of();
             setSnapshot(null, "no such file: " + file);
         } catch (IOException | RuntimeException e) {
             setError(e instanceof BadInputException ? String.valueOf(e.getMessage()) : e.toString());
-            delaySeconds = Math.min(delaySeconds, MAX_RETRY_SECONDS);
+            delaySeconds = computeRetrySeconds(settings.refreshSeconds(), file == null ? ++failureCount : 1);
         }
         if (!executor.isShutdown()) {
             executor.schedule(this::refreshSource, delaySeconds, TimeUnit.SECONDS);
         }
+    }
+
+    /** The delay doubles with each consecutive failure. */
+    static long computeRetrySeconds(int refreshSeconds, int failureCount) {
+        long firstSeconds = Math.min(refreshSeconds, FIRST_RETRY_SECONDS);
+        return Math.min(
+                firstSeconds << Math.min(failureCount - 1, Integer.SIZE), Math.max(refreshSeconds, MAX_RETRY_SECONDS));
     }
 
     private void refreshFile(Path path) throws IOException {
@@ -106,32 +132,69 @@ public final class AspaSource implements AutoCloseable {
         if (!version.equals(fileVersion)) {
             try (InputStream input = Files.newInputStream(path)) {
                 fileVersion = version;
-                setSnapshot(readSnapshot(input, attributes.lastModifiedTime().toInstant()), null);
+                setSnapshot(
+                        createSnapshot(
+                                readDocument(input),
+                                attributes.lastModifiedTime().toInstant()),
+                        null);
             }
         }
     }
 
     /** The JDK's newer HTTP client has no timeout for a body that stalls. */
-    private Snapshot downloadDocument() throws IOException {
+    private void refreshUrl() throws IOException {
         HttpURLConnection connection = (HttpURLConnection)
                 HttpUrls.parse("source", settings.source()).toURL().openConnection();
         connection.setConnectTimeout(TIMEOUT_MILLIS);
         connection.setReadTimeout(TIMEOUT_MILLIS);
         connection.setRequestProperty("Accept", "application/json");
         connection.setRequestProperty("Accept-Encoding", "gzip");
+        lastDownload.conditions().forEach(connection::setRequestProperty);
         try {
-            if (connection.getResponseCode() != HttpURLConnection.HTTP_OK) {
-                throw new BadInputException("the validator responded with HTTP status " + connection.getResponseCode());
+            int status = connection.getResponseCode();
+            if (status == HttpURLConnection.HTTP_OK) {
+                lastDownload = readDownload(connection);
+            } else if (status != HttpURLConnection.HTTP_NOT_MODIFIED) {
+                throw new BadInputException("the validator responded with HTTP status " + status);
             }
-            long modifiedMillis = connection.getHeaderFieldDate("Last-Modified", clock.getWallMillis());
-            return readSnapshot(connection.getInputStream(), Instant.ofEpochMilli(modifiedMillis));
         } finally {
             connection.disconnect();
         }
+        AspaJson.Document document = lastDownload.document();
+        if (document == null) {
+            throw new BadInputException(lastDownload.error());
+        }
+        long modifiedMillis = lastDownload.modifiedMillis();
+        setSnapshot(
+                createSnapshot(
+                        document, Instant.ofEpochMilli(modifiedMillis == 0 ? clock.getWallMillis() : modifiedMillis)),
+                null);
     }
 
-    private static Snapshot readSnapshot(InputStream input, Instant defaultTime) throws IOException {
-        AspaJson.Document document = AspaJson.readDocument(TextLines.createReader(input));
+    /** @throws BadInputException on a syntax error, which may be a truncated transfer and so is not cached */
+    private static Download readDownload(HttpURLConnection connection) throws IOException {
+        Map<String, String> conditions = new HashMap<>();
+        CONDITION_HEADERS.forEach((requestHeader, responseHeader) ->
+                conditions.computeIfAbsent(requestHeader, unused -> connection.getHeaderField(responseHeader)));
+        try {
+            return new Download(
+                    conditions, connection.getLastModified(), readDocument(connection.getInputStream()), "");
+        } catch (BadInputException e) {
+            if (e.getCause() instanceof JacksonException) {
+                throw e;
+            }
+            return new Download(conditions, 0, null, String.valueOf(e.getMessage()));
+        }
+    }
+
+    private static AspaJson.Document readDocument(InputStream input) throws IOException {
+        return AspaJson.readDocument(TextLines.createReader(input));
+    }
+
+    private static Snapshot createSnapshot(AspaJson.Document document, Instant defaultTime) {
+        if (document.attestationsByCustomer().isEmpty()) {
+            throw new BadInputException("the list of ASPA records is empty; check that the validator processes ASPA");
+        }
         return new Snapshot(
                 document,
                 Objects.requireNonNullElse(document.generated(), defaultTime).getEpochSecond());

@@ -11,8 +11,11 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import org.hopproof.core.policy.AspaRecords;
 import org.hopproof.core.verdict.Answer;
 import org.hopproof.http.aspa.AspaStatus.State;
@@ -118,5 +121,53 @@ class AspaSourceTest {
         }
         assertThatThrownBy(() -> AspaSettings.of("rtr://validator:323")).hasMessageContaining("https://host/path");
         assertThatThrownBy(() -> new AspaSettings("rpki.json", 60, 60)).hasMessageContaining("max_age_seconds");
+    }
+
+    @Test
+    void downloadsEachVersionOnceAndKeepsItsRecordsThroughDocumentsWithoutAny() throws Exception {
+        AtomicReference<String> body = new AtomicReference<>("{" + RECORDS + "}");
+        List<String> responses = new CopyOnWriteArrayList<>();
+        HttpServer validator = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        validator.createContext("/json", exchange -> {
+            String content = body.get();
+            String tag = "\"" + content.hashCode() + "\"";
+            exchange.getResponseHeaders().set("ETag", tag);
+            if (tag.equals(exchange.getRequestHeaders().getFirst("If-None-Match"))) {
+                exchange.sendResponseHeaders(304, -1);
+            } else {
+                exchange.sendResponseHeaders(200, 0);
+                exchange.getResponseBody().write(content.getBytes(UTF_8));
+            }
+            responses.add(exchange.getResponseCode() + content);
+            exchange.close();
+        });
+        validator.start();
+        try (AspaSource source =
+                startSource("http://127.0.0.1:" + validator.getAddress().getPort() + "/json")) {
+            awaitAnswer(1, 2, Answer.PROVIDER);
+            nowSeconds.addAndGet(1000);
+            waitUntil(source::getStatus, new AspaStatus(State.CURRENT, 1, 0L, null)::equals);
+            for (String content : List.of("{\"roas\": []}", "{\"aspas\": []}")) {
+                body.set(content);
+                waitUntil(() -> responses, sent -> sent.contains(304 + content));
+                assertThat(source.getStatus().error()).contains("ASPA record");
+                assertThat(records.get().getAnswer(1, 2)).isEqualTo(Answer.PROVIDER);
+            }
+            assertThat(responses)
+                    .filteredOn(response -> response.startsWith("200"))
+                    .hasSize(3);
+            nowSeconds.addAndGet(3600);
+            awaitAnswer(1, 2, Answer.NONE);
+        } finally {
+            validator.stop(0);
+        }
+    }
+
+    @Test
+    void backsOffToTheRefreshIntervalAndExpiresAfterTwoHoursByDefault() {
+        assertThat(IntStream.of(1, 2, 3, 5, 6, 1000).mapToLong(count -> AspaSource.computeRetrySeconds(300, count)))
+                .containsExactly(10L, 20L, 40L, 160L, 300L, 300L);
+        assertThat(AspaSettings.of("rpki.json").maxAgeSeconds()).isEqualTo(7200);
+        assertThat(new AspaSettings("rpki.json", 10_000, null).maxAgeSeconds()).isEqualTo(20_000);
     }
 }
