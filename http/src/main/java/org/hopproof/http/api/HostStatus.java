@@ -142,6 +142,11 @@ public record HostStatus(
             problems.add(
                     started.isDone() ? "the host failed to start" : "connecting to the other hosts, or warming up");
         }
+        if (problems.isEmpty()
+                && host.getRelayStatuses().stream().noneMatch(TransportStatus.RelayStatus::isConnected)) {
+            problems.add("no relay is connected, so this host can neither ask nor answer; check the firewall, and that"
+                    + " the federation lists each address in 'relays' of the node's configuration");
+        }
         return problems;
     }
 
