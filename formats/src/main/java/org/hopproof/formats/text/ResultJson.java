@@ -9,6 +9,7 @@ import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.List;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.Labels;
 import org.hopproof.core.path.Asn;
@@ -106,7 +107,7 @@ public final class ResultJson {
 
     /**
      * Writes {@code role} and {@code explanation}. A proven leak adds the indices {@code leak_hops}, the first of them
-     * as {@code leak_hop}, and {@code leaker}.
+     * as {@code leak_hop}, {@code leaker} and, if there are any, {@code possibly_incomplete_policies}.
      *
      * @param statedRole the role of the update
      */
@@ -122,6 +123,11 @@ public final class ResultJson {
             generator.writeFieldName("leak_hops");
             generator.writeArray(leakHops, 0, leakHops.length);
             generator.writeNumberField("leaker", Asn.toLong(ResultText.findLeaker(result, leakHops[0])));
+            List<Long> asns = ResultText.findPossiblyIncompletePolicies(result, statedRole);
+            if (!asns.isEmpty()) {
+                generator.writeFieldName("possibly_incomplete_policies");
+                generator.writeArray(asns.stream().mapToLong(Long::longValue).toArray(), 0, asns.size());
+            }
         }
     }
 

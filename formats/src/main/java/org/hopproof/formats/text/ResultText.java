@@ -2,6 +2,7 @@ package org.hopproof.formats.text;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.hopproof.core.Labels;
 import org.hopproof.core.path.Asn;
@@ -18,6 +19,8 @@ import org.hopproof.core.verdict.VerdictRules;
  * of the update, which determines whether the last hop ends at the verifier.
  */
 public final class ResultText {
+    private record Omission(int customer, int provider) {}
+
     private ResultText() {}
 
     /** Returns one line, such as {@code invalid (route_leak): AS3 received the route from ... [role: customer]}. */
@@ -129,15 +132,60 @@ public final class ResultText {
                     + " poisoning); the resulting path has a valley";
         }
         String target = describeNeighbor(result.getHopType(hop), HopType.UP) + Asn.format(result.asns[hop + 1]);
-        int entryHop = hop - 1;
+        int entryHop = findEntryHop(result, hop);
+        String source = describeNeighbor(result.getHopType(entryHop), HopType.DOWN) + Asn.format(result.asns[entryHop]);
+        String leaker = Asn.format(result.asns[hop]);
+        String alternatives = findPossibleOmissions(result, statedRole).stream()
+                .map(omission -> ", or the policy of " + Asn.format(omission.customer()) + " omits its provider "
+                        + Asn.format(omission.provider()))
+                .collect(Collectors.joining());
+        return Asn.format(result.asns[entryHop + 1]) + " received the route from " + source
+                + (entryHop == hop - 1 ? " and" : ", and " + leaker + " later") + " announced it to " + target
+                + (alternatives.isEmpty()
+                        ? ""
+                        : "; either " + (entryHop == hop - 1 ? leaker + " leaks" : "that is a leak") + alternatives);
+    }
+
+    /** Returns the networks that would cause the first leak of {@code result} by omitting a real provider. */
+    public static List<Long> findPossiblyIncompletePolicies(Result result, Role statedRole) {
+        return findPossibleOmissions(result, statedRole).stream()
+                .map(omission -> Asn.toLong(omission.customer()))
+                .toList();
+    }
+
+    /**
+     * A leak rests on two denials of a provider: by the sender of the entry hop, and by the receiver of the leak hop.
+     * Each may be an omission unless the other end confirms another relationship. The verifier knows its own hop.
+     */
+    private static List<Omission> findPossibleOmissions(Result result, Role statedRole) {
+        int[] leakHops = VerdictRules.findLeakHops(result, statedRole);
+        List<Omission> omissions = new ArrayList<>();
+        if (leakHops.length == 0 || findPoisoner(result, leakHops[0]) != 0) {
+            return omissions;
+        }
+        int leakHop = leakHops[0];
+        int entryHop = findEntryHop(result, leakHop);
+        if (!confirmsRelationship(result.getReceiverAnswer(entryHop), result.getReceiverAspaAnswer(entryHop))) {
+            omissions.add(new Omission(result.asns[entryHop], result.asns[entryHop + 1]));
+        }
+        boolean isOwnHop = leakHop == result.hopCount - 1 && statedRole != Role.OBSERVER;
+        if (!isOwnHop && !confirmsRelationship(result.getSenderAnswer(leakHop), result.getSenderAspaAnswer(leakHop))) {
+            omissions.add(new Omission(result.asns[leakHop + 1], result.asns[leakHop]));
+        }
+        return omissions;
+    }
+
+    private static boolean confirmsRelationship(Answer answer, Answer aspaAnswer) {
+        return answer == Answer.PROVIDER || answer == Answer.PEER || aspaAnswer == Answer.PROVIDER;
+    }
+
+    /** Returns the last hop before {@code leakHop} that does not ascend. */
+    private static int findEntryHop(Result result, int leakHop) {
+        int entryHop = leakHop - 1;
         while (entryHop > 0 && !isProvenNotToAscend(result, entryHop)) {
             entryHop--;
         }
-        String source = describeNeighbor(result.getHopType(entryHop), HopType.DOWN) + Asn.format(result.asns[entryHop]);
-        String start = Asn.format(result.asns[entryHop + 1]) + " received the route from " + source;
-        return entryHop == hop - 1
-                ? start + " and announced it to " + target
-                : start + ", and " + Asn.format(result.asns[hop]) + " later announced it to " + target;
+        return entryHop;
     }
 
     private static boolean isProvenNotToAscend(Result result, int hop) {

@@ -8,6 +8,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Role;
+import org.hopproof.core.verdict.Answer;
+import org.hopproof.core.verdict.HopType;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.net.Json;
@@ -73,9 +75,28 @@ class ResultFormatTest {
                 .containsExactly(
                         "unknown (no_commitment): a network on the path has no commitment in the log, but a leak is"
                                 + " proven: AS2 received the route from the non-customer AS1 and announced it to its"
-                                + " provider AS3 [role: customer]",
+                                + " provider AS3; either AS2 leaks, or the policy of AS1 omits its provider AS2"
+                                + " [role: customer]",
                         "  AS1 -> AS2  unproven  AS1 publishes not_provider (ASPA record)",
                         "  AS2 -> AS3  up        AS3 answers not_provider (epoch 1)  <- leak");
+    }
+
+    @Test
+    void namesEachPolicyThatMayOmitTheLeakerAsAProvider() throws IOException {
+        Result result = parseResult(LEAK);
+        assertThat(ResultText.findPossiblyIncompletePolicies(result, Role.OBSERVER))
+                .isEmpty();
+        result.setHop(1, HopType.UNLISTED, Answer.NOT_PROVIDER, 1, Answer.NOT_PROVIDER, 7);
+        assertThat(ResultText.describeCause(result, Role.OBSERVER))
+                .endsWith("; either AS4294967295 leaks, or the policy of AS2 omits its provider AS4294967295");
+        result.setHop(2, HopType.UNLISTED, Answer.NOT_PROVIDER, 7, Answer.NOT_PROVIDER, 1);
+        assertThat(JsonValues.buildObject(
+                                generator -> ResultJson.writeExplanationFields(generator, result, Role.OBSERVER))
+                        .path("possibly_incomplete_policies"))
+                .hasToString("[2,4]");
+        result.setHop(1, HopType.PEER, Answer.PEER, 1, Answer.PEER, 7);
+        assertThat(ResultText.findPossiblyIncompletePolicies(result, Role.OBSERVER))
+                .containsExactly(4L);
     }
 
     @Test

@@ -21,13 +21,19 @@ record DecodedPath(Update route, Result result) {
         return leakHops.length == 0 ? result.hopCount - 1 : leakHops[0];
     }
 
-    /** Returns false if the answers leave open that a network before the leaker leaked the route instead. */
+    /** Returns false if the answers leave open that another network caused the leak. */
     boolean isLeakerCertain() {
         int leakHop = findLeakHop();
         return leakHop > 0
+                && findPossiblyIncompletePolicies().isEmpty()
+                && ResultText.findLeaker(result, leakHop) == result.asns[leakHop]
                 && (isProvenNotUp(leakHop - 1)
                         || result.getReceiverAnswer(leakHop - 1) == Answer.PROVIDER
                         || result.getReceiverAspaAnswer(leakHop - 1) == Answer.PROVIDER);
+    }
+
+    List<Long> findPossiblyIncompletePolicies() {
+        return ResultText.findPossiblyIncompletePolicies(result, route.role);
     }
 
     private boolean isProvenNotUp(int hop) {

@@ -71,6 +71,7 @@ final class Incident {
                 JsonValues.buildObject(generator -> path.writeRouteFields(generator, prefix)),
                 path.describeLeak(),
                 path.isLeakerCertain(),
+                path.findPossiblyIncompletePolicies(),
                 path.createEvidence());
     }
 

@@ -1,7 +1,9 @@
 package org.hopproof.http.leak;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,8 +31,18 @@ public record IncidentReport(
      * One route of the incident, with its proof.
      *
      * @param route the prefix, the AS path and the role, as in an update
-     * @param isLeakerCertain false if a network before the leaker on this path may have leaked it instead
+     * @param isLeakerCertain false if another network of this path may have caused the leak
+     * @param possiblyIncompletePolicies the networks that may have caused it by omitting a provider
      * @param evidence the two hops, with their citations, that prove the leak
      */
-    public record Example(JsonNode route, String explanation, boolean isLeakerCertain, List<JsonNode> evidence) {}
+    public record Example(
+            JsonNode route,
+            String explanation,
+            boolean isLeakerCertain,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Long> possiblyIncompletePolicies,
+            List<JsonNode> evidence) {
+        public Example {
+            possiblyIncompletePolicies = Objects.requireNonNullElse(possiblyIncompletePolicies, List.of());
+        }
+    }
 }

@@ -1,17 +1,20 @@
 package org.hopproof.http.leak;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.netty.handler.codec.DateFormatter;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.Date;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.hopproof.net.Json;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,6 +30,11 @@ final class Webhook {
 
     private static final Logger LOG = LoggerFactory.getLogger(Webhook.class);
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration MAX_RETRY_AFTER = Duration.ofHours(1);
+    private static final Set<Integer> RETRYABLE_CLIENT_STATUSES = Set.of(408, 429);
+
+    /** @param retryAfterMillis 0 if the receiver asked for no delay */
+    private record Failure(String message, boolean isRetryable, long retryAfterMillis) {}
 
     private final HttpClient client = HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
@@ -57,7 +65,7 @@ final class Webhook {
         }
     }
 
-    /** Gives up on an incident that has left the history. */
+    /** Cancels the notifications of an incident that was evicted from the history. */
     @SuppressWarnings("NonAtomicVolatileUpdate")
     void dropIncident(Incident incident) {
         if (queue.remove(incident)) {
@@ -83,24 +91,44 @@ final class Webhook {
                 .build();
         client.sendAsync(request, HttpResponse.BodyHandlers.discarding())
                 .orTimeout(2 * TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-                .handle(Webhook::describeFailure)
-                .thenAcceptAsync(error -> finishAttempt(incident, isStart, attemptNumber, error), executor);
+                .handle(Webhook::classifyFailure)
+                .thenAcceptAsync(failure -> finishAttempt(incident, isStart, attemptNumber, failure), executor);
     }
 
-    private static @Nullable String describeFailure(HttpResponse<Void> response, @Nullable Throwable failure) {
-        if (failure != null) {
-            return String.valueOf(failure instanceof CompletionException ? failure.getCause() : failure);
+    private static @Nullable Failure classifyFailure(HttpResponse<Void> response, @Nullable Throwable error) {
+        if (error != null) {
+            return new Failure(
+                    String.valueOf(error instanceof CompletionException ? error.getCause() : error), true, 0);
         }
-        return response.statusCode() / 100 == 2 ? null : "HTTP status " + response.statusCode();
+        int status = response.statusCode();
+        if (status / 100 == 2) {
+            return null;
+        }
+        return new Failure(
+                "HTTP status " + status,
+                status >= 500 || RETRYABLE_CLIENT_STATUSES.contains(status),
+                parseRetryAfter(response.headers().firstValue("Retry-After").orElse(""), System.currentTimeMillis()));
+    }
+
+    /** Returns the milliseconds that {@code header} asks for, as seconds or as a date; 0 if it is malformed. */
+    static long parseRetryAfter(String header, long nowMillis) {
+        Date date = DateFormatter.parseHttpDate(header);
+        long delayMillis = header.matches("\\d{1,12}")
+                ? TimeUnit.SECONDS.toMillis(Long.parseLong(header))
+                : date == null ? 0 : date.toInstant().toEpochMilli() - nowMillis;
+        return Math.max(0, Math.min(delayMillis, MAX_RETRY_AFTER.toMillis()));
     }
 
     @SuppressWarnings("NonAtomicVolatileUpdate")
-    private void finishAttempt(Incident incident, boolean isStart, int attemptNumber, @Nullable String error) {
+    private void finishAttempt(Incident incident, boolean isStart, int attemptNumber, @Nullable Failure failure) {
+        String error = failure == null ? null : failure.message();
         lastError = error;
-        if (error != null && attemptNumber < MAX_ATTEMPT_COUNT) {
+        if (failure != null && failure.isRetryable() && attemptNumber < MAX_ATTEMPT_COUNT) {
             executor.schedule(
                     () -> sendAttempt(incident, isStart, attemptNumber + 1),
-                    firstRetryDelay.toMillis() << (attemptNumber - 1),
+                    failure.retryAfterMillis() > 0
+                            ? failure.retryAfterMillis()
+                            : firstRetryDelay.toMillis() << (attemptNumber - 1),
                     TimeUnit.MILLISECONDS);
             return;
         }
@@ -126,14 +154,17 @@ final class Webhook {
         String text = "Route leak %s at AS%d: %s, %d prefixes (incident %d)"
                 .formatted(
                         isStart ? "started" : "ended", report.verifier(), link, report.peakPrefixCount(), report.id());
+        String alternatives = report.example().possiblyIncompletePolicies().stream()
+                .map(asn -> ", or the policy of AS" + asn + " is incomplete")
+                .collect(Collectors.joining());
         ObjectNode incident = Json.MAPPER.valueToTree(report);
-        incident.withObjectProperty("example").retain("route", "is_leaker_certain");
+        incident.withObjectProperty("example").retain("route", "is_leaker_certain", "possibly_incomplete_policies");
         ObjectNode body = Json.MAPPER
                 .createObjectNode()
                 .put("version", 1)
                 .put("event", event)
                 .put("key", report.verifier() + "-" + report.id() + "-" + report.start() + "-" + event)
-                .put("text", text);
+                .put("text", alternatives.isEmpty() ? text : text + ". Either that is a leak" + alternatives);
         body.set("incident", incident);
         return body;
     }

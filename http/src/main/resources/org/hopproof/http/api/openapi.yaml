@@ -374,6 +374,7 @@ components:
         leak_hop: {type: integer, description: The index in hops of the first leak; absent in a batch}
         leak_hops: {type: array, description: The indexes of all leaks, items: {type: integer}}
         leaker: {$ref: "#/components/schemas/Asn"}
+        possibly_incomplete_policies: {$ref: "#/components/schemas/Asns"}
         time: {type: string, format: date-time, description: "This and the next three fields: only from verify"}
         unanswered: {$ref: "#/components/schemas/Asns"}
         non_members: {$ref: "#/components/schemas/Asns"}
@@ -441,7 +442,8 @@ components:
           properties:
             route: {$ref: "#/components/schemas/Update"}
             explanation: {type: string}
-            is_leaker_certain: {type: boolean, description: False if an earlier network of the path may be the leaker}
+            is_leaker_certain: {type: boolean, description: False if another network of the path may be the cause}
+            possibly_incomplete_policies: {$ref: "#/components/schemas/Asns"}
             evidence: {type: array, description: The two hops that prove the leak, items: {$ref: "#/components/schemas/Hop"}}
     Event:
       oneOf:

@@ -51,6 +51,9 @@ class LeakTrackerTest {
     private final AtomicLong nowSeconds = new AtomicLong(1_000_000);
     private final List<JsonNode> requests = new CopyOnWriteArrayList<>();
     private final AtomicInteger remainingFailureCount = new AtomicInteger();
+    private final List<Long> requestNanos = new CopyOnWriteArrayList<>();
+    private volatile int failureStatus = 500;
+    private volatile String retryAfter = "";
     private HttpServer receiver;
     private LeakTracker tracker;
     private WatchedTable.Listener listener;
@@ -60,7 +63,9 @@ class LeakTrackerTest {
         receiver = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         receiver.createContext("/hook", exchange -> {
             requests.add(Json.MAPPER.readTree(exchange.getRequestBody()));
-            exchange.sendResponseHeaders(remainingFailureCount.getAndDecrement() > 0 ? 500 : 204, -1);
+            requestNanos.add(System.nanoTime());
+            exchange.getResponseHeaders().set("Retry-After", retryAfter);
+            exchange.sendResponseHeaders(remainingFailureCount.getAndDecrement() > 0 ? failureStatus : 204, -1);
             exchange.close();
         });
         receiver.start();
@@ -273,6 +278,49 @@ class LeakTrackerTest {
         waitUntil(() -> tracker.getStatus().webhookError() == null, isCleared -> isCleared);
         assertThat(requests).hasSize(Webhook.MAX_ATTEMPT_COUNT + 3);
         assertThat(requests.stream().map(body -> body.path("key")).distinct()).hasSize(2);
+    }
+
+    @Test
+    void doesNotRetryARejectedNotification() throws Exception {
+        startTracker(true, Long.MAX_VALUE);
+        failureStatus = 400;
+        remainingFailureCount.set(1);
+        listener.onLeakStart(createLeak(1, 1, formatPrefix(1), 20, 30));
+        listener.onLeakStart(createLeak(1, 2, formatPrefix(2), 21, 30));
+        awaitEvents("incident_started 1", "incident_started 2");
+        assertThat(tracker.getStatus().failedNotificationCount()).isEqualTo(1);
+    }
+
+    @Test
+    void retriesAfterTheDelayThatTheReceiverRequests() throws Exception {
+        startTracker(true, Long.MAX_VALUE);
+        failureStatus = 429;
+        retryAfter = "2";
+        remainingFailureCount.set(1);
+        listener.onLeakStart(createLeak(1, 1, formatPrefix(1), 20, 30));
+        waitUntil(requestNanos::size, count -> count == 2);
+        assertThat(requestNanos.get(1) - requestNanos.get(0)).isGreaterThanOrEqualTo(TimeUnit.SECONDS.toNanos(2));
+        assertThat(List.of("Thu, 01 Jan 1970 00:01:00 GMT", "999999999", "-1", "soon"))
+                .map(header -> Webhook.parseRetryAfter(header, 15_000))
+                .containsExactly(45_000L, 3_600_000L, 0L, 0L);
+    }
+
+    @Test
+    void namesBothCausesWhenTheOriginMayHaveOmittedItsProvider() throws Exception {
+        startTracker(true, Long.MAX_VALUE);
+        RouteReport leak = createLeak(1, 1, formatPrefix(1), 20, 30);
+        leak.result().setHop(0, HopType.UNLISTED, Answer.NOT_PROVIDER, 1, Answer.NOT_PROVIDER, 1);
+        listener.onLeakStart(leak);
+        listener.onLeakStart(createLeak(1, 2, formatPrefix(2), 21, 30));
+        awaitEvents("incident_started 1", "incident_started 2");
+        IncidentReport.Example example = listIncidents().get(1).example();
+        assertThat(example.explanation()).endsWith("either AS20 leaks, or the policy of AS1 omits its provider AS20");
+        assertThat(example.possiblyIncompletePolicies()).containsExactly(1L);
+        assertThat(listIncidents())
+                .map(report -> report.example().isLeakerCertain())
+                .containsExactly(true, false);
+        assertThat(requests.get(0).path("text").asText()).endsWith("or the policy of AS1 is incomplete");
+        assertThat(requests.get(1).toString()).doesNotContain("incomplete");
     }
 
     @Test
