@@ -49,6 +49,23 @@ class NodeConfigTest {
                 .isEqualTo(config);
     }
 
+    @Test
+    void mergesAppendedTablesIntoASavedFile() throws IOException {
+        String session = "[[bmp]]\nasn = 64510\nrouters = [\"192.0.2.1\"]\n";
+        Path file = directory.resolve("saved.toml");
+        loadText("http.listen = '127.0.0.1:9'\nhttp.host_names = ['a.example']\n" + session)
+                .save(file);
+        String saved = Files.readString(file);
+        NodeConfig config =
+                loadText(saved + "[http]\nhost_names = ['b.example']\n[budget]\nguess_limit = 0\n" + session);
+        assertThat(config.http.listen().port()).isEqualTo(9);
+        assertThat(config.http.hostNames()).contains("b.example").doesNotContain("a.example");
+        assertThat(config.budget.guessLimit()).isZero();
+        assertThat(config.bmp).hasSize(2);
+        assertThatThrownBy(() -> loadText(saved + "[leaks]\nwebhook_url = x\n"))
+                .hasMessageContaining("line " + (saved.lines().count() + 2));
+    }
+
     @ParameterizedTest
     @CsvSource(
             delimiter = '|',

@@ -3,18 +3,24 @@ package org.hopproof.net;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.core.JsonLocation;
+import com.fasterxml.jackson.core.JsonParseException;
+import com.fasterxml.jackson.core.JsonStreamContext;
 import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import com.fasterxml.jackson.dataformat.toml.TomlStreamReadException;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.hopproof.core.BadInputException;
@@ -34,6 +40,8 @@ public final class Json {
 
     private static final Pattern TOKEN = Pattern.compile("[^ \\t=,\\[\\]]+");
 
+    private static final Pattern TABLE_HEADER = Pattern.compile("(?m)^\\h*\\[+\\h*[a-z_]+\\h*]");
+
     /** A longer token may be a credential, and is not quoted. */
     private static final int MAX_QUOTED_TOKEN_LENGTH = 24;
 
@@ -44,7 +52,9 @@ public final class Json {
         String text = "";
         try {
             text = Files.readString(file).replaceFirst("^\uFEFF", "");
-            T value = mapper.readValue(text, type);
+            T value = mapper instanceof TomlMapper
+                    ? mapper.treeToValue(readToml(text), type)
+                    : mapper.readValue(text, type);
             if (value == null) {
                 throw new BadInputException(file + ": expected an object, found null");
             }
@@ -54,6 +64,52 @@ public final class Json {
         } catch (JacksonException e) {
             throw new BadInputException(file + ": " + describeError(e, text), e);
         }
+    }
+
+    /**
+     * {@link #TOML} writes a table as dotted keys, after which strict TOML forbids that table's header. An operator
+     * may append one nevertheless, and its values replace those of the dotted keys.
+     */
+    private static JsonNode readToml(String text) throws IOException {
+        int tableOffset = TABLE_HEADER
+                .matcher(text)
+                .results()
+                .mapToInt(MatchResult::start)
+                .findFirst()
+                .orElse(text.length());
+        String head = text.substring(0, tableOffset);
+        ObjectNode root = TOML.readValue(head, ObjectNode.class);
+        // Empty lines keep the line numbers of errors.
+        JsonNode tables = TOML.readTree(head.replaceAll("[^\n]", "") + text.substring(tableOffset));
+        tables.forEachEntry((name, table) -> {
+            if (root.get(name) instanceof ObjectNode dotted && table instanceof ObjectNode fields) {
+                dotted.setAll(fields);
+            } else if (root.get(name) instanceof ArrayNode inline && table instanceof ArrayNode elements) {
+                inline.addAll(elements);
+            } else if (root.replace(name, table) != null) {
+                throw new BadInputException(name + " is both a key and a table");
+            }
+        });
+        return root;
+    }
+
+    /** Returns the cause of {@code error}, and for JSON's syntax the field, without the parser's own terms. */
+    public static String describeCause(JacksonException error) {
+        String message = String.valueOf(error.getOriginalMessage());
+        if (!(error instanceof JsonParseException syntax)
+                || syntax.getProcessor() == null
+                || error instanceof TomlStreamReadException
+                || message.startsWith("Duplicate")) {
+            return message;
+        }
+        JsonStreamContext context = syntax.getProcessor().getParsingContext();
+        while (context != null && !context.hasCurrentName()) {
+            context = context.getParent();
+        }
+        String cause = message.startsWith("Unexpected end-of-input")
+                ? "the text is truncated"
+                : "syntax error at column " + syntax.getLocation().getColumnNr();
+        return context == null ? cause : cause + " in or after the field '%.40s'".formatted(context.getCurrentName());
     }
 
     /** As {@link #describeError(JacksonException)}, and names the token of {@code text} at a TOML syntax error. */
@@ -100,9 +156,7 @@ public final class Json {
             text.append("line ").append(error.getLocation().getLineNr()).append(": ");
         }
         return text.append(
-                        error.getCause() instanceof BadInputException cause
-                                ? cause.getMessage()
-                                : error.getOriginalMessage())
+                        error.getCause() instanceof BadInputException cause ? cause.getMessage() : describeCause(error))
                 .toString();
     }
 }

@@ -113,7 +113,7 @@ public final class EvidenceAudit {
             }
             return object;
         } catch (JacksonException e) {
-            throw new BadInputException("invalid JSON: " + e.getOriginalMessage(), e);
+            throw new BadInputException("invalid JSON: " + Json.describeCause(e), e);
         }
     }
 

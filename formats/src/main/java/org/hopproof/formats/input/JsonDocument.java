@@ -79,7 +79,7 @@ final class JsonDocument {
             JsonRoutes.addRoutes(token.isNumeric() && !isAtRoot ? readRemainingAsns() : readElement(), routes);
             return true;
         } catch (JacksonException e) {
-            throw new BadInputException("invalid JSON: " + e.getOriginalMessage(), e);
+            throw new BadInputException("invalid JSON: " + Json.describeCause(e), e);
         }
     }
 

@@ -51,7 +51,7 @@ public final class UpdateJson {
                 throw new BadInputException("more than one JSON value; expected one update a line");
             }
         } catch (IOException e) {
-            String cause = e instanceof JacksonException syntax ? syntax.getOriginalMessage() : e.getMessage();
+            String cause = e instanceof JacksonException syntax ? Json.describeCause(syntax) : e.getMessage();
             throw new BadInputException("invalid JSON: " + cause, e);
         }
     }

@@ -63,7 +63,7 @@ class UpdateJsonTest {
             {"as_path": [1], "time_ms": "soon"}         | time_ms: 'soon'
             {"as_path": [1], "large_communities": [1]}  | large_communities[0]
             {"as_path": [1]} {"as_path": [2]}           | more than one
-            {"as_path": [1                              | invalid JSON
+            {"as_path": [1                              | invalid JSON: the text is truncated in or after the field
             [1, 2]                                      | expected a JSON object
             """)
     void namesTheOffendingValue(String line, String expectedMessage) {

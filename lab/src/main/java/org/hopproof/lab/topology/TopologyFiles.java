@@ -72,7 +72,7 @@ public final class TopologyFiles {
         try {
             parsed = LINE_READER.readTree(text);
         } catch (JacksonException e) {
-            throw new BadInputException("invalid JSON: " + e.getOriginalMessage(), e);
+            throw new BadInputException("invalid JSON: " + Json.describeCause(e), e);
         }
         if (!(parsed instanceof ObjectNode object)) {
             throw new BadInputException("expected one object a line, such as {\"asn\": 64500, \"providers\": [64501]}");

@@ -55,7 +55,7 @@ sealed interface ReplayEvent {
                 return object;
             }
         } catch (JacksonException e) {
-            throw new BadInputException("invalid JSON: " + e.getOriginalMessage(), e);
+            throw new BadInputException("invalid JSON: " + Json.describeCause(e), e);
         }
         throw new BadInputException("expected a JSON object with time_ms and type");
     }
