@@ -47,7 +47,7 @@ final class DeployBenchCommand implements Callable<Integer> {
                 names = "--lost-hosts",
                 split = ",",
                 paramLabel = "NAME",
-                description = "Processes whose machines you will stop during the phase, such as host-3,log-0.")
+                description = "Processes whose machines you will stop during the phase, such as host-3,site=asia.")
         private List<String> lostNames = new ArrayList<>();
 
         @Option(names = "--gap", paramLabel = "SECONDS", description = "The idle time before each phase (default: 8).")
@@ -56,12 +56,12 @@ final class DeployBenchCommand implements Callable<Integer> {
         @Mixin
         private BenchOptions load;
 
-        BenchParameters createParameters(long seed, Deployment deployment) {
+        BenchParameters createParameters(Deployment deployment) {
             if (scenario == null) {
                 throw new BadInputException("the scenario is missing");
             }
             BenchParameters parameters = new BenchParameters(Labels.parse(Scenario.class, "scenario", scenario));
-            parameters.seed = seed;
+
             parameters.condition = deployment.condition();
             parameters.sendIntervalMillis = DEFAULT_SEND_INTERVAL_MILLIS;
             parameters.gapSeconds = gapSeconds == null ? parameters.gapSeconds : gapSeconds;
@@ -80,8 +80,17 @@ final class DeployBenchCommand implements Callable<Integer> {
     @Option(names = "--lab", required = true, paramLabel = "DIR", description = "As given to 'deploy start'.")
     private Path labDirectory;
 
-    @Option(names = "--start-at", required = true, paramLabel = "SECONDS", description = "The start, in Unix time.")
-    private long startSeconds;
+    @Option(
+            names = "--start-at",
+            paramLabel = "SECONDS",
+            description = "The start, in Unix time (default: when all machines are ready).")
+    private @Nullable Long startSeconds;
+
+    @Option(
+            names = "--barrier-port",
+            paramLabel = "PORT",
+            description = "Where the machine of log-0 tells the others the start time (default: 8470).")
+    private int barrierPort = 8470;
 
     @Option(
             names = "--output",
@@ -90,14 +99,18 @@ final class DeployBenchCommand implements Callable<Integer> {
             description = "The report, for 'deploy merge'. Compressed if FILE ends in .gz.")
     private Path outputFile;
 
-    @Option(names = "--seed", paramLabel = "S", description = "The seed of the traffic (default: the start time).")
-    private long seed = -1;
+    @Option(
+            names = "--seed",
+            paramLabel = "S",
+            description = "The seed of the traffic (default: a new one for each run).")
+    private @Nullable Long seed;
 
     @Option(
             names = "--skip-verifiers",
             paramLabel = "N",
-            description = "The verifiers that earlier runs on these hosts have used, as 'deploy merge' prints it.")
-    private int skippedVerifierCount;
+            description =
+                    "The verifiers that earlier runs on these hosts have used (default: as the last run saved it).")
+    private @Nullable Integer skippedVerifierCount;
 
     @Option(
             names = "--phases",
@@ -111,7 +124,7 @@ final class DeployBenchCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         long nowSeconds = Instant.now().getEpochSecond();
-        if (startSeconds < nowSeconds || startSeconds > nowSeconds + MAX_LEAD_SECONDS) {
+        if (startSeconds != null && (startSeconds < nowSeconds || startSeconds > nowSeconds + MAX_LEAD_SECONDS)) {
             throw new BadInputException(
                     "--start-at " + startSeconds + " is not within the next day; the time is " + nowSeconds);
         }
@@ -119,24 +132,32 @@ final class DeployBenchCommand implements Callable<Integer> {
                 || !Files.isWritable(outputFile.toAbsolutePath().resolveSibling("."))) {
             throw new BadInputException("--output " + outputFile + " is not a file in a writable directory");
         }
-        if (skippedVerifierCount < 0) {
+        if (barrierPort < 1 || barrierPort > 0xFFFF) {
+            throw new BadInputException("--barrier-port " + barrierPort + " is outside the range 1 to 65535");
+        }
+        if (skippedVerifierCount != null && skippedVerifierCount < 0) {
             throw new BadInputException("--skip-verifiers " + skippedVerifierCount + " is negative");
         }
-        List<BenchParameters> scenarios = readScenarios(seed == -1 ? startSeconds : seed);
-        scenarios.forEach(parameters -> parameters.progress = spec.commandLine().getErr()::println);
+        List<BenchParameters> scenarios = readScenarios();
         WorkerReport report = Worker.runBench(
                 common.directory,
                 Lab.open(labDirectory),
                 scenarios,
-                new Worker.Options(1000 * startSeconds, skippedVerifierCount, outputFile));
+                new Worker.Options(
+                        startSeconds == null ? 0 : 1000 * startSeconds,
+                        barrierPort,
+                        seed,
+                        skippedVerifierCount,
+                        outputFile,
+                        spec.commandLine().getErr()::println));
         return ReportPrinter.printReport(
                 report.report(), common.isJson, spec.commandLine().getOut());
     }
 
-    private List<BenchParameters> readScenarios(long trafficSeed) throws IOException {
+    private List<BenchParameters> readScenarios() throws IOException {
         Deployment deployment = Deployment.load(common.directory);
         if (phasesFile == null) {
-            return List.of(single.createParameters(trafficSeed, deployment));
+            return List.of(single.createParameters(deployment));
         }
         CommandSpec scenarioSpec = CommandSpec.forAnnotatedObject(new ScenarioOptions());
         CommandLine.ParseResult parsed = spec.commandLine().getParseResult();
@@ -149,7 +170,7 @@ final class DeployBenchCommand implements Callable<Integer> {
             try {
                 String[] words = line.replaceFirst("\\h*#.*", "").split("\\h+", 0);
                 scenarios.add(CommandLine.populateCommand(new ScenarioOptions(), words)
-                        .createParameters(trafficSeed, deployment));
+                        .createParameters(deployment));
             } catch (CommandLine.ParameterException e) {
                 throw new BadInputException(String.valueOf(e.getMessage()), e);
             }

@@ -81,14 +81,13 @@ final class DeployMergeCommand implements Callable<Integer> {
         } else {
             run.breakdowns().forEach(phase -> phase.toLines(outlierCount).forEach(output::println));
             ReportFormat.toLines(run.report()).forEach(output::println);
-            output.println(
-                    "%d machines reported, %d excluded, %d lost as planned, %d missing; the next run needs --skip-verifiers %d"
-                            .formatted(
-                                    reports.size(),
-                                    run.excludedMachines().size(),
-                                    run.lostMachines().size(),
-                                    run.missingMachines().size(),
-                                    run.report().usedVerifierCount()));
+            output.println("%d machines reported, %d excluded, %d lost as planned, %d missing; %d verifiers are used"
+                    .formatted(
+                            reports.size(),
+                            run.excludedMachines().size(),
+                            run.lostMachines().size(),
+                            run.missingMachines().size(),
+                            run.report().usedVerifierCount()));
         }
         if (!run.missingMachines().isEmpty()) {
             spec.commandLine()

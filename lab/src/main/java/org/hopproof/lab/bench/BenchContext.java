@@ -1,17 +1,20 @@
 package org.hopproof.lab.bench;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.hopproof.lab.topology.RoutePlanner;
 import org.hopproof.lab.topology.Topology;
 import org.hopproof.lab.topology.TrafficPatterns;
 import org.hopproof.lab.workload.DriverWarmUp;
+import org.hopproof.lab.workload.LinkTokenSource;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +22,6 @@ import org.jspecify.annotations.Nullable;
  * from the seed. Not thread-safe.
  */
 final class BenchContext {
-    private static final Duration WARM_UP_DURATION = Duration.ofMillis(1500);
 
     final BenchTarget target;
     final RoutePlanner planner;
@@ -93,24 +95,31 @@ final class BenchContext {
         return ++churnCount;
     }
 
-    /** Returns the Unix time in ms at which all workers start the next phase, or nothing in a lab. */
+    /** Returns the milliseconds from the start of the first phase to that of the next, or nothing in a lab. */
     OptionalLong reservePhase(double gapSeconds, double durationSeconds) {
         if (schedule == null) {
             return OptionalLong.empty();
         }
         long offsetMillis = reservedMillis < 0 ? 0 : reservedMillis + Math.round(1e3 * gapSeconds);
         reservedMillis = offsetMillis + Math.round(1e3 * durationSeconds);
-        return OptionalLong.of(schedule.startWallMillis() + offsetMillis);
+        return OptionalLong.of(offsetMillis);
+    }
+
+    /** Returns the {@link System#nanoTime} of a result of {@link #reservePhase}, once the workers have agreed on it. */
+    long awaitStartNanos(long offsetMillis) throws IOException {
+        long wallMillis = requireNonNull(schedule).startTime().awaitWallMillis() + offsetMillis;
+        return System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(wallMillis - System.currentTimeMillis());
     }
 
     /** Compiles the load generator's code once, with no traffic to any host. */
-    void warmUpDriver(Traffic traffic) throws IOException {
+    void warmUpDriver(Traffic traffic, LinkTokenSource linkTokens) throws IOException {
         if (!isDriverWarm && traffic.getSize() > 0) {
             isDriverWarm = true;
-            Traffic sample = traffic.derive("warm-up", traffic.plan().filterUpdates(index -> index < 1000), 1);
+            Traffic sample = traffic.derive(
+                    "warm-up", traffic.plan().filterUpdates(index -> index < DriverWarmUp.MAX_SAMPLE_SIZE), 1);
             RouteTracker discarded = new RouteTracker(
                     sample, new VerdictChecker(target.cluster().getTopology(), true), (first, second) -> 0);
-            DriverWarmUp.runWorkload(sample, discarded::createInspector, WARM_UP_DURATION);
+            DriverWarmUp.runWorkload(sample, linkTokens, discarded::createInspector, discarded::createChangeInspector);
         }
     }
 

@@ -3,6 +3,7 @@ package org.hopproof.lab.bench;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.hopproof.core.BadInputException;
 import org.hopproof.lab.topology.UpdatePlan;
 import org.jspecify.annotations.Nullable;
@@ -75,6 +76,13 @@ public final class BenchParameters {
 
     public void addFaults(PlannedFault.Type type, List<String> processNames) {
         processNames.forEach(name -> faults.add(new PlannedFault(type, name)));
+    }
+
+    /** Replaces the name in each fault by the processes that {@code selector} returns for it. */
+    public void expandFaults(Function<String, List<String>> selector) {
+        List<PlannedFault> named = List.copyOf(faults);
+        faults.clear();
+        named.forEach(fault -> addFaults(fault.type(), selector.apply(fault.processName())));
     }
 
     /** @throws BadInputException if a field is out of range */

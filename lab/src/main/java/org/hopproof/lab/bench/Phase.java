@@ -62,7 +62,7 @@ final class Phase {
 
     private final BenchRun run;
     private final String name;
-    private final OptionalLong agreedStartWallMillis;
+    private final OptionalLong startOffsetMillis;
     private final List<LoadRun> loadRuns = new ArrayList<>();
     private final List<RouteTracker> trackers = new ArrayList<>();
     private final IntBinaryOperator roundTripMillis;
@@ -76,10 +76,10 @@ final class Phase {
         this.traffic = run.splitTraffic(traffic);
         checker = new VerdictChecker(run.topology, run.parameters.hasLinkTokens);
         roundTripMillis = run.createRoundTrips();
-        agreedStartWallMillis =
+        startOffsetMillis =
                 run.context.reservePhase(run.parameters.gapSeconds + run.parameters.warmUpSeconds, getSeconds());
-        agreedStartWallMillis.ifPresent(millis -> run.parameters.progress.accept(
-                String.format(Locale.ROOT, "%s: from %.1f to %.1f", name, millis / 1e3, millis / 1e3 + getSeconds())));
+        startOffsetMillis.ifPresent(millis -> run.parameters.progress.accept(String.format(
+                Locale.ROOT, "%s: from second %.1f to %.1f", name, millis / 1e3, millis / 1e3 + getSeconds())));
         if (run.faults.hasDisplacedRouters()) {
             limits.put(OUTAGE_FIGURE, MAX_OUTAGE_MILLIS);
         }
@@ -128,6 +128,8 @@ final class Phase {
         PhaseReport report = createReport(loadReports, usage);
         run.parameters.progress.accept("Finished " + ReportFormat.summarizePhase(report));
         run.context.addReport(report);
+        // A worker keeps every phase until its run ends, and the encoded updates are the largest part.
+        loadRuns.clear();
         undoFaults(localFaults);
     }
 
@@ -143,11 +145,14 @@ final class Phase {
         }
         if (inspectorFactory == null) {
             session.getDriver().setChangeInspectors(() -> {
-                List<ChangeInspector> inspectors = trackers.stream()
+                ChangeInspector[] inspectors = trackers.stream()
                         .map(RouteTracker::createChangeInspector)
-                        .toList();
-                return (verifierAsn, routeId, result) ->
-                        inspectors.forEach(inspector -> inspector.onVerdictChange(verifierAsn, routeId, result));
+                        .toArray(ChangeInspector[]::new);
+                return (verifierAsn, routeId, result) -> {
+                    for (ChangeInspector inspector : inspectors) {
+                        inspector.onVerdictChange(verifierAsn, routeId, result);
+                    }
+                };
             });
         }
     }
@@ -166,9 +171,7 @@ final class Phase {
         if (localFaults.isEmpty() || (!isDistributed && run.context.getRemainingCaseCount() == 0)) {
             return;
         }
-        for (PlannedFault fault : localFaults) {
-            fault.undo(lab);
-        }
+        PlannedFault.undoAll(localFaults, lab);
         if (!isDistributed) {
             lab.awaitAllReady(run.parameters.progress);
         }
@@ -179,12 +182,12 @@ final class Phase {
 
         double warmUpSeconds = run.parameters.warmUpSeconds;
         if (warmUpSeconds == 0) {
-            run.context.warmUpDriver(traffic.get(0));
+            run.context.warmUpDriver(traffic.get(0), run.linkTokens);
         }
-        OptionalLong agreedNanos = agreedStartWallMillis.stream()
-                .map(millis -> System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(millis - System.currentTimeMillis()))
-                .findAny();
         System.gc();
+        OptionalLong agreedNanos = startOffsetMillis.isPresent()
+                ? OptionalLong.of(run.context.awaitStartNanos(startOffsetMillis.getAsLong()))
+                : OptionalLong.empty();
         if (agreedNanos.isPresent()) {
             run.parameters.progress.accept("Ready for " + name + ", "
                     + TimeUnit.NANOSECONDS.toMillis(agreedNanos.getAsLong() - System.nanoTime()) + " ms early");
@@ -204,10 +207,11 @@ final class Phase {
         if (!localFaults.isEmpty()) {
             BenchRun.sleepUntil(startNanos + (long) (1e9 * FAULT_TIME_SHARE * getSeconds()));
             sampleProcesses();
-            for (PlannedFault fault : localFaults) {
-                fault.inject(run.context.target.localLab());
-            }
-            sums.put("injected_faults", (long) localFaults.size());
+            Lab lab = run.context.target.localLab();
+            PlannedFault.injectAll(localFaults, lab);
+            sums.put(
+                    "injected_faults",
+                    localFaults.stream().filter(fault -> fault.isLocal(lab)).count());
             maxima.put("failure_time_ms", TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
         }
     }

@@ -1,9 +1,9 @@
 package org.hopproof.lab.bench;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import org.hopproof.lab.cluster.Lab;
-import org.hopproof.lab.cluster.ProcessStatus;
 
 /** A process that fails after a fifth of a phase. The load generator on its machine causes the fault and undoes it. */
 public record PlannedFault(Type type, String processName) {
@@ -26,26 +26,41 @@ public record PlannedFault(Type type, String processName) {
         if (processName.equals(LOG_LEADER)) {
             return lab.findLogLeader().map(leader -> new PlannedFault(type, leader));
         }
-        boolean isLocal = lab.getProcesses().stream().map(ProcessStatus::name).anyMatch(processName::equals);
-        return isLocal ? Optional.of(this) : Optional.empty();
+        // The process that opens a connection blocks it, so every machine takes part in an isolation.
+        return isLocal(lab) || type == Type.ISOLATE ? Optional.of(this) : Optional.empty();
     }
 
-    void inject(Lab lab) throws IOException {
-        switch (type) {
-            case KILL -> lab.kill(processName);
-            case PAUSE -> lab.pause(processName);
-            case ISOLATE -> lab.isolate(processName);
-            case EXTERNAL -> {}
+    boolean isLocal(Lab lab) {
+        return lab.hasProcess(processName);
+    }
+
+    static void injectAll(List<PlannedFault> faults, Lab lab) throws IOException {
+        for (String name : selectNames(faults, Type.KILL)) {
+            lab.kill(name);
+        }
+        for (String name : selectNames(faults, Type.PAUSE)) {
+            lab.pause(name);
+        }
+        if (selectNames(faults, Type.ISOLATE).length > 0) {
+            lab.isolate(selectNames(faults, Type.ISOLATE));
         }
     }
 
-    /** Does not wait until the process is ready. */
-    void undo(Lab lab) throws IOException {
-        switch (type) {
-            case KILL -> lab.startProcess(processName);
-            case PAUSE -> lab.resume(processName);
-            case ISOLATE -> lab.heal(processName);
-            case EXTERNAL -> {}
+    /** Does not wait until the processes are ready. */
+    static void undoAll(List<PlannedFault> faults, Lab lab) throws IOException {
+        for (String name : selectNames(faults, Type.KILL)) {
+            lab.startProcess(name);
         }
+        for (String name : selectNames(faults, Type.PAUSE)) {
+            lab.resume(name);
+        }
+        lab.heal(selectNames(faults, Type.ISOLATE));
+    }
+
+    private static String[] selectNames(List<PlannedFault> faults, Type selectedType) {
+        return faults.stream()
+                .filter(fault -> fault.type == selectedType)
+                .map(PlannedFault::processName)
+                .toArray(String[]::new);
     }
 }

@@ -47,7 +47,10 @@ final class RouteTracker {
     private final byte[] awaitedFlags;
 
     private final List<Counts> firstCounts = new ArrayList<>();
-    private final Counts pushedCounts = new Counts();
+
+    /** Each is locked, because pushes go on after the run. */
+    private final List<Counts> pushedCounts = new ArrayList<>();
+
     private final LongAdder awaitingRouteCount = new LongAdder();
     private volatile long startNanos;
 
@@ -96,21 +99,22 @@ final class RouteTracker {
     /** Returns an inspector of pushed verdicts for one thread. It ignores the routes of any other traffic. */
     ChangeInspector createChangeInspector() {
         ResultInspector checker = checkers.get();
+        Counts counts = new Counts();
+        pushedCounts.add(counts);
         return (verifierAsn, routeId, result) -> {
             long offset = routeId - traffic.firstRouteId();
             if (offset >= 0 && offset < awaitedFlags.length) {
                 checker.onResult((int) offset, result, 0);
-                recordPush((int) offset, result);
+                recordPush(counts, (int) offset, result);
             }
         };
     }
 
-    private void recordPush(int index, Result result) {
+    private void recordPush(Counts counts, int index, Result result) {
         if (awaitedFlags[index] != 0) {
             long latencyNanos = System.nanoTime() - startNanos - traffic.getTimeNanos(index);
-            synchronized (pushedCounts) {
-                awaitedFlags[index] =
-                        (byte) recordResult(pushedCounts, index, awaitedFlags[index], result, latencyNanos);
+            synchronized (counts) {
+                awaitedFlags[index] = (byte) recordResult(counts, index, awaitedFlags[index], result, latencyNanos);
             }
             awaitingRouteCount.add(awaitedFlags[index] == 0 ? -1 : 0);
         }
@@ -136,13 +140,13 @@ final class RouteTracker {
 
     private Counts sumCounts() {
         Counts sum = new Counts();
-        synchronized (pushedCounts) {
-            Stream.concat(firstCounts.stream(), Stream.of(pushedCounts)).forEach(counts -> {
+        Stream.concat(firstCounts.stream(), pushedCounts.stream()).forEach(counts -> {
+            synchronized (counts) {
                 sum.decisionMicros.add(counts.decisionMicros);
                 sum.timelyCount += counts.timelyCount;
                 sum.provenLeakCount += counts.provenLeakCount;
-            });
-        }
+            }
+        });
         return sum;
     }
 

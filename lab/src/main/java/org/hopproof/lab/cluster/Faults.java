@@ -66,10 +66,11 @@ record Faults(long generation, List<Rule> rules, Map<String, Long> clockOffsets)
                 clockOffsets);
     }
 
-    /** Removes the rules that name {@code name}, or every rule for {@link Lab#ANY_PROCESS}. */
-    Faults withoutRules(String name) {
+    /** Removes the rules that have one of {@code names}, or every rule for {@link Lab#ANY_PROCESS}. */
+    Faults withoutRules(List<String> names) {
         List<Rule> remaining = rules.stream()
-                .filter(rule -> !name.equals(Lab.ANY_PROCESS) && !rule.from.equals(name) && !rule.to.equals(name))
+                .filter(rule ->
+                        !names.contains(Lab.ANY_PROCESS) && !names.contains(rule.from) && !names.contains(rule.to))
                 .toList();
         return new Faults(generation + 1, remaining, clockOffsets);
     }

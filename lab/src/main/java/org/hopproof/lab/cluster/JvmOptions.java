@@ -45,9 +45,15 @@ public final class JvmOptions {
      *
      * @param networkCount the networks that the process runs; 0 for a log replica or a relay
      * @param coreCount its share of the machine's cores
+     * @param sharesMachine whether other daemons run there, so that it needs a heap limit
      */
     static List<String> createCommand(
-            ProcessKind kind, int networkCount, int listedAsnCount, int coreCount, LabOptions options) {
+            ProcessKind kind,
+            int networkCount,
+            int listedAsnCount,
+            int coreCount,
+            boolean sharesMachine,
+            LabOptions options) {
         long heapBytes = (kind == ProcessKind.HOST ? BASE_HOST_HEAP : BASE_REPLICA_HEAP)
                 + HEAP_PER_NETWORK * networkCount
                 + HEAP_PER_LISTED_ASN * listedAsnCount;
@@ -62,8 +68,10 @@ public final class JvmOptions {
             command.addAll(readOptions("multicore.jvm.options"));
             command.add("-XX:CICompilerCount=" + Math.min(coreCount, MAX_COMPILER_COUNT));
         }
+        if (sharesMachine) {
+            command.add("-Xmx" + heapBytes / MIB + "m");
+        }
         command.addAll(List.of(
-                "-Xmx" + heapBytes / MIB + "m",
                 "-XX:ActiveProcessorCount=" + coreCount,
                 "-Djava.io.tmpdir="
                         + Path.of(System.getProperty("java.io.tmpdir")).toAbsolutePath(),

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
 import org.hopproof.gateway.client.ClientProfile;
@@ -204,6 +205,11 @@ public final class Lab implements Cluster, AutoCloseable {
         return host;
     }
 
+    public boolean hasProcess(String name) {
+        return group.getControls().stream()
+                .anyMatch(control -> control.getName().equals(name));
+    }
+
     /** Returns the hosts, then the log replicas, then the relays. */
     public List<ProcessStatus> getProcesses() throws IOException {
         Faults faults = files.readFaults();
@@ -307,10 +313,12 @@ public final class Lab implements Cluster, AutoCloseable {
         group.awaitAllReady(progress);
     }
 
-    /** Cuts the process off from every other process, in both directions. Routers still reach it. */
-    public void isolate(String name) throws IOException {
-        String checkedName = group.getControl(name).getName();
-        group.changeFaults(faults -> faults.withRules(Faults.createIsolationRules(checkedName)));
+    /** Cuts each process off from every other process, in both directions. Routers still reach it. */
+    public void isolate(String... names) throws IOException {
+        List<Faults.Rule> rules = Stream.of(names)
+                .flatMap(name -> Faults.createIsolationRules(checkName(name)).stream())
+                .toList();
+        group.changeFaults(faults -> faults.withRules(rules));
     }
 
     /** Cuts the process off from every log replica, until {@link #heal} is called with its own name. */
@@ -350,10 +358,10 @@ public final class Lab implements Cluster, AutoCloseable {
         group.changeFaults(faults -> faults.withRules(rules));
     }
 
-    /** Ends the partitions and delays that name the process, or all of them for {@link #ANY_PROCESS}. */
-    public void heal(String name) throws IOException {
-        checkPattern(name);
-        group.changeFaults(faults -> faults.withoutRules(name));
+    /** Ends the partitions and delays that name the processes, or all of them for {@link #ANY_PROCESS}. */
+    public void heal(String... names) throws IOException {
+        List<String> checkedNames = Stream.of(names).map(this::checkPattern).toList();
+        group.changeFaults(faults -> faults.withoutRules(checkedNames));
     }
 
     /** Adds {@code stepMillis}, which may be negative, to the wall clock of the process. Restarts keep the offset. */
@@ -363,7 +371,14 @@ public final class Lab implements Cluster, AutoCloseable {
     }
 
     private String checkPattern(String name) {
-        return name.equals(ANY_PROCESS) ? name : group.getControl(name).getName();
+        return name.equals(ANY_PROCESS) ? name : checkName(name);
+    }
+
+    /** Accepts the processes on the other machines of a deployment too. */
+    private String checkName(String name) {
+        return layout.listProcessNames().contains(name)
+                ? name
+                : group.getControl(name).getName();
     }
 
     /** Kills every process and keeps the directory. */

@@ -174,7 +174,8 @@ record LabInstaller(LabFiles files, LabOptions options) {
                     });
             launches.add(new Launch(
                     name,
-                    JvmOptions.createCommand(kind, networkCount, layout.listedAsnCount(), coreCount, options),
+                    JvmOptions.createCommand(
+                            kind, networkCount, layout.listedAsnCount(), coreCount, names.size() > 1, options),
                     options.isDetached));
         }
         new Manifest(Manifest.FORMAT_VERSION, layout, launches).save(files);

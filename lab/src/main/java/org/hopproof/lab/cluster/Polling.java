@@ -19,7 +19,7 @@ public final class Polling {
         Optional<T> find() throws IOException;
     }
 
-    private static final long MAX_INTERVAL_MILLIS = 50;
+    private static final Duration DEFAULT_INTERVAL = Duration.ofMillis(50);
 
     private Polling() {}
 
@@ -30,8 +30,16 @@ public final class Polling {
 
     /** Returns the first value that {@code query} finds, and fails like {@link #waitUntil}. */
     public static <T> T waitForValue(String subject, Duration timeout, Query<T> query) throws IOException {
+        return waitForValue(subject, timeout, DEFAULT_INTERVAL, query);
+    }
+
+    /** The time between two attempts doubles until it is {@code maxInterval}. */
+    public static <T> T waitForValue(String subject, Duration timeout, Duration maxInterval, Query<T> query)
+            throws IOException {
         long startNanos = System.nanoTime();
-        for (long interval = 1; ; interval = Math.min(2 * interval, MAX_INTERVAL_MILLIS)) {
+        for (long interval = 1 + maxInterval.toMillis() / 64;
+                ;
+                interval = Math.min(2 * interval, maxInterval.toMillis())) {
             Optional<T> value = query.find();
             if (value.isPresent()) {
                 return value.get();

@@ -21,7 +21,7 @@ public record ProcessDirectory(Path path) {
     static final String FEDERATION_NAME = "federation.toml";
     static final String IDENTITY_NAME = "identity.pem";
 
-    Path getConfigFile(ProcessKind kind) {
+    public Path getConfigFile(ProcessKind kind) {
         return path.resolve(kind == ProcessKind.HOST ? "node.toml" : kind + ".toml");
     }
 

@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -50,6 +52,7 @@ public record Deployment(
         Map<String, List<String>> relayNames) {
     private static final int FORMAT_VERSION = 3;
     private static final int MACHINES_PER_RELAY = 8;
+    private static final Pattern HOST_PERCENTAGE = Pattern.compile("hosts=([1-9][0-9]?)%");
     private static final String FILE_NAME = "deployment.json";
 
     /** What {@link #create} writes. Not thread-safe. */
@@ -214,6 +217,26 @@ public record Deployment(
             selected.addAll(matching);
         }
         return selected;
+    }
+
+    /**
+     * Returns every process of a site for {@code site=NAME}, evenly spaced hosts for a percentage such as {@code
+     * hosts=5%}, and any other {@code name} as it is.
+     */
+    List<String> selectProcesses(String name) {
+        Matcher percentage = HOST_PERCENTAGE.matcher(name);
+        if (percentage.matches()) {
+            int hostCount = layout.hosts().size();
+            int count = (hostCount * Integer.parseInt(percentage.group(1)) + 99) / 100;
+            return IntStream.range(0, count)
+                    .mapToObj(index -> ProcessKind.HOST.formatName((int) ((long) index * hostCount / count)))
+                    .toList();
+        }
+        return name.startsWith(Machine.SITE_PREFIX)
+                ? selectMachines(List.of(name)).stream()
+                        .flatMap(id -> getProcessNames(id).stream())
+                        .toList()
+                : List.of(name);
     }
 
     public List<String> getProcessNames(String machineId) {

@@ -20,6 +20,10 @@ final class EncodedUpdates {
     final int[] indices;
 
     final long[] dueNanos;
+    final long[] routeIds;
+
+    /** By position: the ordinal of the update's {@link Operation}. */
+    final byte[] operations;
 
     /** By position: the slot of the update's router on its driver thread, or -1 if the verifier has no node. */
     final int[] routerSlots;
@@ -31,6 +35,8 @@ final class EncodedUpdates {
     EncodedUpdates(Workload workload, LinkTokenSource linkTokens, int[] indices, IntUnaryOperator routerSlotsByAsn) {
         this.indices = indices;
         dueNanos = new long[indices.length];
+        routeIds = new long[indices.length];
+        operations = new byte[indices.length];
         routerSlots = new int[indices.length];
         endOffsets = new int[indices.length];
         blocks = IntStream.range(0, (indices.length + BLOCK_SIZE - 1) / BLOCK_SIZE)
@@ -49,6 +55,8 @@ final class EncodedUpdates {
             int index = indices[position];
             int verifier = workload.getVerifier(index);
             dueNanos[position] = workload.getTimeNanos(index);
+            routeIds[position] = workload.getRouteId(index);
+            operations[position] = (byte) workload.getOperation(index).ordinal();
             routerSlots[position] = routerSlotsByAsn.applyAsInt(verifier);
             if (workload.getOperation(index) != Operation.WITHDRAW) {
                 update.clear();

@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 public final class Replay {
     private static final Logger LOG = LoggerFactory.getLogger(Replay.class);
     private static final int MIN_WARM_UP_SIZE = 20_000;
-    private static final Duration WARM_UP_DURATION = Duration.ofSeconds(2);
+
     private static final long MIN_RATE_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
     private static final int THREAD_COUNT =
             Math.max(1, Math.min(8, Runtime.getRuntime().availableProcessors() / 4));
@@ -63,7 +63,8 @@ public final class Replay {
             ReplayOutput output = new ReplayOutput(recorded);
             try (OutputStream file = Files.newOutputStream(options.outputFile())) {
                 if (recorded.getSize() >= MIN_WARM_UP_SIZE) {
-                    DriverWarmUp.runWorkload(recorded, new ReplayOutput(recorded)::createInspector, WARM_UP_DURATION);
+                    ResultInspector discarded = new ReplayOutput(recorded).createInspector();
+                    DriverWarmUp.runWorkload(recorded, linkTokens, () -> discarded, () -> ChangeInspector.NONE);
                 }
                 LoadReport report = sendWorkload(profiles, recorded, linkTokens, output, player);
                 LOG.info("writing {}", options.outputFile());

@@ -83,25 +83,25 @@ final class Sender implements Runnable {
     }
 
     private void sendUpdate(int position) {
-        int index = updates.indices[position];
+
         int routerSlot = updates.routerSlots[position];
         StreamSession session =
                 routerSlot < 0 ? null : thread.getRouter(routerSlot).selectSession();
-        Operation operation = workload.getOperation(index);
-        if (operation == Operation.WITHDRAW) {
+        int operation = updates.operations[position];
+        if (operation == Operation.WITHDRAW.ordinal()) {
             if (session != null) {
-                session.withdraw(workload.getRouteId(index));
+                session.withdraw(updates.routeIds[position]);
             }
             completedCount++;
             completeIfDone();
         } else if (session == null) {
-            String detail = "verifier " + Asn.format(workload.getVerifier(index)) + " has no node";
+            String detail = "verifier " + Asn.format(workload.getVerifier(updates.indices[position])) + " has no node";
             recordResult(position, Result.refuse(Reason.UNREACHABLE, detail));
         } else {
             session.sendEncoded(
-                    operation == Operation.ANNOUNCE,
+                    operation == Operation.ANNOUNCE.ordinal(),
                     tagBase | position,
-                    workload.getRouteId(index),
+                    updates.routeIds[position],
                     updates.getBlock(position),
                     updates.getStartOffset(position),
                     updates.getEndOffset(position));

@@ -107,7 +107,7 @@ class LabLifecycleTest {
     private void startOwner() throws IOException {
         LabOptions options = createOptions();
         options.mainClass = Owner.class.getName();
-        List<String> command = new ArrayList<>(JvmOptions.createCommand(ProcessKind.LOG, 0, 0, 1, options));
+        List<String> command = new ArrayList<>(JvmOptions.createCommand(ProcessKind.LOG, 0, 0, 1, true, options));
         command.add(directory.toString());
         owner = new ProcessBuilder(command)
                 .redirectErrorStream(true)

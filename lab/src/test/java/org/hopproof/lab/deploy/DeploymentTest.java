@@ -39,6 +39,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Two machines, which here are two port ranges and two data directories. The first also runs the log. */
 class DeploymentTest {
     private static final int NETWORK_COUNT = 100;
+    private static final int ROUTER_COUNT = 16;
     private static final int PORTS_PER_MACHINE = 4;
 
     @TempDir
@@ -70,12 +71,14 @@ class DeploymentTest {
                 lab.awaitAllReady(line -> {});
             }
         }
-        long startWallMillis = System.currentTimeMillis() + 5000;
-        List<CompletableFuture<WorkerReport>> workers = labs.stream()
-                .map(lab -> CompletableFuture.supplyAsync(
-                        () -> runWorker(lab, startWallMillis), task -> new Thread(task).start()))
-                .toList();
-        reports = workers.stream().map(CompletableFuture::join).toList();
+        try (PortBlock ports = PortBlock.reserve(1)) {
+            int barrierPort = ports.takePort();
+            List<CompletableFuture<WorkerReport>> workers = labs.stream()
+                    .map(lab -> CompletableFuture.supplyAsync(
+                            () -> runWorker(lab, barrierPort), task -> new Thread(task).start()))
+                    .toList();
+            reports = workers.stream().map(CompletableFuture::join).toList();
+        }
     }
 
     @AfterAll
@@ -136,6 +139,30 @@ class DeploymentTest {
                 .extracting(TrafficReport::name)
                 .containsExactly("resets avoiding lost hosts", "resets crossing lost hosts");
         assertThat(labs.get(1).getProcesses()).noneMatch(process -> process.state() == ProcessStatus.State.PAUSED);
+    }
+
+    @Test
+    void faultsSelectASiteOrAPercentageOfTheHosts() {
+        assertThat(deployment.selectProcesses("site=asia")).containsExactly("host-1", "relay-1");
+        assertThat(deployment.selectProcesses("hosts=5%")).containsExactly("host-0");
+        assertThat(deployment.selectProcesses("hosts=51%")).containsExactly("host-0", "host-1");
+        assertThat(deployment.selectProcesses("log-leader")).containsExactly("log-leader");
+    }
+
+    @Test
+    void laterRunAtAGivenTimeSkipsTheUsedVerifiers() throws IOException {
+        long startWallMillis = System.currentTimeMillis();
+        WorkerReport later = Worker.runBench(
+                directory,
+                labs.get(0),
+                List.of(createParameters(Scenario.MASS_RESET, 100)),
+                new Worker.Options(startWallMillis, 0, null, null, root.resolve("later.json"), line -> {}));
+
+        assertThat(later.startWallMillis()).isEqualTo(startWallMillis);
+        assertThat(later.report().seed()).isNotEqualTo(reports.get(0).report().seed());
+        assertThat(later.report().usedVerifierCount())
+                .isEqualTo(reports.get(0).report().usedVerifierCount() + ROUTER_COUNT);
+        assertThat(later.report().phases().get(0).sums()).containsEntry("warm_verifiers", 0L);
     }
 
     @Test
@@ -218,10 +245,11 @@ class DeploymentTest {
         parameters.durationSeconds = 1;
         parameters.warmUpSeconds = 0;
         parameters.gapSeconds = 1;
+        parameters.routerCount = ROUTER_COUNT;
         return parameters;
     }
 
-    private static WorkerReport runWorker(Lab lab, long startWallMillis) {
+    private static WorkerReport runWorker(Lab lab, int barrierPort) {
         List<BenchParameters> scenarios = List.of(
                 createParameters(Scenario.STEADY, 200),
                 createParameters(Scenario.MASS_RESET, 400),
@@ -230,7 +258,8 @@ class DeploymentTest {
         scenarios.get(2).addFaults(PlannedFault.Type.EXTERNAL, List.of("host-1"));
         try {
             Path file = Files.createTempFile(root, "report", ".json.gz");
-            Worker.runBench(directory, lab, scenarios, new Worker.Options(startWallMillis, 0, file));
+            Worker.runBench(
+                    directory, lab, scenarios, new Worker.Options(0, barrierPort, null, null, file, line -> {}));
             return WorkerReport.load(file);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
