@@ -20,7 +20,7 @@ import org.hopproof.lab.topology.Shuffles;
 import org.hopproof.lab.topology.Topology;
 
 /**
- * Judges routes when only some networks take part: by the verifier's own rules on the members' answers, and by plain
+ * Evaluates routes when only some networks take part: by the verifier's own rules on the members' answers, and by plain
  * ASPA on the records that the same networks would publish. Every member answers. Networks are given by index.
  *
  * <p>Immutable and thread-safe.

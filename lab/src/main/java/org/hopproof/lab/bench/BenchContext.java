@@ -66,6 +66,11 @@ final class BenchContext {
         return schedule != null;
     }
 
+    /** Returns the prefix that tells the repetitions of a distributed run apart. */
+    String formatCaseNumber() {
+        return isDistributed() ? "#" + (plannedCases.size() + 1) + " " : "";
+    }
+
     boolean hasSeveralScenarios() {
         return scenarios.size() > 1;
     }

@@ -83,8 +83,10 @@ final class BenchRun {
                 context.hasSeveralScenarios() ? parameters.scenario.getName() + parameters.describeCondition() : "";
         for (String variant : variants) {
             for (int rate : rates) {
-                String name = String.format(Locale.ROOT, "%s %,d/s", (prefix + " " + variant).strip(), rate)
-                        .strip();
+                String name = context.formatCaseNumber()
+                        + String.format(Locale.ROOT, "%s %,d/s", (prefix + " " + variant).strip(), rate)
+                                .strip()
+                        + (context.isDistributed() ? faults.describeFaults() : "");
                 parameters.progress.accept("Planning " + name);
                 context.submitCase(casePlanner.planCase(name, variant, rate));
             }

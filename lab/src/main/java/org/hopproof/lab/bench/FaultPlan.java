@@ -5,9 +5,11 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import org.hopproof.core.BadInputException;
+import org.hopproof.core.Labels;
 import org.hopproof.lab.topology.Topology;
 import org.hopproof.lab.topology.UpdatePlan;
 
@@ -61,6 +63,16 @@ final class FaultPlan {
 
     boolean hasDisplacedRouters() {
         return !displaced.isEmpty();
+    }
+
+    /** Returns the number of faults of each type, such as {@code ", pause 11"}. */
+    String describeFaults() {
+        return faults.stream()
+                .collect(Collectors.groupingBy(PlannedFault::type, TreeMap::new, Collectors.counting()))
+                .entrySet()
+                .stream()
+                .map(entry -> ", " + Labels.format(entry.getKey()) + " " + entry.getValue())
+                .collect(Collectors.joining());
     }
 
     List<String> listExternalProcesses() {

@@ -223,6 +223,8 @@ public final class ReportFormat {
                 formatByKind(usage.cpuMillis(), 1e3),
                 usage.computeCpuMicrosPer(usage.questionCount()),
                 usage.computeCpuMicrosPer(phase.sumOfferedCounts())));
+        lines.add(
+                "  CPU us per question: " + formatByKind(usage.cpuMillis(), Math.max(1, usage.questionCount()) / 1e3));
         lines.add("  machines: " + describeStalls(usage));
         lines.add(format(
                 "  load generator: %.1f CPU s, %.1f%% of the cores; garbage collection %d ms, compilation %d ms",
@@ -249,7 +251,8 @@ public final class ReportFormat {
     /** Returns the rate, the share and the tail latency of each traffic. */
     public static String summarizeTraffic(PhaseReport phase) {
         List<String> parts = new ArrayList<>();
-        for (TrafficReport traffic : phase.traffic()) {
+        for (TrafficReport traffic :
+                phase.traffic().stream().filter(part -> part.offeredCount() > 0).toList()) {
             parts.add(format(
                     "%s %,.0f/s decided in time (%s), p99.9 %.1f ms",
                     traffic.name(),
@@ -257,7 +260,7 @@ public final class ReportFormat {
                     formatShare(traffic.computeDecidedShare()),
                     getMillis(traffic.decodeLatencyMicros(), "99.9")));
         }
-        return String.join("; ", parts);
+        return parts.isEmpty() ? "no traffic" : String.join("; ", parts);
     }
 
     static String summarizePhase(PhaseReport phase) {

@@ -23,7 +23,7 @@ import org.hopproof.lab.workload.Workload.Operation;
  */
 final class RouteTracker {
     /** A route is decided in time within two round trips to the farthest network on its path, and this long. */
-    private static final int SLACK_MILLIS = 100;
+    private static final int MARGIN_MILLIS = 100;
 
     /** The unit in which a round trip fits in a byte. */
     private static final int ROUND_TRIP_UNIT_MILLIS = 5;
@@ -126,7 +126,7 @@ final class RouteTracker {
                 flags & ((result.verdict.isDecided() ? AWAITS_DECISION : 0) | (result.leakProven ? AWAITS_LEAK : 0));
         if ((arrived & AWAITS_DECISION) != 0) {
             counts.decisionMicros.recordValue(Math.max(0, latencyNanos / 1000));
-            long limitMillis = 2L * ROUND_TRIP_UNIT_MILLIS * roundTrips[index] + SLACK_MILLIS;
+            long limitMillis = 2L * ROUND_TRIP_UNIT_MILLIS * roundTrips[index] + MARGIN_MILLIS;
             counts.timelyCount += latencyNanos <= limitMillis * 1_000_000 ? 1 : 0;
         }
         counts.provenLeakCount += arrived / AWAITS_LEAK;

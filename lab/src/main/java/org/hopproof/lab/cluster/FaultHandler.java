@@ -16,17 +16,17 @@ import org.hopproof.lab.cluster.Faults.Condition;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds back the bytes of one outbound connection, in both directions, as a partitioned or slow network does. Bytes
+ * Queues the bytes of one outbound connection, in both directions, as a partitioned or slow network does. Bytes
  * are delivered in order once the condition allows, and are discarded only when the connection closes. The handler is
- * in the pipeline only while a condition applies or bytes are held. Confined to the channel's event loop.
+ * in the pipeline only while a condition applies or bytes are queued. Confined to the channel's event loop.
  */
 final class FaultHandler extends ChannelDuplexHandler {
-    private record HeldRead(Object message, long arrivalNanos) {}
+    private record QueuedRead(Object message, long arrivalNanos) {}
 
-    private record HeldConnect(
+    private record PendingConnect(
             SocketAddress remote, @Nullable SocketAddress local, ChannelPromise promise, long startNanos) {}
 
-    private final ArrayDeque<HeldRead> reads = new ArrayDeque<>();
+    private final ArrayDeque<QueuedRead> reads = new ArrayDeque<>();
     private final ArrayDeque<Long> writeNanos = new ArrayDeque<>();
 
     /** Counts towards the channel's writability, so that senders see backpressure. */
@@ -35,7 +35,7 @@ final class FaultHandler extends ChannelDuplexHandler {
 
     private Condition outbound = Condition.CLEAR;
     private Condition inbound = Condition.CLEAR;
-    private @Nullable HeldConnect heldConnect;
+    private @Nullable PendingConnect pendingConnect;
     private @Nullable Future<?> timer;
 
     private FaultHandler() {}
@@ -63,9 +63,9 @@ final class FaultHandler extends ChannelDuplexHandler {
     @Override
     public void connect(
             ChannelHandlerContext context, SocketAddress remote, SocketAddress local, ChannelPromise promise) {
-        heldConnect = new HeldConnect(remote, local, promise, System.nanoTime());
+        pendingConnect = new PendingConnect(remote, local, promise, System.nanoTime());
         Runnable expire = () -> {
-            if (heldConnect != null) {
+            if (pendingConnect != null) {
                 promise.tryFailure(new ConnectTimeoutException("connection timed out: " + remote));
             }
         };
@@ -89,7 +89,7 @@ final class FaultHandler extends ChannelDuplexHandler {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-        reads.add(new HeldRead(message, System.nanoTime()));
+        reads.add(new QueuedRead(message, System.nanoTime()));
         if (reads.size() == 1) {
             scheduleRelease(context);
         }
@@ -112,8 +112,8 @@ final class FaultHandler extends ChannelDuplexHandler {
         if (!writes.isEmpty()) {
             writes.removeAndFailAll(new ClosedChannelException());
         }
-        if (heldConnect != null) {
-            heldConnect.promise.tryFailure(new ClosedChannelException());
+        if (pendingConnect != null) {
+            pendingConnect.promise.tryFailure(new ClosedChannelException());
         }
     }
 
@@ -128,9 +128,9 @@ final class FaultHandler extends ChannelDuplexHandler {
     }
 
     private void releaseDueEvents(ChannelHandlerContext context) {
-        HeldConnect due = heldConnect;
+        PendingConnect due = pendingConnect;
         if (due != null && getConnectWait() <= 0) {
-            heldConnect = null;
+            pendingConnect = null;
             context.connect(due.remote, due.local, due.promise);
         }
         if (getWriteWait() <= 0) {
@@ -156,7 +156,7 @@ final class FaultHandler extends ChannelDuplexHandler {
     private boolean isIdle() {
         return outbound.equals(Condition.CLEAR)
                 && inbound.equals(Condition.CLEAR)
-                && heldConnect == null
+                && pendingConnect == null
                 && writeNanos.isEmpty()
                 && reads.isEmpty();
     }
@@ -165,7 +165,7 @@ final class FaultHandler extends ChannelDuplexHandler {
     private long getConnectWait() {
         Condition roundTrip =
                 new Condition(outbound.blocked() || inbound.blocked(), outbound.delayMillis() + inbound.delayMillis());
-        return heldConnect == null ? Long.MAX_VALUE : getWaitNanos(roundTrip, heldConnect.startNanos);
+        return pendingConnect == null ? Long.MAX_VALUE : getWaitNanos(roundTrip, pendingConnect.startNanos);
     }
 
     private long getWriteWait() {

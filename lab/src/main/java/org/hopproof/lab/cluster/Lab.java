@@ -327,7 +327,7 @@ public final class Lab implements Cluster, AutoCloseable {
         group.changeFaults(faults -> faults.withRules(Faults.createPartitionRules(checkedName, Faults.ANY_REPLICA)));
     }
 
-    /** Holds back what {@code from} sends to {@code to}, and new connections between them, until {@link #heal}. Hosts talk to relays, not to each other. */
+    /** Queues what {@code from} sends to {@code to}, and new connections between them, until {@link #heal}. Hosts talk to relays, not to each other. */
     public void blockTraffic(String from, String to) throws IOException {
         Faults.Rule rule = new Faults.Rule(checkPattern(from), checkPattern(to), true, 0);
         group.changeFaults(faults -> faults.withRules(List.of(rule)));

@@ -65,7 +65,7 @@ public final class LabProcess {
         applyFaults();
         new Thread(this::startDaemon, "daemon-start").start();
         Report lastReport = null;
-        while (!checkAbandoned()) {
+        while (!checkOrphaned()) {
             applyFaults();
             Report report = createReport();
             if (!report.equals(lastReport) && tryWriteReport(report)) {
@@ -116,7 +116,7 @@ public final class LabProcess {
         Runtime.getRuntime().halt(1);
     }
 
-    private boolean checkAbandoned() throws IOException {
+    private boolean checkOrphaned() throws IOException {
         Optional<ProcessId> owner = files.readOwner();
         // A launcher that detaches deletes the owner file before it exits, so the file is read again.
         return !Files.exists(files.getManifestFile())

@@ -15,7 +15,7 @@ import org.hopproof.lab.collusion.CollusionReport.Mapping;
 import org.hopproof.lab.collusion.CollusionReport.Outcome;
 import org.hopproof.lab.collusion.CollusionReport.Privacy;
 import org.hopproof.lab.collusion.CollusionReport.Timing;
-import org.hopproof.lab.collusion.Provers.Suspicion;
+import org.hopproof.lab.collusion.Provers.LinkQuery;
 import org.hopproof.lab.topology.Topology;
 import org.hopproof.lab.topology.TopologyGenerator;
 
@@ -63,7 +63,7 @@ public final class CollusionBench {
         Outcome baseline = traffic.sendRoutes(traffic.planRoutes(), true);
         Outcome strippedLeaks = traffic.sendRoutes(traffic.planLeaks(), false);
         LabProvers provers = new LabProvers(testbed, traffic);
-        if (!provers.provesPeeringWithToken(new Suspicion(
+        if (!provers.provesPeeringWithToken(new LinkQuery(
                 testbed.getQuerier(0), testbed.hub.asn(), testbed.hub.peers()[0]))) {
             violations.add("G1: a link token did not prove its peering");
         }

@@ -8,6 +8,9 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.core.policy.Relation;
+import org.hopproof.lab.collusion.Provers.LinkObservation;
+import org.hopproof.lab.collusion.Provers.LinkQuery;
+import org.hopproof.lab.collusion.Provers.Observation;
 
 /**
  * The control: a model of the budget of format version 1, which every experiment must defeat. Each non-neighbor is
@@ -33,7 +36,7 @@ final class FlawedProvers implements Provers {
         return accounts.computeIfAbsent(asn, unused -> new Account());
     }
 
-    private Observation answerQuestion(Suspicion question) {
+    private Observation answerQuestion(LinkQuery question) {
         Account account = getAccount(question.prover());
         long querierGuessCount = account.queriersBySubject.values().stream()
                 .filter(querier -> querier == question.querier())
@@ -51,20 +54,20 @@ final class FlawedProvers implements Provers {
     }
 
     @Override
-    public List<LinkObservation> queryBothEnds(List<Suspicion> suspicions) {
-        return suspicions.stream().map(this::observeLink).toList();
+    public List<LinkObservation> queryBothEnds(List<LinkQuery> queries) {
+        return queries.stream().map(this::observeLink).toList();
     }
 
-    private LinkObservation observeLink(Suspicion suspicion) {
-        Observation first = answerQuestion(suspicion);
-        Observation second = answerQuestion(suspicion.reverse());
-        Policy policy = testbed.getPolicy(suspicion.prover());
+    private LinkObservation observeLink(LinkQuery query) {
+        Observation first = answerQuestion(query);
+        Observation second = answerQuestion(query.reverse());
+        Policy policy = testbed.getPolicy(query.prover());
         return new LinkObservation(
                 first,
                 second,
                 first == Observation.FREE
                         && second == Observation.FREE
-                        && policy.getRelation(suspicion.subject()) == Relation.PEER);
+                        && policy.getRelation(query.subject()) == Relation.PEER);
     }
 
     /** The removed peer stays free, as it does for 30 days. */
@@ -85,7 +88,7 @@ final class FlawedProvers implements Provers {
             IntStream.range(1, path.length)
                     .filter(index -> path[index - 1] == target || path[index] == target)
                     .map(index -> path[index] == target ? path[index - 1] : path[index])
-                    .forEach(subject -> answerQuestion(new Suspicion(verifier, target, subject)));
+                    .forEach(subject -> answerQuestion(new LinkQuery(verifier, target, subject)));
         }
         return 100 * getAccount(target).queriersBySubject.size() / GUESS_LIMIT;
     }

@@ -14,8 +14,8 @@ import org.hopproof.lab.collusion.CollusionReport.LoopedRoute;
 import org.hopproof.lab.collusion.CollusionReport.Mapping;
 import org.hopproof.lab.collusion.CollusionReport.Share;
 import org.hopproof.lab.collusion.Provers.LinkObservation;
+import org.hopproof.lab.collusion.Provers.LinkQuery;
 import org.hopproof.lab.collusion.Provers.Observation;
-import org.hopproof.lab.collusion.Provers.Suspicion;
 
 /** The experiments that run against the lab and against the control alike. */
 final class InferenceExperiments {
@@ -35,21 +35,20 @@ final class InferenceExperiments {
 
     /**
      * The coalition suspects every link that is neither its own nor on its routes, which is the best that any order of
-     * guesses can do. Wrong suspicions follow, to measure how often other pairs look the same.
+     * guesses can do. Pairs without a link follow, to measure how often other pairs look the same.
      */
     Mapping mapLinks(int colluderCount) {
-        List<Suspicion> peerings = listHiddenLinks(
+        List<LinkQuery> peerings = listHiddenLinks(
                 colluderCount, policy -> IntStream.of(policy.peers()).filter(peer -> peer > policy.asn()));
-        List<Suspicion> providerLinks = listHiddenLinks(colluderCount, policy -> IntStream.of(policy.providers()));
-        List<Suspicion> wrongSuspicions = IntStream.range(
-                        0, Math.min(MAX_WRONG_SUSPICION_COUNT, testbed.members.length))
+        List<LinkQuery> providerLinks = listHiddenLinks(colluderCount, policy -> IntStream.of(policy.providers()));
+        List<LinkQuery> nonLinks = IntStream.range(0, Math.min(MAX_WRONG_SUSPICION_COUNT, testbed.members.length))
                 .mapToObj(index -> {
                     int prover = testbed.drawMember();
-                    return new Suspicion(
+                    return new LinkQuery(
                             testbed.getQuerier(index % colluderCount), prover, testbed.drawNonNeighbor(prover));
                 })
                 .toList();
-        List<LinkObservation> observations = provers.queryBothEnds(Stream.of(providerLinks, peerings, wrongSuspicions)
+        List<LinkObservation> observations = provers.queryBothEnds(Stream.of(providerLinks, peerings, nonLinks)
                 .flatMap(List::stream)
                 .toList());
         InferenceScore score = new InferenceScore();
@@ -63,17 +62,17 @@ final class InferenceExperiments {
         return new Mapping(colluderCount, score.computeInference(), new Share(confirmedCount, providerLinks.size()));
     }
 
-    private List<Suspicion> listHiddenLinks(int colluderCount, Function<Policy, IntStream> subjects) {
+    private List<LinkQuery> listHiddenLinks(int colluderCount, Function<Policy, IntStream> subjects) {
         Set<Integer> colluders =
                 IntStream.of(testbed.members).limit(colluderCount).boxed().collect(Collectors.toSet());
-        List<Suspicion> links = new ArrayList<>();
+        List<LinkQuery> links = new ArrayList<>();
         for (Policy policy : testbed.topology.getMemberPolicies()) {
             subjects.apply(policy)
                     .filter(subject -> !colluders.contains(policy.asn())
                             && !colluders.contains(subject)
-                            && !testbed.census.isReceivedBy(colluderCount, policy.asn(), subject))
+                            && !testbed.receivedLinks.isReceivedBy(colluderCount, policy.asn(), subject))
                     .forEach(subject -> links.add(
-                            new Suspicion(testbed.getQuerier(links.size() % colluderCount), policy.asn(), subject)));
+                            new LinkQuery(testbed.getQuerier(links.size() % colluderCount), policy.asn(), subject)));
         }
         return links;
     }
@@ -86,7 +85,7 @@ final class InferenceExperiments {
                 .limit(CHANGED_NETWORK_COUNT)
                 .toArray();
         int groupSize = 2 + WRONG_SUSPICIONS_PER_CHANGE;
-        List<Suspicion> watched = new ArrayList<>();
+        List<LinkQuery> watched = new ArrayList<>();
         for (int asn : changing) {
             provers.resetBudget(asn);
             IntStream nonNeighbors = IntStream.generate(() -> testbed.drawNonNeighbor(asn))
@@ -94,7 +93,7 @@ final class InferenceExperiments {
                     .limit(groupSize - 1);
             IntStream.concat(IntStream.of(testbed.getPolicy(asn).peers()[0]), nonNeighbors)
                     .forEach(subject ->
-                            watched.add(new Suspicion(testbed.getQuerier(watched.size() % groupSize), asn, subject)));
+                            watched.add(new LinkQuery(testbed.getQuerier(watched.size() % groupSize), asn, subject)));
         }
         List<LinkObservation> before = provers.queryBothEnds(watched);
         for (int index = 0; index < watched.size(); index += groupSize) {

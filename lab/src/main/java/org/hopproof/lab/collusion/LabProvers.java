@@ -17,6 +17,9 @@ import org.hopproof.core.commitment.PeerClaims.Release;
 import org.hopproof.core.path.Role;
 import org.hopproof.formats.text.PolicyChange;
 import org.hopproof.formats.text.PolicyList;
+import org.hopproof.lab.collusion.Provers.LinkObservation;
+import org.hopproof.lab.collusion.Provers.LinkQuery;
+import org.hopproof.lab.collusion.Provers.Observation;
 import org.hopproof.lab.collusion.QuestionClient.Reply;
 import org.hopproof.lab.topology.UpdatePlan;
 import org.hopproof.prover.budget.BudgetReport;
@@ -40,17 +43,17 @@ final class LabProvers implements Provers {
     }
 
     @Override
-    public List<LinkObservation> queryBothEnds(List<Suspicion> suspicions) {
+    public List<LinkObservation> queryBothEnds(List<LinkQuery> queries) {
         testbed.client.syncDirectory();
-        List<Question> questions = suspicions.stream()
-                .flatMap(suspicion -> Stream.of(suspicion, suspicion.reverse()))
+        List<Question> questions = queries.stream()
+                .flatMap(query -> Stream.of(query, query.reverse()))
                 .map(this::createQuestion)
                 .toList();
         List<Reply> replies = testbed.client.sendQuestions(questions, QuestionClient.DEFAULT_WINDOW);
         Map<Integer, Set<Integer>> newCharges =
                 questions.stream().map(question -> question.prover).distinct().toList().parallelStream()
                         .collect(Collectors.toMap(prover -> prover, this::readNewCharges));
-        return IntStream.range(0, suspicions.size())
+        return IntStream.range(0, queries.size())
                 .mapToObj(index -> new LinkObservation(
                         classifyReply(replies.get(2 * index), newCharges),
                         classifyReply(replies.get(2 * index + 1), newCharges),
@@ -59,7 +62,7 @@ final class LabProvers implements Provers {
     }
 
     /** Returns whether the link's peering is proven with the token of its first end only. */
-    boolean provesPeeringWithToken(Suspicion link) {
+    boolean provesPeeringWithToken(LinkQuery link) {
         Question question = createQuestion(link);
         question.linkTokens[1] = testbed.lab.getLinkToken(link.prover(), link.subject());
         List<Reply> replies = testbed.client.sendQuestions(List.of(question, createQuestion(link.reverse())), 2);
@@ -67,9 +70,9 @@ final class LabProvers implements Provers {
     }
 
     /** The candidate token is a real one of the same prover, for another link. */
-    private Question createQuestion(Suspicion suspicion) {
-        Question question = testbed.client.createQuestion(suspicion.querier(), suspicion.prover(), suspicion.subject());
-        question.setLinkToken(testbed.getUnrelatedLinkToken(suspicion.prover()));
+    private Question createQuestion(LinkQuery query) {
+        Question question = testbed.client.createQuestion(query.querier(), query.prover(), query.subject());
+        question.setLinkToken(testbed.getUnrelatedLinkToken(query.prover()));
         return question;
     }
 

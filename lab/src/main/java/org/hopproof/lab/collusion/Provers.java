@@ -14,16 +14,16 @@ interface Provers {
     }
 
     /** A suspected link between {@code prover} and {@code subject}, and the colluder that asks about it. */
-    record Suspicion(int querier, int prover, int subject) {
-        Suspicion reverse() {
-            return new Suspicion(querier, /* prover= */ subject, /* subject= */ prover);
+    record LinkQuery(int querier, int prover, int subject) {
+        LinkQuery reverse() {
+            return new LinkQuery(querier, /* prover= */ subject, /* subject= */ prover);
         }
     }
 
     record LinkObservation(Observation proverEnd, Observation subjectEnd, boolean isPeeringProven) {}
 
     /** Asks both ends of each suspected link about the other, without the link's tokens. */
-    List<LinkObservation> queryBothEnds(List<Suspicion> suspicions);
+    List<LinkObservation> queryBothEnds(List<LinkQuery> queries);
 
     void resetBudget(int asn) throws IOException;
 

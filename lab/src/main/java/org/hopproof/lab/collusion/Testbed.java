@@ -35,7 +35,7 @@ final class Testbed implements AutoCloseable {
     final int[] members;
 
     final int maxColluderCount;
-    final RouteCensus census;
+    final ReceivedLinkIndex receivedLinks;
     final QuestionClient client;
 
     /** Every ASN, in descending order of customer count. Public rankings give a coalition the same order. */
@@ -62,7 +62,7 @@ final class Testbed implements AutoCloseable {
                 .orElseThrow();
         members = shuffle(IntStream.of(largestProviders).filter(asn -> asn != hub.asn()));
         maxColluderCount = topology.getSize() - Math.max(MIN_HONEST_COUNT, topology.getSize() / 6);
-        census = new RouteCensus(planner.getGraph(), Arrays.copyOf(members, maxColluderCount));
+        receivedLinks = new ReceivedLinkIndex(planner.getGraph(), Arrays.copyOf(members, maxColluderCount));
         client = new QuestionClient(lab, queriers);
     }
 

@@ -5,7 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import org.hopproof.lab.cluster.Lab;
 
-/** Says which routes the faults of a history excuse from progress, and when. Not thread-safe. */
+/** Says which routes the faults of a history exempt from progress, and when. Not thread-safe. */
 public final class FaultTimeline {
     /** After a process is ready, everything must be decided again within this time. */
     public static final int RECOVERY_MILLIS = 5_000;
@@ -31,7 +31,7 @@ public final class FaultTimeline {
         WATCHED_ROUTES
     }
 
-    /** The routes in {@code scope} of {@code hostMask} are excused from {@code startMillis} until {@code endMillis}. */
+    /** The routes in {@code scope} of {@code hostMask} are exempt from {@code startMillis} until {@code endMillis}. */
     private record Exemption(FaultKind kind, Scope scope, long hostMask, int startMillis, int endMillis) {}
 
     /** A time span whose misses are counted together. */
@@ -102,12 +102,12 @@ public final class FaultTimeline {
     }
 
     /** Returns whether a host that {@code route} needs was failed or recovering at any time between the two. */
-    boolean isExcused(Route route, int fromMillis, int toMillis) {
+    boolean isExempt(Route route, int fromMillis, int toMillis) {
         return hasExemption(route, false, fromMillis, toMillis);
     }
 
-    /** Like {@link #isExcused}, for a watched route: it stays on the host where it was announced. */
-    boolean isWatchExcused(Route route, int fromMillis, int toMillis) {
+    /** Like {@link #isExempt}, for a watched route: it stays on the host where it was announced. */
+    boolean isWatchExempt(Route route, int fromMillis, int toMillis) {
         return hasExemption(route, true, fromMillis, toMillis);
     }
 

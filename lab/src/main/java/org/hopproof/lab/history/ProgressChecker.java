@@ -11,7 +11,7 @@ import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Verdict;
 
 /**
- * Checks progress. In each span of the {@link FaultTimeline}, 99.9% of the updates that no fault excuses must be
+ * Checks progress. In each span of the {@link FaultTimeline}, 99.9% of the updates that no fault exempts must be
  * decided within the deadline. Whatever the latency, some second after the last fault must have no undecided update. A
  * path that the policies themselves leave Unknown counts as decided when the result gives that reason, and has {@code leak_proven} if they prove a leak. Not thread-safe.
  */
@@ -21,7 +21,7 @@ public final class ProgressChecker {
     private static final double MAX_MISS_SHARE = 0.001;
 
     /**
-     * The updates of one span that no fault excuses.
+     * The updates of one span that no fault exempts.
      *
      * @param misses counts by reason, or under {@code late} if the verdict was decided
      * @param missesBySecond counts by the second in which the update was sent
@@ -99,7 +99,7 @@ public final class ProgressChecker {
             second.decidedCount += route.verdict.isDecided() ? 1 : 0;
             second.undecidedCount += isSettled ? 0 : 1;
         }
-        if (timeline.isExcused(route, sentMillis, sentMillis + DEADLINE_MILLIS)) {
+        if (timeline.isExempt(route, sentMillis, sentMillis + DEADLINE_MILLIS)) {
             return;
         }
         int position = Arrays.binarySearch(spanStarts, sentMillis);

@@ -23,7 +23,7 @@ final class SafetyChecker {
     /** Makes {@code result} the latest of {@code route}; null repeats the previous one. */
     void checkResult(ResultKind kind, Route route, int sentMillis, int receivedMillis, @Nullable Result result) {
         if (result != null) {
-            judgeResult(route, receivedMillis, result);
+            checkVerdict(route, receivedMillis, result);
         }
         if (route.error != null) {
             violations.addViolation(
@@ -40,7 +40,7 @@ final class SafetyChecker {
         }
     }
 
-    private void judgeResult(Route route, int receivedMillis, Result result) {
+    private void checkVerdict(Route route, int receivedMillis, Result result) {
         route.verdict = result.verdict;
         route.reason = result.reason;
         route.isLeakProven = result.leakProven;

@@ -15,14 +15,14 @@ final class WatchChecker {
     /** A node evaluates an undecided route every second. */
     private static final int RETRY_MILLIS = 2_000;
 
-    private record HeldVerdict(
+    private record LatestVerdict(
             Verdict verdict, boolean isLeakProven, boolean isSettled, String description, int sinceMillis) {}
 
     private final Commitments commitments;
     private final FaultTimeline timeline;
     private final boolean checksDeadlines;
     private final Violations violations;
-    private final Map<Route, HeldVerdict> heldVerdicts = new HashMap<>();
+    private final Map<Route, LatestVerdict> latestVerdicts = new HashMap<>();
 
     WatchChecker(Commitments commitments, FaultTimeline timeline, boolean checksDeadlines, Violations violations) {
         this.commitments = commitments;
@@ -31,62 +31,63 @@ final class WatchChecker {
         this.violations = violations;
     }
 
-    /** Replaces the held verdict of {@code route} with its latest result. */
+    /** Replaces the recorded verdict of {@code route} with its latest result. */
     void replaceVerdict(Route route, boolean isSettled, int receivedMillis) {
-        HeldVerdict previous = heldVerdicts.put(
+        LatestVerdict previous = latestVerdicts.put(
                 route,
-                new HeldVerdict(route.verdict, route.isLeakProven, isSettled, route.describeResult(), receivedMillis));
+                new LatestVerdict(
+                        route.verdict, route.isLeakProven, isSettled, route.describeResult(), receivedMillis));
         if (previous != null) {
             checkInterval(route, previous, receivedMillis);
         }
     }
 
     void finishCheck(int endMillis) {
-        heldVerdicts.forEach((route, held) -> checkInterval(route, held, endMillis));
+        latestVerdicts.forEach((route, latest) -> checkInterval(route, latest, endMillis));
     }
 
-    private void checkInterval(Route route, HeldVerdict held, int endMillis) {
-        if (held.verdict == Verdict.REFUSED) {
+    private void checkInterval(Route route, LatestVerdict latest, int endMillis) {
+        if (latest.verdict == Verdict.REFUSED) {
             return;
         }
         // All routes are sampled at the same times, so that they share the lookup of the policies.
-        for (long time = (held.sinceMillis / SAMPLE_INTERVAL_MILLIS + 1L) * SAMPLE_INTERVAL_MILLIS;
+        for (long time = (latest.sinceMillis / SAMPLE_INTERVAL_MILLIS + 1L) * SAMPLE_INTERVAL_MILLIS;
                 time < endMillis;
                 time += SAMPLE_INTERVAL_MILLIS) {
             int nowMillis = (int) time;
-            if (!timeline.isPaused(route.verifier, nowMillis) && isStale(route, held, nowMillis)) {
+            if (!timeline.isPaused(route.verifier, nowMillis) && isStale(route, latest, nowMillis)) {
                 violations.addViolation(
                         Promise.P4,
                         nowMillis,
-                        () -> held.description
+                        () -> latest.description
                                 + ": the watched route keeps a result that no policy of the last 30 s gives");
                 return;
             }
             if (checksDeadlines
-                    && !held.isSettled
-                    && nowMillis - held.sinceMillis >= RETRY_MILLIS
-                    && !timeline.isWatchExcused(route, nowMillis, nowMillis)) {
+                    && !latest.isSettled
+                    && nowMillis - latest.sinceMillis >= RETRY_MILLIS
+                    && !timeline.isWatchExempt(route, nowMillis, nowMillis)) {
                 violations.addViolation(
                         Promise.PROGRESS,
                         nowMillis,
-                        () -> held.description + ": the watched route is undecided for "
-                                + (nowMillis - held.sinceMillis) + " ms and needs no failed process");
+                        () -> latest.description + ": the watched route is undecided for "
+                                + (nowMillis - latest.sinceMillis) + " ms and needs no failed process");
                 return;
             }
         }
     }
 
     /** A fault may withhold a decision or a proof, but never keeps one alive. */
-    private boolean isStale(Route route, HeldVerdict held, int nowMillis) {
+    private boolean isStale(Route route, LatestVerdict latest, int nowMillis) {
         int fromMillis = nowMillis - SafetyChecker.MAX_STALE_MILLIS;
-        boolean isComplete = held.isSettled
-                && (held.verdict.isDecided() || !timeline.isWatchExcused(route, nowMillis - RETRY_MILLIS, nowMillis));
+        boolean isComplete = latest.isSettled
+                && (latest.verdict.isDecided() || !timeline.isWatchExempt(route, nowMillis - RETRY_MILLIS, nowMillis));
         if (isComplete
-                && !commitments.findVerdicts(route, fromMillis, nowMillis).contains(held.verdict)) {
+                && !commitments.findVerdicts(route, fromMillis, nowMillis).contains(latest.verdict)) {
             return true;
         }
-        return held.verdict == Verdict.UNKNOWN
-                && (isComplete || held.isLeakProven)
-                && !commitments.allowsLeakProven(route, held.isLeakProven, fromMillis, nowMillis);
+        return latest.verdict == Verdict.UNKNOWN
+                && (isComplete || latest.isLeakProven)
+                && !commitments.allowsLeakProven(route, latest.isLeakProven, fromMillis, nowMillis);
     }
 }

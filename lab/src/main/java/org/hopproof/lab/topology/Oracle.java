@@ -74,7 +74,7 @@ public final class Oracle {
         if (isMalformed(verifier, update, path)) {
             return Verdict.REFUSED;
         }
-        return judgePath(update.role, policies.apply(verifier), path, (hop, isSender) -> {
+        return evaluatePath(update.role, policies.apply(verifier), path, (hop, isSender) -> {
             Policy policy = policies.apply(path[isSender ? hop : hop + 1]);
             Answer answer = policy == null ? Answer.NONE : getTrueAnswer(policy, path[isSender ? hop + 1 : hop]);
             return answer == Answer.PEER && !confirmsPeerings ? Answer.NOT_PROVIDER : answer;
@@ -101,7 +101,7 @@ public final class Oracle {
     }
 
     /**
-     * Judges a result against the policies of the epochs that it cites, whether or not they are current. Each citation
+     * Checks a result against the policies of the epochs that it cites, whether or not they are current. Each citation
      * must be true in its epoch, a network must be cited in one epoch only, and a decided verdict and {@code leakProven}
      * must follow from the citations. Public ASPA records are taken as cited, and for non-members only.
      *
@@ -137,7 +137,7 @@ public final class Oracle {
         } else if (hasVerifierHop && result.verdict.isDecided()) {
             return "the result does not cite the verifier's own commitment";
         }
-        Verdict supported = judgePath(
+        Verdict supported = evaluatePath(
                 update.role,
                 verifierPolicy,
                 path,
@@ -243,7 +243,7 @@ public final class Oracle {
         return update.neighborAsn != 0 && update.neighborAsn != update.path[0] && update.role != Role.ROUTE_SERVER;
     }
 
-    private static Verdict judgePath(Role role, @Nullable Policy verifierPolicy, int[] path, HopAnswers answers) {
+    private static Verdict evaluatePath(Role role, @Nullable Policy verifierPolicy, int[] path, HopAnswers answers) {
         int hopCount = path.length - 1;
         if (role == Role.OBSERVER) {
             return matchHops(hopCount, answers, true);

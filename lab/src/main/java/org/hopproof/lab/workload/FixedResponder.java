@@ -20,9 +20,9 @@ import org.hopproof.net.Transport;
 
 /**
  * A stream listener on loopback that verifies nothing. It answers every update with the same result, and pushes that
- * result again for some routes. A load generator uses it to compile and to time its own code. Thread-safe.
+ * result again for some routes. A load generator uses it to compile its own code. Thread-safe.
  */
-public final class FixedResponder implements AutoCloseable {
+final class FixedResponder implements AutoCloseable {
     private static final int HOP_COUNT = 5;
     private static final int ROUTES_PER_PUSH = 16;
 
@@ -30,7 +30,7 @@ public final class FixedResponder implements AutoCloseable {
     private final Transport transport;
     private final Address address;
 
-    public FixedResponder(int threadCount) throws IOException {
+    FixedResponder(int threadCount) throws IOException {
         SslContext tls = PinnedTls.createServerContext(identity, null);
         transport = new Transport("responder", threadCount, Transport.Interceptor.NONE);
         Channel listener = transport.listen(
@@ -39,7 +39,7 @@ public final class FixedResponder implements AutoCloseable {
         address = Address.of((InetSocketAddress) listener.localAddress());
     }
 
-    public ClientProfile createProfile(int asn) {
+    ClientProfile createProfile(int asn) {
         return new ClientProfile(asn, address, address, identity.getFingerprint(), "");
     }
 

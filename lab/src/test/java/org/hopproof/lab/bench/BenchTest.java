@@ -149,11 +149,11 @@ class BenchTest {
     void verdictsOfAnotherTopologyFailTheRun() throws IOException {
         int[] none = {};
         // The oracle takes every link for a peering, so the hosts' true answers contradict it.
-        Topology misleading = new Topology(TOPOLOGY.getMemberPolicies().stream()
+        Topology alteredTopology = new Topology(TOPOLOGY.getMemberPolicies().stream()
                 .map(policy -> new Policy(policy.asn(), none, policy.getNeighbors(), none))
                 .toList());
         BenchParameters parameters = createParameters(Scenario.STEADY, 1_000);
-        BenchReport report = runUnchecked(overrideMethod("getTopology", arguments -> misleading), parameters);
+        BenchReport report = runUnchecked(overrideMethod("getTopology", arguments -> alteredTopology), parameters);
         assertThat(report.findFailures()).anyMatch(failure -> failure.contains("wrong"));
         assertThat(ReportFormat.toLines(report)).anyMatch(line -> line.contains("WRONG"));
     }

@@ -88,7 +88,7 @@ class FaultInjectorTest {
     }
 
     @Test
-    void partitionAppliesBackpressureAndFailsHeldWritesOnClose() throws Exception {
+    void partitionAppliesBackpressureAndFailsQueuedWritesOnClose() throws Exception {
         Channel channel = connect().sync().channel();
         setRules(new Faults.Rule("client", "server", true, 0));
         ChannelFuture write = channel.writeAndFlush(channel.alloc().buffer().writeZero(1 << 20));

@@ -24,7 +24,7 @@ class CollusionBenchTest {
     }
 
     @Test
-    void rightSuspicionsAreAnsweredAndOnlyTheControlGivesThemAway() {
+    void queriesAboutRealLinksAreAnsweredAndOnlyTheControlDisclosesThem() {
         Inference product = report.product().mappings().get(0).peerings();
         Inference control = report.control().mappings().get(0).peerings();
         assertThat(product.answeredCount()).isEqualTo(product.linkCount()).isPositive();

@@ -96,7 +96,7 @@ class DeploymentTest {
         assertThat(run.report().workerCount()).isEqualTo(2);
         assertThat(run.report().phases())
                 .extracting(PhaseReport::name)
-                .containsExactly("steady 200/s", "mass-reset 400/s", "mass-reset 200/s");
+                .containsExactly("#1 steady 200/s", "#2 mass-reset 400/s, pause 1", "#3 mass-reset 200/s, external 1");
         assertThat(run.report().phases()).allMatch(phase -> phase.sums().get("warm_verifiers") == 0);
         assertThat(ReportFormat.toJson(run.report()).findValues("decided_in_time_rate"))
                 .anyMatch(rate -> rate.asDouble() > 0);

@@ -259,7 +259,7 @@ class HistoryCheckerTest {
         "LOG_PARTITION, host-0, 5000, true",
         "RELAY_KILL, relay-0, 1000, true"
     })
-    void standbysAndRelaysLeaveOnlyTheFailoverOfARouterExcused(
+    void standbysAndRelaysLeaveOnlyTheFailoverOfARouterExempt(
             FaultKind kind, String process, int sentMillis, boolean isViolation) throws IOException {
         addStandbys();
         history.writeEvent(new Event.Fault(kind, process, 1_000, 10_000));
@@ -341,7 +341,7 @@ class HistoryCheckerTest {
     }
 
     @Test
-    void faultExcusesItsOwnPathsUntilFiveSecondsAfterRecovery() throws IOException {
+    void faultExemptsItsOwnPathsUntilFiveSecondsAfterRecovery() throws IOException {
         history.writeEvent(new Event.Fault(FaultKind.KILL, "host-0", 1_000, 10_000));
         addResult(14_999, createUnknown(Reason.UNREACHABLE));
         addResult(15_000, createValid(1));

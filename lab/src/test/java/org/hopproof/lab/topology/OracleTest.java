@@ -67,7 +67,7 @@ class OracleTest {
         "own ASN first, 5, PEER, 5 2 3, REFUSED",
         "AS0, 5, PROVIDER, 2 0 4, REFUSED"
     })
-    void judgesPath(String description, int verifier, Role role, String path, Verdict expected) {
+    void evaluatesPath(String description, int verifier, Role role, String path, Verdict expected) {
         int[] asns = Stream.of(path.split(" ")).mapToInt(Integer::parseInt).toArray();
         assertThat(ORACLE.getExpectedVerdict(verifier, Update.of(role, asns))).isEqualTo(expected);
     }

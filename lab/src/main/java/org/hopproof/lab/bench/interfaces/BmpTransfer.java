@@ -130,10 +130,10 @@ final class BmpTransfer implements Transfer {
                 confirmedLeakCount += leakedPrefixes.contains(PrefixText.format(route)) ? 1 : 0;
             }
         }
-        long validSurplus = getValidCount(endCounts) - getValidCount(startCounts) - expectedValidCount;
+        long excessValidCount = getValidCount(endCounts) - getValidCount(startCounts) - expectedValidCount;
         return new VerdictCounts(
                 leakedPrefixes.size(),
-                Math.max(0, -validSurplus) + expectedLeakCount - confirmedLeakCount,
-                Math.max(0, validSurplus) + leakedPrefixes.size() - confirmedLeakCount);
+                Math.max(0, -excessValidCount) + expectedLeakCount - confirmedLeakCount,
+                Math.max(0, excessValidCount) + leakedPrefixes.size() - confirmedLeakCount);
     }
 }

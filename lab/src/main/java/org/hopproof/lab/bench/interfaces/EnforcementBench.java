@@ -35,7 +35,7 @@ final class EnforcementBench {
     private static final int FIRST_LEAK_ADDRESS = 0xC6120000;
 
     /** The router has converged once its customer has received nothing for this long. */
-    private static final Duration QUIET_TIME = Duration.ofSeconds(2);
+    private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(2);
 
     /** A leak that is still in use after this long counts with this latency. */
     private static final Duration LEAK_TIMEOUT = Duration.ofSeconds(60);
@@ -155,7 +155,7 @@ final class EnforcementBench {
         Polling.waitUntil(
                 "the router to converge",
                 Transfer.TIMEOUT,
-                () -> System.nanoTime() - Math.max(startNanos, lastUpdateNanos) > QUIET_TIME.toNanos());
+                () -> System.nanoTime() - Math.max(startNanos, lastUpdateNanos) > IDLE_TIMEOUT.toNanos());
     }
 
     /** Returns the latencies of the leaks that were due before the customer's last update from {@code transfer}. */

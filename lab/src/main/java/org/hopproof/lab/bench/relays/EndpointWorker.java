@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The main class of a process with many {@link SimulatedHost}s. Its argument is an {@link Assignment}. It reads a {@link
- * Request} from each line of standard input, prints a {@link Tally} for it, and exits when that input ends.
+ * Request} from each line of standard input, prints a {@link StepResult} for it, and exits when that input ends.
  */
 public final class EndpointWorker {
     static final Duration STEP_TIMEOUT = Duration.ofMinutes(10);
@@ -100,14 +100,15 @@ public final class EndpointWorker {
         }
     }
 
-    private Tally runStep(Request request) throws IOException {
+    private StepResult runStep(Request request) throws IOException {
         return switch (request.step) {
             case ENROLL -> enrollHosts();
             case CONNECT -> connectHosts();
             case COUNT_CONNECTED ->
-                Tally.ofCount(hosts.stream().filter(SimulatedHost::hasBothLinks).count());
+                StepResult.ofCount(
+                        hosts.stream().filter(SimulatedHost::hasBothLinks).count());
             case COUNT_ASKED ->
-                Tally.ofCount(
+                StepResult.ofCount(
                         hosts.stream().filter(SimulatedHost::isAskedByVerifier).count());
             case CONTACT -> runDrivers(QuestionDriver::contactProvers);
             case OFFER ->
@@ -120,7 +121,7 @@ public final class EndpointWorker {
         return mirror.syncNow().join().directory();
     }
 
-    private Tally enrollHosts() {
+    private StepResult enrollHosts() {
         mirror.getClient()
                 .appendAll(Commands.admit(
                         syncDirectory(),
@@ -132,7 +133,7 @@ public final class EndpointWorker {
         appendForEachHost(SimulatedHost::createBinding);
         appendForEachHost(SimulatedHost::createRoute);
         appendForEachHost(SimulatedHost::createCommit);
-        return Tally.ofCount(hosts.size());
+        return StepResult.ofCount(hosts.size());
     }
 
     private void appendForEachHost(BiFunction<SimulatedHost, Directory, Command> createCommand) {
@@ -144,7 +145,7 @@ public final class EndpointWorker {
                 .join();
     }
 
-    private Tally connectHosts() throws IOException {
+    private StepResult connectHosts() throws IOException {
         syncDirectory();
         for (int start = 0; start < hosts.size(); start += MAX_CONNECTING_COUNT) {
             List<SimulatedHost> batch = hosts.subList(start, Math.min(hosts.size(), start + MAX_CONNECTING_COUNT));
@@ -154,12 +155,13 @@ public final class EndpointWorker {
                     STEP_TIMEOUT,
                     () -> batch.stream().allMatch(SimulatedHost::hasBothLinks));
         }
-        return Tally.ofCount(hosts.size());
+        return StepResult.ofCount(hosts.size());
     }
 
-    private Tally runDrivers(Function<QuestionDriver, CompletableFuture<Tally>> startPhase) {
-        List<CompletableFuture<Tally>> phases = drivers.stream().map(startPhase).toList();
-        return Tally.merge(phases.stream()
+    private StepResult runDrivers(Function<QuestionDriver, CompletableFuture<StepResult>> startPhase) {
+        List<CompletableFuture<StepResult>> phases =
+                drivers.stream().map(startPhase).toList();
+        return StepResult.merge(phases.stream()
                 .map(phase -> phase.orTimeout(STEP_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
                         .join())
                 .toList());

@@ -67,7 +67,7 @@ final class QuestionDriver implements AnswerListener {
     }
 
     /** Asks until every pair has had an answer. The real host then has a session from each host, as in production. */
-    CompletableFuture<Tally> contactProvers() {
+    CompletableFuture<StepResult> contactProvers() {
         IntArrayFIFOQueue unanswered = new IntArrayFIFOQueue();
         for (int pairIndex = 0; pairIndex < pairs.size(); pairIndex++) {
             unanswered.enqueue(pairIndex);
@@ -81,7 +81,7 @@ final class QuestionDriver implements AnswerListener {
     }
 
     /** Offers questions open-loop between random pairs. Latency counts from the scheduled time. */
-    CompletableFuture<Tally> offerQuestions(double questionsPerSecond, int seconds) {
+    CompletableFuture<StepResult> offerQuestions(double questionsPerSecond, int seconds) {
         long startNanos = System.nanoTime();
         long totalCount = (long) (questionsPerSecond * seconds);
         return runPhase(pairIndex -> {}, () -> {
@@ -97,8 +97,8 @@ final class QuestionDriver implements AnswerListener {
     }
 
     /** Runs {@code step} each millisecond, until it returns true and no question is outstanding. */
-    private CompletableFuture<Tally> runPhase(IntConsumer newFailureListener, BooleanSupplier step) {
-        CompletableFuture<Tally> result = new CompletableFuture<>();
+    private CompletableFuture<StepResult> runPhase(IntConsumer newFailureListener, BooleanSupplier step) {
+        CompletableFuture<StepResult> result = new CompletableFuture<>();
         eventLoop.execute(() -> {
             failureListener = newFailureListener;
             latencies = new Histogram(2);
@@ -108,13 +108,13 @@ final class QuestionDriver implements AnswerListener {
             Future<?> ticks = eventLoop.scheduleWithFixedDelay(
                     () -> {
                         if (step.getAsBoolean() && countOutstanding() == 0) {
-                            result.complete(Tally.of(sentCount, wrongCount, latencies));
+                            result.complete(StepResult.of(sentCount, wrongCount, latencies));
                         }
                     },
                     0,
                     1,
                     TimeUnit.MILLISECONDS);
-            result.whenComplete((tally, failure) -> ticks.cancel(false));
+            result.whenComplete((stepResult, failure) -> ticks.cancel(false));
         });
         return result;
     }
@@ -156,7 +156,7 @@ final class QuestionDriver implements AnswerListener {
                 bytes,
                 offset + PEER_FIELDS_LENGTH,
                 openingLength)) {
-            Tally.recordLatency(latencies, dueNanosByTag[tag]);
+            StepResult.recordLatency(latencies, dueNanosByTag[tag]);
         } else {
             wrongCount++;
         }

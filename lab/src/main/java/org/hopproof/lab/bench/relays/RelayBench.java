@@ -212,7 +212,7 @@ public final class RelayBench {
     }
 
     /** Sends the real host one route from each network, open-loop and in a random order. Every route is valid. */
-    private Tally verifyTable(Map<Reason, Long> unknownCounts) {
+    private StepResult verifyTable(Map<Reason, Long> unknownCounts) {
         int[] origins = IntStream.range(Hierarchy.ROOT_ASN, Hierarchy.ROOT_ASN + parameters.hostCount)
                 .toArray();
         Shuffles.shufflePrefix(origins, origins.length, new SplittableRandom(parameters.seed));
@@ -230,7 +230,7 @@ public final class RelayBench {
                         .thenAccept(result -> {
                             if (result.verdict == Verdict.VALID) {
                                 synchronized (latencies) {
-                                    Tally.recordLatency(latencies, dueNanos);
+                                    StepResult.recordLatency(latencies, dueNanos);
                                 }
                             } else if (result.verdict == Verdict.INVALID) {
                                 wrongCount.incrementAndGet();
@@ -241,13 +241,13 @@ public final class RelayBench {
             }
             verdicts.forEach(CompletableFuture::join);
         }
-        return Tally.of(origins.length, wrongCount.get(), latencies);
+        return StepResult.of(origins.length, wrongCount.get(), latencies);
     }
 
     private Load measureLoad(int rate, double relayIdleCores) throws IOException {
         long startMillis = relays.readCpuMillis();
         long loadStartNanos = System.nanoTime();
-        Tally answers = workers.runRequest(new Request(Step.OFFER, rate, parameters.seconds));
+        StepResult answers = workers.runRequest(new Request(Step.OFFER, rate, parameters.seconds));
         double seconds = computeSecondsSince(loadStartNanos);
         double cores = (relays.readCpuMillis() - startMillis) / seconds / 1e3;
         return new Load(

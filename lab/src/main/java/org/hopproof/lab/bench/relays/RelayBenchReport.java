@@ -45,12 +45,12 @@ public record RelayBenchReport(
     /** Verdicts or answers. {@code inTimeCount} were correct within 200 ms; the percentiles are of the correct ones. */
     public record Outcomes(
             long totalCount, long inTimeCount, long wrongCount, double p50Millis, double p99Millis, double p999Millis) {
-        static Outcomes of(Tally tally) {
-            Histogram latencies = tally.decodeLatencies();
+        static Outcomes of(StepResult stepResult) {
+            Histogram latencies = stepResult.decodeLatencies();
             return new Outcomes(
-                    tally.totalCount(),
+                    stepResult.totalCount(),
                     latencies.getCountBetweenValues(0, latencies.lowestEquivalentValue(DEADLINE_MICROS) - 1),
-                    tally.wrongCount(),
+                    stepResult.wrongCount(),
                     latencies.getValueAtPercentile(50) / 1e3,
                     latencies.getValueAtPercentile(99) / 1e3,
                     latencies.getValueAtPercentile(99.9) / 1e3);

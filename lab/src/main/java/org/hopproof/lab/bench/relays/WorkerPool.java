@@ -57,25 +57,25 @@ final class WorkerPool implements AutoCloseable {
         }
     }
 
-    Tally runStep(Step step) throws IOException {
+    StepResult runStep(Step step) throws IOException {
         return runRequest(new Request(step, 0, 0));
     }
 
-    Tally runRequest(Request request) throws IOException {
+    StepResult runRequest(Request request) throws IOException {
         for (Process process : processes) {
             BufferedWriter input = process.outputWriter(UTF_8);
             input.write(Json.MAPPER.valueToTree(request) + "\n");
             input.flush();
         }
-        List<Tally> tallies = new ArrayList<>();
+        List<StepResult> stepResults = new ArrayList<>();
         for (Process process : processes) {
             String line = process.inputReader(UTF_8).readLine();
             if (line == null) {
                 throw new IOException("the worker process " + process.pid() + " exited in the step " + request.step());
             }
-            tallies.add(Json.MAPPER.readValue(line, Tally.class));
+            stepResults.add(Json.MAPPER.readValue(line, StepResult.class));
         }
-        return Tally.merge(tallies);
+        return StepResult.merge(stepResults);
     }
 
     @Override

@@ -141,7 +141,7 @@ final class FaultPlayer {
                 lab.resume(process);
             }
             case PARTITION, ONE_WAY_PARTITION, DELAY -> {
-                disturbNetwork(process, fault.kind(), random);
+                injectNetworkFault(process, fault.kind(), random);
                 startChange(process);
                 holdFault(fault, process);
                 lab.heal(process);
@@ -252,7 +252,7 @@ final class FaultPlayer {
         }
     }
 
-    private void disturbNetwork(String process, FaultKind kind, SplittableRandom random) throws IOException {
+    private void injectNetworkFault(String process, FaultKind kind, SplittableRandom random) throws IOException {
         boolean isOutbound = random.nextBoolean();
         String sender = isOutbound ? process : Lab.ANY_PROCESS;
         String receiver = isOutbound ? Lab.ANY_PROCESS : process;

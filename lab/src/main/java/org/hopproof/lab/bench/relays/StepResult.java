@@ -11,23 +11,23 @@ import org.HdrHistogram.Histogram;
  *
  * @param encodedLatencies a histogram of the correct outcomes, in microseconds
  */
-record Tally(long totalCount, long wrongCount, byte[] encodedLatencies) {
-    static Tally of(long totalCount, long wrongCount, Histogram latencies) {
+record StepResult(long totalCount, long wrongCount, byte[] encodedLatencies) {
+    static StepResult of(long totalCount, long wrongCount, Histogram latencies) {
         ByteBuffer buffer = ByteBuffer.allocate(latencies.getNeededByteBufferCapacity());
         int length = latencies.encodeIntoByteBuffer(buffer);
-        return new Tally(totalCount, wrongCount, Arrays.copyOf(buffer.array(), length));
+        return new StepResult(totalCount, wrongCount, Arrays.copyOf(buffer.array(), length));
     }
 
-    static Tally ofCount(long totalCount) {
+    static StepResult ofCount(long totalCount) {
         return of(totalCount, 0, new Histogram(2));
     }
 
-    static Tally merge(List<Tally> tallies) {
+    static StepResult merge(List<StepResult> stepResults) {
         Histogram latencies = new Histogram(2);
-        tallies.forEach(tally -> latencies.add(tally.decodeLatencies()));
+        stepResults.forEach(stepResult -> latencies.add(stepResult.decodeLatencies()));
         return of(
-                tallies.stream().mapToLong(Tally::totalCount).sum(),
-                tallies.stream().mapToLong(Tally::wrongCount).sum(),
+                stepResults.stream().mapToLong(StepResult::totalCount).sum(),
+                stepResults.stream().mapToLong(StepResult::wrongCount).sum(),
                 latencies);
     }
 

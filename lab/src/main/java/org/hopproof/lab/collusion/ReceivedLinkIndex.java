@@ -9,11 +9,11 @@ import org.hopproof.lab.topology.RoutingGraph;
 import org.hopproof.lab.topology.Topology;
 
 /** For each link, the first member that has it in its full table of best routes. Immutable after construction. */
-final class RouteCensus {
+final class ReceivedLinkIndex {
     private final Long2IntOpenHashMap firstRanks = new Long2IntOpenHashMap();
 
     /** {@code members} holds ASNs; a coalition of size n consists of the first n. */
-    RouteCensus(RoutingGraph graph, int[] members) {
+    ReceivedLinkIndex(RoutingGraph graph, int[] members) {
         firstRanks.defaultReturnValue(Integer.MAX_VALUE);
         IntStream.range(0, (members.length + Long.SIZE - 1) / Long.SIZE)
                 .parallel()
