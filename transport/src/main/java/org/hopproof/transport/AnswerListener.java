@@ -12,6 +12,9 @@ public interface AnswerListener {
 
     void onFailure(int tag, Reason reason);
 
+    /** Follows the last outcome of one pass of the event loop. */
+    default void onAnswerBatchEnd() {}
+
     /** Announces the tags of the next {@code count} outcomes, so that their cache misses can overlap. */
     default void prefetchOutcomes(int[] tags, int count) {}
 }

@@ -12,8 +12,8 @@ public interface BundlePublisher {
     /** One bundle, which is offered until it is withdrawn. Thread-safe. */
     interface Offer {
         /**
-         * Completes on an event loop, as soon as one relay has stored the bundle, or no connected relay accepts it, or
-         * the offer is withdrawn. A silent relay delays it, so wait with a timeout.
+         * Completes on an event loop, as soon as one relay has stored the bundle, no connected relay takes bundles, the
+         * build fails or the offer is withdrawn. A relay that is silent or refuses the bundle delays it, so wait with a timeout.
          */
         CompletableFuture<Void> whenSent();
 

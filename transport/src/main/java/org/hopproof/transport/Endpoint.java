@@ -15,11 +15,11 @@ import org.hopproof.relay.link.QueueBudget;
 import org.hopproof.transport.TransportStatus.RelayStatus;
 
 /**
- * Sends and receives a host's questions through its relays, once the directory has a route with its message key. Each
+ * Carries a host's questions, lookups and bundles through its relays, once the directory has a route with its message key. Each
  * event loop has a link of its own to each relay, so a question and its answer never change threads. It has no thread
  * of its own; {@link HostTransport} adds the background work of a real host. Thread-safe.
  */
-public final class Endpoint implements QuestionSender.Factory, AutoCloseable {
+public final class Endpoint implements QuestionSender.Factory, SealedAnswerSource.Factory, AutoCloseable {
     final PeerTable peers;
     private final List<EndpointLoop> loops = new ArrayList<>();
     private final LongAdder rejectedCount = new LongAdder();
@@ -71,12 +71,27 @@ public final class Endpoint implements QuestionSender.Factory, AutoCloseable {
 
     @Override
     public QuestionSender createSender(EventLoop eventLoop, AnswerListener listener) {
-        EndpointLoop loop = loops.stream()
+        RelayedSender sender = getLoop(eventLoop).sender;
+        sender.setListener(listener);
+        return sender;
+    }
+
+    @Override
+    public SealedAnswerSource createSource(EventLoop eventLoop, SealedAnswerSource.Listener listener) {
+        RelayedLookups lookups = getLoop(eventLoop).lookups;
+        lookups.setListener(listener);
+        return lookups;
+    }
+
+    private EndpointLoop getLoop(EventLoop eventLoop) {
+        return loops.stream()
                 .filter(candidate -> candidate.eventLoop.equals(eventLoop))
                 .findFirst()
                 .orElseThrow(() -> new IllegalArgumentException("eventLoop is not one of this endpoint's"));
-        loop.sender.setListener(listener);
-        return loop.sender;
+    }
+
+    public BundlePublisher getBundlePublisher() {
+        return loops.get(0).offers;
     }
 
     public List<RelayStatus> getRelayStatuses() {

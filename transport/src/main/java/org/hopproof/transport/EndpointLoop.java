@@ -8,6 +8,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoop;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.io.IOException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
@@ -18,16 +19,17 @@ import org.hopproof.relay.link.FairQueue;
 import org.hopproof.relay.link.Frames;
 import org.hopproof.relay.link.RoundTripEstimator;
 import org.hopproof.transport.Peer.Health;
+import org.hopproof.transport.RelayLinks.RelayLink;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * One event loop's part of an {@link Endpoint}: it authenticates what arrives on its links, and passes that to its
- * sender or its receiver. In one pass each source host gets a bounded amount of work. Its further messages wait in a
+ * sender, its receiver, its lookups or its bundle offers. In one pass each source host gets a bounded amount of work. Its further messages wait in a
  * fair queue, so a flood does not keep the loop from reading the others. Confined to that event loop.
  */
-final class EndpointLoop {
+final class EndpointLoop implements RelayLinks.LinkListener {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(EndpointLoop.class);
 
@@ -43,6 +45,10 @@ final class EndpointLoop {
     final LoopBuffers buffers;
     final RelayLinks links;
     final RelayedSender sender;
+    final RelayedLookups lookups;
+
+    /** Only those of the first event loop are used. */
+    final BundleOffers offers;
 
     /** At most the first event loop has one. */
     volatile @Nullable HealthMonitor monitor;
@@ -83,7 +89,9 @@ final class EndpointLoop {
         deferred = new FairQueue(context.budget());
         sender = new RelayedSender(this, peers);
         receiver = new QuestionReceiver(this, peers, handlerSupplier, warmUpState);
-        links = new RelayLinks(context, eventLoop, slot, this::receiveFrame, sender::handleLinkClose);
+        lookups = new RelayedLookups(this);
+        offers = new BundleOffers(this, context.slotCount());
+        links = new RelayLinks(context, eventLoop, slot, this);
         ticks = eventLoop.scheduleWithFixedDelay(this::runTick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
 
@@ -127,7 +135,8 @@ final class EndpointLoop {
         isTimerScheduled = false;
         boolean isNeeded = true;
         try {
-            isNeeded = sender.checkTimeouts(elapsedMillis, nowMillis);
+            boolean hasLookups = lookups.checkTimeouts(elapsedMillis);
+            isNeeded = sender.checkTimeouts(elapsedMillis, nowMillis) || hasLookups;
         } finally {
             if (isNeeded) {
                 scheduleTimer();
@@ -139,6 +148,8 @@ final class EndpointLoop {
         isFailureLogged = false;
         try {
             links.runTick(readMillis());
+            lookups.runTick();
+            offers.runTick(readMillis());
             HealthMonitor current = monitor;
             if (current != null) {
                 current.runTick(readMillis());
@@ -159,10 +170,44 @@ final class EndpointLoop {
         workBySource.clear();
         derivationWork = 0;
         receiver.flushReplies();
+        sender.endBatch();
         sender.flushQuestions();
+        lookups.flushLookups();
     }
 
-    private void receiveFrame(ByteBuf frame) {
+    @Override
+    public void onLinkOpen(RelayLink link, boolean isPreferred) {
+        if (link.hasPeerFeature(Frames.FEATURE_BUNDLES)) {
+            lookups.addLink(link, isPreferred);
+            if (slot == 0) {
+                offers.addLink(link);
+            }
+        }
+    }
+
+    @Override
+    public void onLinkClose(RelayLink link) {
+        offers.removeLink(link);
+        lookups.removeLink(link);
+        sender.handleLinkClose(link.relayIndex);
+    }
+
+    @Override
+    public void onBundleFrame(RelayLink link, ByteBuf frame) throws IOException {
+        if (frame.getByte(Frames.TYPE) == Frames.LOOKUP_RESULTS) {
+            lookups.receiveResults(link, frame);
+        } else if (frame.getByte(Frames.TYPE) == Frames.BUNDLES) {
+            offers.receiveFrame(link, frame);
+        }
+    }
+
+    @Override
+    public void onReadComplete() {
+        lookups.endBatch();
+    }
+
+    @Override
+    public void onMessage(ByteBuf frame) {
         scheduleFlush();
         int source = frame.getInt(Frames.SOURCE_HOST);
         if (frame.getByte(Frames.TYPE) == Frames.BOUNCE) {

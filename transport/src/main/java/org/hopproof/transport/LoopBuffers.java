@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.Map;
 import java.util.WeakHashMap;
 import java.util.stream.Stream;
+import org.hopproof.relay.link.Frames;
 import org.jspecify.annotations.Nullable;
 
 /** The buffers in which an event loop builds and opens messages, for any endpoint on it. Confined to that loop. */
@@ -17,6 +18,7 @@ final class LoopBuffers {
     final Question[] questionBatch =
             Stream.generate(Question::new).limit(BATCH_SIZE).toArray(Question[]::new);
     final byte[] replies = new byte[MessageCodec.MAX_PLAINTEXT_LENGTH];
+    final byte[] lookupResults = new byte[Frames.MAX_LENGTH];
 
     /** The writer whose unsent message is in {@link #replies}. */
     QuestionReceiver.@Nullable ReplyWriter replyWriter;

@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntConsumer;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.HostRoute;
 import org.hopproof.log.directory.RelayRecord;
@@ -27,9 +26,18 @@ final class RelayLinks {
     /** What the links of all event loops share. */
     record Context(Transport transport, SslContext tls, PeerTable peers, QueueBudget budget, int slotCount) {}
 
-    /** Handles a frame of a message type, as {@link Link#handleMessage} does. */
-    interface MessageListener {
+    /** Gets the events of every link, under the contracts of {@link Link}'s methods. */
+    interface LinkListener {
+        /** {@code isPreferred} holds for the first relay of the host's route. */
+        void onLinkOpen(RelayLink link, boolean isPreferred);
+
         void onMessage(ByteBuf frame);
+
+        void onBundleFrame(RelayLink link, ByteBuf frame) throws IOException;
+
+        void onReadComplete();
+
+        void onLinkClose(RelayLink link);
     }
 
     /** A relay that was heard this recently is not the cause of a timeout. */
@@ -47,8 +55,7 @@ final class RelayLinks {
     private final Context context;
     private final EventLoop eventLoop;
     private final int slot;
-    private final MessageListener messageListener;
-    private final IntConsumer closeListener;
+    private final LinkListener listener;
     private final Int2IntOpenHashMap heardMillisByRelay = new Int2IntOpenHashMap();
     private final IntSet suspectRemoteRelays = new IntOpenHashSet();
     private int[] relayIndexes = new int[0];
@@ -58,18 +65,11 @@ final class RelayLinks {
     private boolean isDraining;
     private boolean isClosed;
 
-    /** {@code closeListener} gets the relay index of each link that ends. */
-    RelayLinks(
-            Context context,
-            EventLoop eventLoop,
-            int slot,
-            MessageListener messageListener,
-            IntConsumer closeListener) {
+    RelayLinks(Context context, EventLoop eventLoop, int slot, LinkListener listener) {
         this.context = context;
         this.eventLoop = eventLoop;
         this.slot = slot;
-        this.messageListener = messageListener;
-        this.closeListener = closeListener;
+        this.listener = listener;
     }
 
     int getRelayCount() {
@@ -295,6 +295,22 @@ final class RelayLinks {
             if (!peerKey.equals(relay.fingerprint())) {
                 throw new IOException(relay.address() + " does not hold the key " + relay.fingerprint());
             }
+            listener.onLinkOpen(this, equals(links[0]));
+        }
+
+        @Override
+        protected int getFeatures() {
+            return Frames.FEATURE_BUNDLES;
+        }
+
+        @Override
+        protected void handleBundleFrame(ByteBuf frame) throws IOException {
+            listener.onBundleFrame(this, frame);
+        }
+
+        @Override
+        protected void handleReadComplete() {
+            listener.onReadComplete();
         }
 
         @Override
@@ -304,13 +320,13 @@ final class RelayLinks {
 
         @Override
         protected void handleMessage(ByteBuf frame) {
-            messageListener.onMessage(frame.setInt(Frames.TARGET_RELAY, relayIndex));
+            listener.onMessage(frame.setInt(Frames.TARGET_RELAY, relayIndex));
         }
 
         @Override
         protected void handleClose() {
             Arrays.setAll(links, position -> equals(links[position]) ? null : links[position]);
-            closeListener.accept(relayIndex);
+            listener.onLinkClose(this);
         }
     }
 }

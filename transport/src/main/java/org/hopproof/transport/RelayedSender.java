@@ -43,6 +43,7 @@ final class RelayedSender implements QuestionSender {
     private final List<Destination> unflushed = new ArrayList<>();
     private final List<Destination> active = new ArrayList<>();
     private @Nullable AnswerListener listener;
+    private boolean isBatchEndDue;
 
     /** The slot, among the prover's hosts, of the last result of {@link #chooseDestination}. */
     private int chosenSlot;
@@ -159,6 +160,13 @@ final class RelayedSender implements QuestionSender {
             destination.isQueuedForFlush = true;
             unflushed.add(destination);
             loop.scheduleFlush();
+        }
+    }
+
+    void endBatch() {
+        if (isBatchEndDue && listener != null) {
+            isBatchEndDue = false;
+            listener.onAnswerBatchEnd();
         }
     }
 
@@ -302,6 +310,8 @@ final class RelayedSender implements QuestionSender {
         pending.endAttempt(handle);
         if (tag >= 0 && listener != null) {
             long answerToken = (long) LONG.get(content, offset + Messages.ANSWER_TOKEN);
+            isBatchEndDue = true;
+            loop.scheduleFlush();
             listener.onAnswer(tag, answerToken, content, offset + Messages.PEER_FIELDS, outcome);
         }
     }
@@ -342,6 +352,8 @@ final class RelayedSender implements QuestionSender {
         int tag = isFinal ? pending.completeQuestion(handle) : -1;
         pending.endAttempt(handle);
         if (isFinal && listener != null) {
+            isBatchEndDue = true;
+            loop.scheduleFlush();
             listener.onFailure(tag, reason);
         }
     }

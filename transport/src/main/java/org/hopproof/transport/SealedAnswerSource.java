@@ -23,14 +23,20 @@ public interface SealedAnswerSource {
          */
         void onSealedMiss(int tag, boolean isAwaited);
 
-        /** Follows the last outcome of one read from a relay. */
+        /** Follows the last outcome of one read from a relay, or of one timeout. */
         void onSealedBatchEnd();
     }
 
     /**
      * Queues the lookup of the sealed answer with the 128-bit id in the bundle of the network {@code prover} for {@code
      * epoch}. Returns true when the listener will get one outcome under the non-negative {@code tag}, never during this
-     * call. Returns false when no connected relay serves sealed answers.
+     * call. Returns false when no connected relay serves sealed answers, or each is silent or has its 65,536 lookups.
      */
     boolean requestSealedAnswer(int prover, int epoch, long idHigh, long idLow, int tag);
+
+    /**
+     * Counts a sealed answer that failed its check against the relay that supplied the latest outcomes, so that further
+     * lookups prefer the other relay. Call it before {@link Listener#onSealedBatchEnd} returns.
+     */
+    default void reportInvalidAnswer() {}
 }

@@ -14,6 +14,9 @@ final class Timing {
      */
     static final int RETRY_MILLIS = 30;
 
+    /** A lookup ends as a miss after this, beyond its round trip, which leaves time for a live question. */
+    static final int LOOKUP_TIMEOUT_MILLIS = 80;
+
     /** The interval of the probes of a failing host that has questions waiting. */
     static final int PROBE_INTERVAL_MILLIS = 100;
 
