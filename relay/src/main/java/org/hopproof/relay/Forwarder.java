@@ -73,7 +73,9 @@ final class Forwarder {
      */
     void forwardMessage(EventExecutor currentLoop, int ownIndex, int selector, int flowId, ByteBuf frame) {
         int targetRelay = frame.getInt(Frames.TARGET_RELAY);
-        Link next = targetRelay == ownIndex ? findHostLink(frame) : findRelayLink(targetRelay, selector);
+        Link next = targetRelay == ownIndex
+                ? findHostLink(frame.getInt(Frames.TARGET_HOST), frame.getUnsignedShort(Frames.TARGET_SLOT))
+                : findRelayLink(targetRelay, selector);
         boolean isQuestions = frame.getByte(Frames.TYPE) == Frames.QUESTIONS;
         if (next != null && !(isQuestions && next.isPeerDraining())) {
             forwardedCount.increment();
@@ -86,9 +88,10 @@ final class Forwarder {
         }
     }
 
-    private @Nullable Link findHostLink(ByteBuf frame) {
-        @Nullable Link[] links = hostLinks.get(frame.getInt(Frames.TARGET_HOST));
-        return links == null ? null : links[frame.getUnsignedShort(Frames.TARGET_SLOT) % links.length];
+    @Nullable
+    Link findHostLink(int hostIndex, int slot) {
+        @Nullable Link[] links = hostLinks.get(hostIndex);
+        return links == null ? null : links[slot % links.length];
     }
 
     private @Nullable Link findRelayLink(int relayIndex, int selector) {

@@ -13,7 +13,7 @@ final class PeerRelay {
 
     private volatile Link[] links = new Link[0];
     private boolean isConnecting;
-    private long nextConnectNanos = System.nanoTime();
+    private long nextConnectNanos = Long.MIN_VALUE;
 
     /** Returns the same link for the same {@code selector} while the links do not change, or null if there is none. */
     @Nullable
@@ -23,17 +23,17 @@ final class PeerRelay {
     }
 
     /** Returns whether the caller must open a link now, and then call {@link #endConnect}. */
-    synchronized boolean beginConnect(int expectedCount) {
-        if (isConnecting || links.length >= expectedCount || nextConnectNanos - System.nanoTime() > 0) {
+    synchronized boolean beginConnect(int expectedCount, long nowNanos) {
+        if (isConnecting || links.length >= expectedCount || nextConnectNanos > nowNanos) {
             return false;
         }
         isConnecting = true;
         return true;
     }
 
-    synchronized void endConnect() {
+    synchronized void endConnect(long nowNanos) {
         isConnecting = false;
-        nextConnectNanos = System.nanoTime() + CONNECT_INTERVAL_NANOS;
+        nextConnectNanos = nowNanos + CONNECT_INTERVAL_NANOS;
     }
 
     /** Returns false if there are {@link #MAX_LINK_COUNT} links already. */

@@ -7,6 +7,7 @@ import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.GlobalEventExecutor;
+import io.netty.util.concurrent.Ticker;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -23,16 +24,22 @@ import org.hopproof.net.Fingerprint;
 import org.hopproof.net.Identity;
 import org.hopproof.net.PinnedTls;
 import org.hopproof.net.Transport;
+import org.hopproof.relay.bundle.BundleFrames;
 import org.hopproof.relay.datagram.DatagramCounters;
 import org.hopproof.relay.datagram.DatagramRoute;
 import org.hopproof.relay.link.Frames;
 import org.hopproof.relay.link.Link;
 import org.hopproof.relay.link.QueueBudget;
+import org.hopproof.relay.link.RequestQueue;
+import org.hopproof.relay.store.BundlePeers;
+import org.hopproof.relay.store.BundleService;
+import org.hopproof.relay.store.BundleSettings;
+import org.hopproof.relay.store.BundleStatistics;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Carries encrypted messages between hosts: from a host to the target's relay, and from there to the target. It stores
- * nothing and reads only headers. It vouches for the source of a message, so that queues can be fair; the hosts
+ * Carries encrypted messages between hosts: from a host to the target's relay, and from there to the target. It reads
+ * only their headers, and passes lookups and bundles to its {@link BundleService}. It vouches for the source of a message, so that queues can be fair; the hosts
  * authenticate each other themselves. It works on however old a directory. Thread-safe.
  */
 public final class Relay implements AutoCloseable {
@@ -54,9 +61,13 @@ public final class Relay implements AutoCloseable {
     private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
     private final ObjectLinkedOpenHashSet<Link> handshakes = new ObjectLinkedOpenHashSet<>();
     private final AtomicInteger connectionCounter = new AtomicInteger();
+    private final Ticker ticker;
+    private final BundleLinks bundleLinks;
+    private final BundleService bundles;
     private final Channel serverChannel;
     private final Future<?> connectTicks;
 
+    /** Keeps its bundles in memory, and takes its threads and its time from {@code transport} alone. */
     public Relay(
             Transport transport,
             Address listenAddress,
@@ -64,7 +75,31 @@ public final class Relay implements AutoCloseable {
             Supplier<Directory> directorySupplier,
             QueueBudget budget)
             throws IOException {
-        this(transport, listenAddress, identity, directorySupplier, budget, DatagramRoute.MIN_ROUND_TRIP_MILLIS);
+        this(
+                transport,
+                listenAddress,
+                identity,
+                directorySupplier,
+                budget,
+                BundleSettings.createEmbedded(null, transport.getNextEventLoop()));
+    }
+
+    public Relay(
+            Transport transport,
+            Address listenAddress,
+            Identity identity,
+            Supplier<Directory> directorySupplier,
+            QueueBudget budget,
+            BundleSettings bundleSettings)
+            throws IOException {
+        this(
+                transport,
+                listenAddress,
+                identity,
+                directorySupplier,
+                budget,
+                bundleSettings,
+                DatagramRoute.MIN_ROUND_TRIP_MILLIS);
     }
 
     Relay(
@@ -73,6 +108,7 @@ public final class Relay implements AutoCloseable {
             Identity identity,
             Supplier<Directory> directorySupplier,
             QueueBudget budget,
+            BundleSettings bundleSettings,
             int minDatagramRoundTripMillis)
             throws IOException {
         datagramContext = new DatagramRoute.Context(transport, minDatagramRoundTripMillis, datagramCounters);
@@ -84,13 +120,28 @@ public final class Relay implements AutoCloseable {
                 identity, key -> directorySupplier.get().findRelayIndex(key) >= 0);
         SslContext serverTls = PinnedTls.createServerContext(identity, key -> {
             Directory directory = directorySupplier.get();
-            return directory.findHostIndex(key) >= 0 || directory.findRelayIndex(key) >= 0;
+            return isStoreReady() && (directory.findHostIndex(key) >= 0 || directory.findRelayIndex(key) >= 0);
         });
-        serverChannel = transport.listen(listenAddress, channel -> acceptConnection(channel, serverTls));
+        ticker = bundleSettings.eventLoop().ticker();
+        bundleLinks = new BundleLinks(
+                forwarder, () -> directorySupplier.get().findRelayIndex(ownKey), bundleSettings.eventLoop());
+        bundles = new BundleService(bundleSettings, bundleLinks, directorySupplier, transport.getEventLoops());
+        try {
+            serverChannel = transport.listen(listenAddress, channel -> acceptConnection(channel, serverTls));
+        } catch (IOException e) {
+            bundles.close();
+            throw e;
+        }
+        bundles.start();
         channels.add(serverChannel);
         connectTicks = transport
                 .getNextEventLoop()
                 .scheduleWithFixedDelay(this::runTick, 0, CONNECT_TICK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    /** A host that connected earlier would miss the bundles that are on disk. */
+    private boolean isStoreReady() {
+        return bundles.isReady();
     }
 
     public Address getAddress() {
@@ -103,7 +154,7 @@ public final class Relay implements AutoCloseable {
     }
 
     public RelayStatistics getStatistics() {
-        int[] others = listOtherSharedRelays(directorySupplier.get());
+        int[] others = listPeerRelays(directorySupplier.get());
         return new RelayStatistics(
                 forwarder.forwardedCount.sum(),
                 forwarder.forwardedBytes.sum(),
@@ -119,6 +170,11 @@ public final class Relay implements AutoCloseable {
                 datagramCounters.repairedCount.sum(),
                 datagramCounters.rejectedCount.sum(),
                 datagramCounters.fallbackCount.sum());
+    }
+
+    /** Takes time linear in the size of the directory. */
+    public BundleStatistics getBundleStatistics() {
+        return bundles.getStatistics();
     }
 
     /** Has hosts and relays send new questions elsewhere. It forwards as before; close it {@link Frames#DRAIN_MILLIS} later. */
@@ -137,13 +193,14 @@ public final class Relay implements AutoCloseable {
     public void close() {
         connectTicks.cancel(false);
         channels.close().awaitUninterruptibly();
+        bundles.close();
     }
 
     /** The more sockets an event loop has, the smaller its packets would be, so the longer it lets batches form. */
     private void runTick() {
         long socketCount = channels.size() / transport.getEventLoops().size();
         transport.setPollNanosPerEvent(Math.min(MAX_POLL_NANOS_PER_EVENT, POLL_NANOS_PER_SOCKET * socketCount));
-        connectSharedRelays();
+        connectPeerRelays();
     }
 
     private void acceptConnection(Channel channel, SslContext tls) {
@@ -159,32 +216,40 @@ public final class Relay implements AutoCloseable {
         }
     }
 
-    private int[] listOtherSharedRelays(Directory directory) {
+    /** Returns the relays with which this one keeps links: the other shared ones, or the unshared ones in use. */
+    private int[] listPeerRelays(Directory directory) {
         int ownIndex = directory.findRelayIndex(ownKey);
         return IntStream.range(0, directory.getRelayCount())
-                .filter(index -> index != ownIndex && isShared(directory, index))
+                .filter(index -> {
+                    RelayRecord relay = index == ownIndex ? null : findLinkableRelay(directory, index);
+                    return relay != null
+                            && (relay.isShared()
+                                    || isRelayOf(directory, index, directory.findHostIndex(relay.fingerprint())));
+                })
                 .toArray();
     }
 
-    private static boolean isShared(Directory directory, int relayIndex) {
-        RelayRecord relay = directory.findRelay(relayIndex);
-        return relay != null && relay.isShared();
+    private static boolean isRelayOf(Directory directory, int relayIndex, int hostIndex) {
+        HostRoute route =
+                hostIndex >= 0 && hostIndex < directory.getHostCount() ? directory.findHostRoute(hostIndex) : null;
+        return route != null && route.hasRelay(relayIndex);
     }
 
     /**
-     * Of two shared relays, the one with the higher index opens the links in advance. One link makes the largest batches,
-     * so there are more only where the relays are too few to give each event loop a link.
+     * Of two relays, the one with the higher index opens the links in advance. One link makes the largest batches, so
+     * there are more only where the shared relays are too few to give each event loop a link.
      */
-    private void connectSharedRelays() {
+    private void connectPeerRelays() {
         Directory directory = directorySupplier.get();
         int ownIndex = directory.findRelayIndex(ownKey);
-        if (isShared(directory, ownIndex)) {
-            int[] others = listOtherSharedRelays(directory);
-            int linkCount = Math.max(1, transport.getEventLoops().size() / Math.max(1, others.length));
-            IntStream.of(others)
-                    .filter(index -> index < ownIndex)
-                    .forEach(index -> connectIfNeeded(index, Math.min(linkCount, PeerRelay.MAX_LINK_COUNT / 2)));
-        }
+        RelayRecord own = directory.findRelay(ownIndex);
+        int[] others = listPeerRelays(directory);
+        int linkCount = own != null && own.isShared()
+                ? Math.max(1, transport.getEventLoops().size() / Math.max(1, others.length))
+                : 1;
+        IntStream.of(others)
+                .filter(index -> index < ownIndex)
+                .forEach(index -> connectIfNeeded(index, Math.min(linkCount, PeerRelay.MAX_LINK_COUNT / 2)));
     }
 
     /**
@@ -199,7 +264,7 @@ public final class Relay implements AutoCloseable {
 
     private void connectIfNeeded(int relayIndex, int linkCount) {
         RelayRecord relay = findLinkableRelay(directorySupplier.get(), relayIndex);
-        if (relay != null && forwarder.getPeer(relayIndex).beginConnect(linkCount)) {
+        if (relay != null && forwarder.getPeer(relayIndex).beginConnect(linkCount, ticker.nanoTime())) {
             transport
                     .connect(
                             transport.getNextEventLoop(),
@@ -207,7 +272,7 @@ public final class Relay implements AutoCloseable {
                             channel -> new Connection(channel, relayIndex, relay.address()).attach(clientTls))
                     .addListener(attempt -> {
                         if (!attempt.isSuccess()) {
-                            forwarder.getPeer(relayIndex).endConnect();
+                            forwarder.getPeer(relayIndex).endConnect(ticker.nanoTime());
                         }
                     });
         }
@@ -221,6 +286,8 @@ public final class Relay implements AutoCloseable {
         private int relayIndex;
         private @Nullable PeerRelay connectingPeer;
         private final DatagramRoute datagrams;
+        private final RequestQueue requests =
+                new RequestQueue(budget, request -> bundles.createReplies(request, channel.alloc()));
 
         /** The last two are of the relay that this one dialed, or -1 and null for an accepted connection. */
         Connection(Channel channel, int relayIndex, @Nullable Address dialedAddress) {
@@ -242,6 +309,10 @@ public final class Relay implements AutoCloseable {
                 if (slot >= slotCount || slotCount > Frames.MAX_SLOT_COUNT || !isAuthorized()) {
                     throw new IOException("the host " + peerKey + " may not open slot " + slot + " of " + slotCount);
                 }
+                if (slot == 0) {
+                    // The reads on a link that this one replaces get no reply.
+                    bundles.handleDisconnect(getPeerId());
+                }
                 forwarder.addHostLink(hostIndex, slot, slotCount, this);
             } else {
                 int provenIndex = directory.findRelayIndex(peerKey);
@@ -261,6 +332,45 @@ public final class Relay implements AutoCloseable {
         public void sendFrame(EventExecutor currentLoop, int flowId, ByteBuf frame) {
             if (!datagrams.offerFrame(flowId, frame)) {
                 super.sendFrame(currentLoop, flowId, frame);
+            }
+        }
+
+        @Override
+        protected int getFeatures() {
+            return Frames.FEATURE_BUNDLES;
+        }
+
+        @Override
+        protected boolean needsRoundTrip() {
+            return hostIndex < 0;
+        }
+
+        private int getPeerId() {
+            return hostIndex >= 0 ? BundlePeers.getHostId(hostIndex) : relayIndex;
+        }
+
+        /** Only a host may look up, and only a relay may read a whole bundle. */
+        @Override
+        protected void handleBundleFrame(ByteBuf frame) throws IOException {
+            int type = frame.getByte(Frames.TYPE);
+            int operation = BundleFrames.getOperation(frame);
+            boolean isHost = hostIndex >= 0;
+            if (type == Frames.BUNDLES
+                    ? isHost && !BundleFrames.isHostOperation(operation)
+                    : type != Frames.LOOKUPS || !isHost) {
+                throw new IOException(
+                        "peer " + getPeerId() + " may not send frame type " + type + " with code " + operation);
+            } else if (type == Frames.BUNDLES && operation != BundleFrames.READ) {
+                bundles.handleFrame(getPeerId(), frame);
+            } else if (!requests.offerRequest(frame)) {
+                throw new IOException("peer " + getPeerId() + " has too many unanswered requests");
+            }
+        }
+
+        @Override
+        protected void handleReadComplete() {
+            if (!requests.isEmpty()) {
+                sendReplies(requests);
             }
         }
 
@@ -310,7 +420,9 @@ public final class Relay implements AutoCloseable {
                 frame.setInt(Frames.SOURCE_HOST, hostIndex).setInt(Frames.SOURCE_RELAY, ownIndex);
             } else if (frame.getInt(Frames.SOURCE_RELAY) != relayIndex
                     || frame.getInt(Frames.TARGET_RELAY) != ownIndex
-                    || !(isBounce || isRelayOf(frame.getInt(Frames.SOURCE_HOST)))) {
+                    || !(isBounce
+                            || isRelayOf(directorySupplier.get(), relayIndex, frame.getInt(Frames.SOURCE_HOST)))) {
+                // A relay speaks only for the hosts that chose it.
                 return;
             }
             // Both hosts of a bounce are only the other relay's claim, so it counts to that relay's own flow.
@@ -318,28 +430,24 @@ public final class Relay implements AutoCloseable {
             forwarder.forwardMessage(channel.eventLoop(), ownIndex, selector, flowId, frame);
         }
 
-        /** A relay speaks only for the hosts that chose it. */
-        private boolean isRelayOf(int sourceHost) {
-            Directory directory = directorySupplier.get();
-            HostRoute route = sourceHost >= 0 && sourceHost < directory.getHostCount()
-                    ? directory.findHostRoute(sourceHost)
-                    : null;
-            return route != null && route.hasRelay(relayIndex);
-        }
-
         @Override
         protected void handleClose() {
             endHandshake();
+            requests.clear();
+            boolean hasCarriedBundles = equals(bundleLinks.findLink(getPeerId()));
             if (hostIndex >= 0) {
                 forwarder.removeHostLink(hostIndex, this);
             } else if (relayIndex >= 0) {
                 forwarder.getPeer(relayIndex).removeLink(this);
             }
+            if (hasCarriedBundles) {
+                bundles.handleDisconnect(getPeerId());
+            }
         }
 
         private void endHandshake() {
             if (connectingPeer != null) {
-                connectingPeer.endConnect();
+                connectingPeer.endConnect(ticker.nanoTime());
                 connectingPeer = null;
             }
             synchronized (handshakes) {

@@ -7,6 +7,7 @@ import org.hopproof.log.directory.Binary;
 import org.hopproof.net.Address;
 import org.hopproof.net.DurableFiles;
 import org.hopproof.net.Json;
+import org.hopproof.relay.store.BundleSettings;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,7 @@ public final class RelayConfig {
     private static final int FORMAT_VERSION = 1;
     private static final int DEFAULT_PORT = 8472;
     private static final int MAX_THREAD_COUNT = 256;
+    private static final int MAX_BUNDLE_MEMORY_MIB = 1 << 20;
     private static final int MAX_WARM_UP_SECONDS = 60;
 
     public int version = FORMAT_VERSION;
@@ -28,6 +30,12 @@ public final class RelayConfig {
     public String federationFile = "federation.toml";
 
     public String identityFile = "relay.pem";
+
+    /** Holds a copy of the bundles, so that a restart need not fetch them again. */
+    public String bundleDirectory = "data/bundles";
+
+    /** The memory for bundles. A lookup in one that does not fit is a miss. */
+    public int bundleMemoryMib = BundleSettings.DEFAULT_CAPACITY_MIB;
 
     /** The address that serves Prometheus metrics, or null for none. */
     public @Nullable Address metricsListen;
@@ -46,6 +54,7 @@ public final class RelayConfig {
         Binary.requireVersion(file.toString(), config.version, FORMAT_VERSION);
         checkRange(file, "threads", config.threads, MAX_THREAD_COUNT);
         checkRange(file, "warm_up_seconds", config.warmUpSeconds, MAX_WARM_UP_SECONDS);
+        checkRange(file, "bundle_memory_mib", config.bundleMemoryMib, MAX_BUNDLE_MEMORY_MIB);
         return config;
     }
 

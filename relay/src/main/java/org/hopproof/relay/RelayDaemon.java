@@ -14,6 +14,7 @@ import org.hopproof.net.MetricSet;
 import org.hopproof.net.MetricsServer;
 import org.hopproof.net.Transport;
 import org.hopproof.relay.link.QueueBudget;
+import org.hopproof.relay.store.BundleSettings;
 
 /** A {@link Relay} with its mirror of the log and its metrics: what {@code hopproof relay} runs. Thread-safe. */
 public final class RelayDaemon implements AutoCloseable {
@@ -40,8 +41,20 @@ public final class RelayDaemon implements AutoCloseable {
         Transport transport = Transport.createPaced(
                 "relay", config.resolveThreadCount(), MIN_POLL_INTERVAL, environment.interceptor());
         closers.push(transport::close);
+        Transport bundleThread = new Transport("bundles", 1, environment.interceptor());
+        closers.push(bundleThread::close);
+        BundleSettings bundleSettings = new BundleSettings(
+                config.resolvePath(config.bundleDirectory),
+                (long) config.bundleMemoryMib << 20,
+                bundleThread.getNextEventLoop(),
+                () -> mirror.getView().isUsable(environment.clock()));
         relay = new Relay(
-                transport, config.listen, identity, () -> mirror.getView().directory(), QueueBudget.createDefault());
+                transport,
+                config.listen,
+                identity,
+                () -> mirror.getView().directory(),
+                QueueBudget.createDefault(),
+                bundleSettings);
         closers.push(relay::close);
         if (config.metricsListen != null) {
             closers.push(MetricsServer.start(config.metricsListen, metrics -> addMetrics(metrics, environment))::close);
@@ -64,6 +77,7 @@ public final class RelayDaemon implements AutoCloseable {
     }
 
     private void addMetrics(MetricSet metrics, Environment environment) {
+        relay.getBundleStatistics().addMetrics(metrics);
         RelayStatistics statistics = relay.getStatistics();
         metrics.addCounter(
                 "relay_forwarded_messages",
@@ -87,8 +101,8 @@ public final class RelayDaemon implements AutoCloseable {
                 statistics.fallbackMessages());
         metrics.addGauge("relay_queued_bytes", "Bytes that wait for congested connections", statistics.queuedBytes());
         metrics.addGauge("relay_host_connections", "Connections from hosts", statistics.hostConnections());
-        metrics.addGauge("relay_connected_relays", "Other shared relays with a link", statistics.connectedRelays());
-        metrics.addGauge("relay_listed_relays", "Other shared relays in the directory", statistics.listedRelays());
+        metrics.addGauge("relay_connected_relays", "Other relays with a link", statistics.connectedRelays());
+        metrics.addGauge("relay_listed_relays", "Other relays in the directory", statistics.listedRelays());
         metrics.addGauge("relay_listed", "1 if the directory lists this relay", relay.isListed() ? 1 : 0);
         metrics.addGauge(
                 "relay_log_current",

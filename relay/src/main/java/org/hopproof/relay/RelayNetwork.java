@@ -13,6 +13,7 @@ import org.hopproof.net.Identity;
 import org.hopproof.net.Transport;
 import org.hopproof.relay.datagram.DatagramRoute;
 import org.hopproof.relay.link.QueueBudget;
+import org.hopproof.relay.store.BundleSettings;
 
 /**
  * Shared relays on free loopback ports in this process, with a log of their own, for the warm-up and for tests. A
@@ -36,6 +37,7 @@ public final class RelayNetwork implements AutoCloseable {
                 identity,
                 log::getDirectory,
                 budget,
+                BundleSettings.createEmbedded(null, transport.getNextEventLoop()),
                 minDatagramRoundTripMillis);
         relays.add(relay);
         HostRecord record = new HostRecord(relay.getAddress(), identity.getFingerprint());

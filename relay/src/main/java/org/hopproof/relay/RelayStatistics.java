@@ -5,7 +5,7 @@ package org.hopproof.relay;
  *
  * @param droppedMessages those that a full queue refused
  * @param bouncedMessages questions for a host or a relay that was not connected, and probes
- * @param listedRelays the other shared relays in the directory, of which {@code connectedRelays} have a link
+ * @param listedRelays the other relays of its kind in the directory, of which {@code connectedRelays} have a link
  * @param fallbackMessages those for a distant relay that used TCP, because UDP was congested or did not pass
  */
 public record RelayStatistics(

@@ -1,8 +1,11 @@
 package org.hopproof.relay;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -10,27 +13,42 @@ import org.hopproof.net.Fingerprint;
 import org.hopproof.net.Identity;
 import org.hopproof.net.PinnedTls;
 import org.hopproof.net.Transport;
+import org.hopproof.relay.bundle.Bundle;
+import org.hopproof.relay.bundle.LookupFrames;
 import org.hopproof.relay.link.Frames;
-import org.hopproof.relay.link.Link;
 import org.hopproof.relay.link.QueueBudget;
 
 /** A link to a relay that sends any frame and collects the messages that arrive. */
-final class RawHost extends Link {
+final class RawHost extends BundleHost implements LookupFrames.ResultListener {
+    static final String MISS = "miss";
+    static final String AWAITED = "awaited";
+
     final BlockingQueue<ByteBuf> frames = new LinkedBlockingQueue<>();
     final CompletableFuture<Boolean> isAccepted = new CompletableFuture<>();
     final CompletableFuture<Void> closed = new CompletableFuture<>();
 
-    private final int slotCount;
+    final BlockingQueue<ByteBuf> bundleFrames = new LinkedBlockingQueue<>();
 
-    RawHost(Channel channel, int slotCount) {
-        super(channel, true, QueueBudget.createDefault());
+    /** A sealed answer in hexadecimal, {@link #MISS} or {@link #AWAITED}. */
+    final BlockingQueue<String> results = new LinkedBlockingQueue<>();
+
+    private final int slotCount;
+    private final int features;
+
+    RawHost(Channel channel, int slotCount, int features) {
+        super(channel, QueueBudget.createDefault());
         this.slotCount = slotCount;
+        this.features = features;
     }
 
     static RawHost connect(Transport transport, Relay relay, Identity identity, int slotCount) {
+        return connect(transport, relay, identity, slotCount, Frames.FEATURE_BUNDLES);
+    }
+
+    static RawHost connect(Transport transport, Relay relay, Identity identity, int slotCount, int features) {
         CompletableFuture<RawHost> host = new CompletableFuture<>();
         transport.connect(transport.getNextEventLoop(), relay.getAddress(), channel -> {
-            RawHost link = new RawHost(channel, slotCount);
+            RawHost link = new RawHost(channel, slotCount, features);
             link.attach(PinnedTls.createClientContext(identity, key -> true));
             host.complete(link);
         });
@@ -50,6 +68,10 @@ final class RawHost extends Link {
                 .setInt(Frames.SOURCE_HOST, 77)
                 .setInt(Frames.SOURCE_RELAY, 77);
         Frames.setTarget(frame, type, 0, targetHost, 0, targetRelay);
+        writeFrame(frame);
+    }
+
+    void writeFrame(ByteBuf frame) {
         channel.eventLoop()
                 .submit(() -> sendFrame(channel.eventLoop(), 0, frame))
                 .syncUninterruptibly();
@@ -77,7 +99,47 @@ final class RawHost extends Link {
     }
 
     @Override
-    protected boolean isAuthorized() {
-        return true;
+    protected int getFeatures() {
+        return features;
+    }
+
+    void publishBundles(Bundle... bundles) {
+        channel.eventLoop().submit(() -> offerBundles(List.of(bundles))).syncUninterruptibly();
+    }
+
+    String lookUpEntry(Bundle bundle, int entryIndex) throws InterruptedException {
+        return lookUpId(
+                bundle.getHeader().getProver(),
+                bundle.getEpoch(),
+                bundle.getIdHigh(entryIndex),
+                bundle.getIdLow(entryIndex));
+    }
+
+    String lookUpId(int prover, int epoch, long idHigh, long idLow) throws InterruptedException {
+        ByteBuf frame = Unpooled.buffer();
+        Frames.beginFrame(frame, Frames.LOOKUPS, 0);
+        LookupFrames.writeLookup(frame, 0, prover, epoch, idHigh, idLow);
+        writeFrame(Frames.endFrame(frame, 0));
+        return results.take();
+    }
+
+    @Override
+    protected void handleBundleFrame(ByteBuf frame) throws IOException {
+        if (frame.getByte(Frames.TYPE) == Frames.LOOKUP_RESULTS) {
+            LookupFrames.readResults(frame, this);
+        } else {
+            bundleFrames.add(Unpooled.copiedBuffer(frame));
+            super.handleBundleFrame(frame);
+        }
+    }
+
+    @Override
+    public void onHit(int tag, ByteBuf frame, int offset, int length) {
+        results.add(ByteBufUtil.hexDump(frame, offset, length));
+    }
+
+    @Override
+    public void onMiss(int tag, boolean isAwaited) {
+        results.add(isAwaited ? AWAITED : MISS);
     }
 }

@@ -46,10 +46,11 @@ public final class RelayCommand implements Callable<Integer> {
         return new CompletableFuture<Integer>().join();
     }
 
-    /** A relay stores nothing, so a stop only lets the questions in flight complete and sets the exit status. */
+    /** Lets the questions in flight and the writes of bundles complete, and sets the exit status. */
     private static void stopDaemon(RelayDaemon daemon) {
         daemon.getRelay().startDrain();
         Frames.waitForDrain();
+        daemon.getRelay().close();
         Runtime.getRuntime().halt(ExitCode.OK);
     }
 

@@ -9,6 +9,7 @@ import org.hopproof.log.directory.Command;
 import org.hopproof.log.directory.Outcome;
 import org.hopproof.log.wire.RpcException;
 import org.hopproof.net.Clock;
+import org.hopproof.net.RateLimiter;
 
 /**
  * One replica's limits on what a member may use. A client is charged to an account: the ASN that signed its grant, or
@@ -31,9 +32,10 @@ final class ClientLimits {
     private final Int2IntOpenHashMap connectionCounts = new Int2IntOpenHashMap();
 
     ClientLimits(Clock clock) {
-        appliedCommands = new RateLimiter(clock, COMMANDS_PER_SECOND, COMMAND_BURST_COUNT);
-        wastedCommands = new RateLimiter(clock, WASTED_COMMANDS_PER_SECOND, 4 * RemoteLogClient.MAX_BATCH_COUNT);
-        reads = new RateLimiter(clock, READS_PER_SECOND, 4 * READS_PER_SECOND);
+        appliedCommands = new RateLimiter(clock::getMonotonicNanos, COMMANDS_PER_SECOND, COMMAND_BURST_COUNT);
+        wastedCommands = new RateLimiter(
+                clock::getMonotonicNanos, WASTED_COMMANDS_PER_SECOND, 4 * RemoteLogClient.MAX_BATCH_COUNT);
+        reads = new RateLimiter(clock::getMonotonicNanos, READS_PER_SECOND, 4 * READS_PER_SECOND);
     }
 
     synchronized void addConnection(int account) {

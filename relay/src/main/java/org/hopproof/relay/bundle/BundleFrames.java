@@ -46,6 +46,9 @@ public final class BundleFrames {
     /** Between relays: headers of bundles that the other end shall offer once it has them. */
     public static final int SUBSCRIBE = 7;
 
+    /** Between relays: headers of a {@link #SUBSCRIBE} whose bundles the sender will not fetch. */
+    public static final int DECLINED = 8;
+
     public static final int CHUNK_LENGTH = 31 * 1024;
 
     /** The start of a {@link #READ} or {@link #DATA}. */
@@ -59,6 +62,11 @@ public final class BundleFrames {
 
     public static int getOperation(ByteBuf frame) {
         return frame.getByte(Frames.CODE);
+    }
+
+    /** Returns whether a host may send {@code operation}. The others would show it other networks' bundles. */
+    public static boolean isHostOperation(int operation) {
+        return operation == OFFER || operation == DATA || operation == ABSENT;
     }
 
     /** Passes {@code output} as many frames as the headers need. */

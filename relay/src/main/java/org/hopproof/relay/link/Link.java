@@ -96,6 +96,11 @@ public abstract class Link extends ChannelInboundHandlerAdapter {
     /** Follows the last frame of one read from the socket. */
     protected void handleReadComplete() {}
 
+    /** Returns whether this end sends pings. */
+    protected boolean needsRoundTrip() {
+        return isInitiator;
+    }
+
     /** Follows each pong. */
     protected void handleRoundTrip(int millis) {}
 
@@ -132,6 +137,11 @@ public abstract class Link extends ChannelInboundHandlerAdapter {
         }
     }
 
+    /** Returns whether a pong has arrived. */
+    public final boolean hasRoundTrip() {
+        return roundTrip.isCurrent();
+    }
+
     public final int getRoundTripMillis() {
         return roundTrip.getMillis();
     }
@@ -144,6 +154,17 @@ public abstract class Link extends ChannelInboundHandlerAdapter {
     /** Queues a copy of {@code frame}. Under congestion the flows share the link equally, and a long one loses frames. */
     public void sendFrame(EventExecutor currentLoop, int flowId, ByteBuf frame) {
         outbox.sendFrame(currentLoop, flowId, frame);
+    }
+
+    /** As {@link #sendFrame}, but always on the connection itself. */
+    public final void sendReliably(EventExecutor currentLoop, int flowId, ByteBuf frame) {
+        outbox.sendFrame(currentLoop, flowId, frame);
+    }
+
+    /** Answers {@code requests} now, and later as fast as the other end reads. */
+    protected final void sendReplies(RequestQueue requests) {
+        outbox.setRequests(requests);
+        outbox.flushFrames();
     }
 
     /** Lets frames collect for up to {@code millis} after a write. Only for a link that its own event loop alone fills. */
@@ -175,7 +196,7 @@ public abstract class Link extends ChannelInboundHandlerAdapter {
         int limit = !isReady && channel.isActive() ? MAX_HANDSHAKE_TICKS : MAX_SILENT_TICKS;
         if (++silentTickCount > limit || (isReady && !isAuthorized())) {
             channel.close();
-        } else if (isReady && isInitiator) {
+        } else if (isReady && needsRoundTrip()) {
             sendPing();
         }
     }
@@ -245,7 +266,7 @@ public abstract class Link extends ChannelInboundHandlerAdapter {
         }
         handleHello(PinnedTls.getPeerFingerprint(channel), frame);
         isReady = true;
-        if (isInitiator) {
+        if (needsRoundTrip()) {
             sendPing();
         }
     }

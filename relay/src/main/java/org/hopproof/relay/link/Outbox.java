@@ -8,6 +8,7 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.FastThreadLocal;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -54,6 +55,11 @@ final class Outbox {
     private final QueueBudget budget;
     private final FairQueue backlog;
     private final Runnable flushTask = this::flushFrames;
+    private final Runnable replyTask = () -> {
+        this.isReplyScheduled = false;
+        flushFrames();
+    };
+    private boolean isReplyScheduled;
     private List<ByteBuf> chunks = new ArrayList<>();
     private List<ByteBuf> spareChunks = new ArrayList<>();
     private @Nullable ByteBuf openChunk;
@@ -62,11 +68,12 @@ final class Outbox {
     /** {@link #bufferedBytes} and the bytes of the writes that have not completed. */
     private int unsentBytes;
 
+    private @Nullable RequestQueue requests;
     private boolean isFlushPending;
     private boolean isFlushing;
     private boolean isClosed;
     private long writeIntervalNanos;
-    private long nextWriteNanos = System.nanoTime();
+    private long nextWriteNanos;
 
     Outbox(Channel channel, QueueBudget budget) {
         this.channel = channel;
@@ -121,7 +128,7 @@ final class Outbox {
     private void completeWrite(int byteCount) {
         synchronized (this) {
             addUnsentBytes(-byteCount);
-            if (backlog.isEmpty()) {
+            if (backlog.isEmpty() && !hasRequests()) {
                 return;
             }
         }
@@ -150,7 +157,7 @@ final class Outbox {
 
     private void endPass() {
         if (writeIntervalNanos > 0) {
-            long nowNanos = System.nanoTime();
+            long nowNanos = channel.eventLoop().ticker().nanoTime();
             long delayNanos = Math.min(Math.max(0, nextWriteNanos - nowNanos), writeIntervalNanos);
             nextWriteNanos = nowNanos + delayNanos + writeIntervalNanos;
             if (delayNanos > 0) {
@@ -181,7 +188,10 @@ final class Outbox {
             boolean hasBacklog;
             do {
                 hasBacklog = takeChunks();
-                if (spareChunks.isEmpty()) {
+                ByteBuf replies = takeReplies();
+                if (replies != null) {
+                    spareChunks.add(replies);
+                } else if (spareChunks.isEmpty()) {
                     return;
                 }
                 for (ByteBuf chunk : spareChunks) {
@@ -191,8 +201,43 @@ final class Outbox {
                 spareChunks.clear();
                 channel.flush();
             } while (hasBacklog && channel.isWritable());
+            if (canReply() && !isReplyScheduled) {
+                // A scheduled task lets the event loop poll its sockets first, so its links take turns.
+                isReplyScheduled = true;
+                channel.eventLoop().schedule(replyTask, 0, TimeUnit.NANOSECONDS);
+            }
         } finally {
             isFlushing = false;
+        }
+    }
+
+    /** Has each flush answer some of {@code queue}, while the connection keeps up. Runs on the connection's event loop. */
+    void setRequests(RequestQueue queue) {
+        requests = queue;
+    }
+
+    private boolean hasRequests() {
+        return requests != null && !requests.isEmpty();
+    }
+
+    private synchronized boolean canReply() {
+        return hasRequests() && !isClosed && mayBuffer();
+    }
+
+    private @Nullable ByteBuf takeReplies() {
+        if (requests == null || isReplyScheduled || !canReply()) {
+            return null;
+        }
+        try {
+            ByteBuf replies = requests.pollReplies();
+            synchronized (this) {
+                addUnsentBytes(replies.readableBytes());
+            }
+            return replies;
+        } catch (IOException e) {
+            requests.clear();
+            channel.pipeline().fireExceptionCaught(e);
+            return null;
         }
     }
 

@@ -1,0 +1,49 @@
+package org.hopproof.relay.link;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.util.Objects;
+
+/**
+ * The unanswered requests of one {@link Link}. They are far smaller than their replies, so they wait here, and the replies
+ * are made only when the connection takes them. Confined to the link's event loop.
+ */
+public final class RequestQueue {
+    /** Returns whole frames, and moves the reader index of {@code request} past the part that they answer. */
+    @FunctionalInterface
+    public interface Handler {
+        ByteBuf createReplies(ByteBuf request) throws IOException;
+    }
+
+    private final FairQueue frames;
+    private final Handler handler;
+    private ByteBuf current = Unpooled.EMPTY_BUFFER;
+
+    public RequestQueue(QueueBudget budget, Handler handler) {
+        frames = new FairQueue(budget);
+        this.handler = handler;
+    }
+
+    /** Queues a copy of {@code frame}. Returns false if that exceeds a limit of the {@link FairQueue}. */
+    public boolean offerRequest(ByteBuf frame) {
+        return frames.offerFrame(0, ByteBufUtil.getBytes(frame));
+    }
+
+    public boolean isEmpty() {
+        return !current.isReadable() && frames.isEmpty();
+    }
+
+    ByteBuf pollReplies() throws IOException {
+        if (!current.isReadable()) {
+            current = Unpooled.wrappedBuffer(Objects.requireNonNull(frames.pollFrame()));
+        }
+        return handler.createReplies(current);
+    }
+
+    public void clear() {
+        current = Unpooled.EMPTY_BUFFER;
+        frames.clear();
+    }
+}

@@ -1,0 +1,15 @@
+package org.hopproof.relay.store;
+
+import java.util.concurrent.atomic.LongAdder;
+
+/** The counters of {@link BundleStatistics}. Thread-safe. */
+final class BundleCounters {
+    final LongAdder hits = new LongAdder();
+    final LongAdder misses = new LongAdder();
+    final LongAdder awaitedLookups = new LongAdder();
+    final LongAdder hostBytes = new LongAdder();
+    final LongAdder relayBytes = new LongAdder();
+    final LongAdder sentBytes = new LongAdder();
+    final LongAdder refusedBundles = new LongAdder();
+    final LongAdder sourceFaults = new LongAdder();
+}

@@ -1,0 +1,444 @@
+package org.hopproof.relay.store;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.util.concurrent.Ticker;
+import it.unimi.dsi.fastutil.ints.IntArraySet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.log.directory.HostRoute;
+import org.hopproof.relay.bundle.Bundle;
+import org.hopproof.relay.bundle.BundleFrames;
+import org.hopproof.relay.bundle.BundleHeader;
+import org.hopproof.relay.store.Downloader.Download;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fills a {@link BundleStore} from hosts and other relays.
+ *
+ * <p>A relay that a host has given a bundle announces its header to all relays. A header that is signed, current or
+ * ahead, and within the limits starts a fetch, which takes the first of these that it can:
+ *
+ * <ol>
+ *   <li>Download from a peer that has offered the bundle: the host, a near relay, or a parent.
+ *   <li>Subscribe at the parent in the {@link RelayTopology}'s tree. After a timeout, leave that parent out.
+ *   <li>Without a parent, download from the nearest relay that has announced the bundle.
+ *   <li>Wait for the {@link QuerySchedule} to find a source.
+ * </ol>
+ *
+ * A relay cannot forge a header, and is suspended for a body that does not match one. Confined to the thread of the
+ * {@link BundleService}, and without a thread or socket of its own.
+ */
+final class BundleReplicator implements Downloader.Listener {
+    /** For a parent to get a small bundle across an ocean, on a new connection. */
+    private static final long SUBSCRIPTION_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private static final int MAX_DOUBLING_COUNT = 3;
+
+    /** The memory of its bundle is reserved. */
+    private static final class Fetch extends Download {
+        /** The peers that say that they have the bundle, and those of them to use without regard to the tree. */
+        final IntSet holders = new IntArraySet();
+
+        final IntSet directHolders = new IntArraySet();
+
+        /** The parents that timed out or refused, and the holders that failed. */
+        final IntSet excludedParents = new IntArraySet();
+
+        final IntSet failedHolders = new IntArraySet();
+
+        /** The hosts to acknowledge, and the relays that have subscribed. */
+        final IntSet subscribers = new IntArraySet();
+
+        final long startNanos;
+        int parent = RelayTopology.NONE;
+        long parentDeadlineNanos;
+        boolean isFromAnnouncer;
+
+        Fetch(BundleHeader header, long startNanos) {
+            super(header);
+            this.startNanos = startNanos;
+        }
+    }
+
+    private record Destination(int peerId, int operation) {}
+
+    private final BundleStore store;
+    private final BundlePeers peers;
+    private final BundleCounters counters;
+    private final Ticker ticker;
+    private final RelayTopology topology;
+    private final QuerySchedule queries;
+    private final Downloader downloader;
+    private final Map<Integer, List<Fetch>> fetchesByAsn = new ConcurrentHashMap<>();
+    private final Map<Integer, BundleHeader> announcedHeaders = new HashMap<>();
+    private final Map<Destination, List<BundleHeader>> unsentHeaders = new LinkedHashMap<>();
+
+    BundleReplicator(BundleStore store, BundlePeers peers, BundleCounters counters, Ticker ticker) {
+        this.store = store;
+        this.peers = peers;
+        this.counters = counters;
+        this.ticker = ticker;
+        topology = new RelayTopology(peers, ticker);
+        queries = new QuerySchedule(peers, topology, ticker);
+        downloader = new Downloader(peers, ticker, this);
+    }
+
+    private @Nullable Directory findDirectory() {
+        BundleStore.Snapshot snapshot = store.getSnapshot();
+        return snapshot == null || peers.getOwnIndex() < 0 ? null : snapshot.directory();
+    }
+
+    /** Handles any operation but {@link BundleFrames#READ}. Call {@link #flushHeaders} afterwards. */
+    void handleFrame(int peerId, ByteBuf frame) {
+        Directory directory = findDirectory();
+        try {
+            if (directory != null) {
+                dispatchFrame(directory, peerId, frame);
+            }
+        } catch (IOException malformed) {
+            counters.sourceFaults.increment();
+            topology.suspendPeer(peerId);
+        }
+    }
+
+    private void dispatchFrame(Directory directory, int peerId, ByteBuf frame) throws IOException {
+        int operation = BundleFrames.getOperation(frame);
+        if (operation == BundleFrames.DATA) {
+            BundleFrames.Chunk chunk = BundleFrames.readChunk(frame);
+            (BundlePeers.isHost(peerId) ? counters.hostBytes : counters.relayBytes).add(chunk.getLength());
+            downloader.handleReply(peerId, chunk.header(), chunk.offset(), frame);
+        } else if (operation == BundleFrames.QUERY) {
+            for (int asn : BundleFrames.readQuery(frame)) {
+                Bundle bundle = store.findCurrent(asn);
+                if (bundle != null) {
+                    sendHeader(peerId, BundleFrames.OFFER, bundle.getHeader());
+                }
+            }
+        } else {
+            for (BundleHeader header : BundleFrames.readHeaders(frame)) {
+                switch (operation) {
+                    case BundleFrames.OFFER, BundleFrames.ANNOUNCE -> handleOffer(directory, peerId, operation, header);
+                    case BundleFrames.SUBSCRIBE -> handleSubscription(directory, peerId, header);
+                    case BundleFrames.ABSENT -> downloader.handleReply(peerId, header, 0, null);
+                    case BundleFrames.DECLINED -> handleDecline(peerId, header);
+                    default -> throw new IOException("unexpected bundle operation " + operation);
+                }
+            }
+        }
+    }
+
+    private void handleOffer(Directory directory, int peerId, int operation, BundleHeader header) throws IOException {
+        boolean isHost = BundlePeers.isHost(peerId);
+        if (isHost && !isHomeOf(directory, header.getProver(), BundlePeers.getHostId(peerId))) {
+            return;
+        }
+        Bundle stored = findStored(header);
+        Fetch fetch = stored == null ? findOrStartFetch(directory, header) : null;
+        if (stored != null && isHost) {
+            sendHeader(peerId, BundleFrames.STORED, header);
+            announceBundle(stored.getHeader());
+        } else if (fetch != null) {
+            fetch.holders.add(peerId);
+            if (isHost) {
+                fetch.subscribers.add(peerId);
+            }
+            if (isHost || (operation == BundleFrames.OFFER && topology.isNear(peerId))) {
+                fetch.directHolders.add(peerId);
+            }
+            if (!fetch.isRunning() || (fetch.isFromAnnouncer && !fetch.hasStarted())) {
+                chooseSource(fetch);
+            }
+        }
+    }
+
+    /** A relay takes a network's bundles only from its own hosts, and only if they have chosen this relay. */
+    private boolean isHomeOf(Directory directory, int asn, int hostIndex) {
+        int index = directory.findIndex(asn);
+        HostRoute route =
+                index >= 0 && directory.isHostedBy(index, hostIndex) ? directory.findHostRoute(hostIndex) : null;
+        return route != null && route.hasRelay(peers.getOwnIndex());
+    }
+
+    private void handleSubscription(Directory directory, int peerId, BundleHeader header) throws IOException {
+        Bundle stored = findStored(header);
+        Fetch fetch = stored == null ? findOrStartFetch(directory, header) : null;
+        if (fetch != null) {
+            fetch.subscribers.add(peerId);
+            if (!fetch.isRunning()) {
+                chooseSource(fetch);
+            }
+        } else {
+            boolean isStored = stored != null && stored.getHeader().equals(header);
+            sendHeader(peerId, isStored ? BundleFrames.OFFER : BundleFrames.DECLINED, header);
+        }
+    }
+
+    private void handleDecline(int peerId, BundleHeader header) {
+        for (Fetch fetch : getFetches(header.getProver())) {
+            if (fetch.header.equals(header) && fetch.parent == peerId) {
+                fetch.excludedParents.add(peerId);
+                if (!fetch.isRunning()) {
+                    chooseSource(fetch);
+                }
+            }
+        }
+    }
+
+    private @Nullable Bundle findStored(BundleHeader header) {
+        return store.findBundles(header.getProver()).stream()
+                .filter(bundle -> bundle.getHeader().hasSameName(header))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private List<Fetch> getFetches(int asn) {
+        return fetchesByAsn.getOrDefault(asn, List.of());
+    }
+
+    /** Returns null for a bundle that is outdated or over a limit. The signature, which costs most, is checked last. */
+    private @Nullable Fetch findOrStartFetch(Directory directory, BundleHeader header) throws IOException {
+        int asn = header.getProver();
+        Fetch rival = null;
+        for (Fetch fetch : getFetches(asn)) {
+            if (fetch.header.equals(header)) {
+                return fetch;
+            }
+            rival = fetch.header.hasSameName(header) ? fetch : rival;
+        }
+        boolean isCurrent = header.isCurrent(directory);
+        if ((!isCurrent && !hasRoomAhead(directory, header)) || (rival != null && rival.isRunning())) {
+            return null;
+        }
+        if (store.quota.isRateExceeded(asn, isCurrent)) {
+            counters.refusedBundles.increment();
+            return null;
+        }
+        if (!header.verifySignature(directory.getFederation().publicKey())) {
+            throw new IOException(header + " has an invalid signature");
+        }
+        store.quota.chargeRate(header, isCurrent);
+        if (rival != null) {
+            cancelFetch(rival);
+        }
+        if (!store.reserveMemory(header, isCurrent)) {
+            counters.refusedBundles.increment();
+            if (isCurrent) {
+                store.endAwaiting(asn, header.getEpoch());
+            }
+            return null;
+        }
+        Fetch fetch = new Fetch(header, ticker.nanoTime());
+        List<Fetch> fetches = new ArrayList<>(getFetches(asn));
+        fetches.add(fetch);
+        fetchesByAsn.put(asn, fetches);
+        if (isCurrent) {
+            updateAwaiting(header);
+            queries.resetNetwork(directory.findIndex(asn));
+        }
+        return fetch;
+    }
+
+    private void updateAwaiting(BundleHeader header) {
+        if (header.getEntryCount() > 0) {
+            store.startAwaiting(header.getProver(), header.getEpoch());
+        } else {
+            store.endAwaiting(header.getProver(), header.getEpoch());
+        }
+    }
+
+    private boolean hasRoomAhead(Directory directory, BundleHeader header) {
+        long aheadCount = Stream.concat(
+                        getFetches(header.getProver()).stream().map(fetch -> fetch.header),
+                        store.findBundles(header.getProver()).stream().map(Bundle::getHeader))
+                .filter(other -> BundleStore.isAhead(other, directory))
+                .count();
+        return BundleStore.isAhead(header, directory) && aheadCount < BundleStore.MAX_AHEAD_COUNT;
+    }
+
+    private void chooseSource(Fetch fetch) {
+        int source = findNearest(fetch.directHolders, fetch.failedHolders);
+        boolean isDirect = source != RelayTopology.NONE;
+        if (!isDirect && (fetch.isRunning() || subscribeAtParent(fetch))) {
+            return;
+        }
+        source = isDirect ? source : findNearest(fetch.holders, fetch.failedHolders);
+        source = source != RelayTopology.NONE ? source : findNearest(fetch.holders, IntSet.of());
+        if (source != RelayTopology.NONE) {
+            fetch.isFromAnnouncer = !isDirect;
+            downloader.startDownload(fetch, source);
+        }
+    }
+
+    private int findNearest(IntSet candidates, IntSet excluded) {
+        return candidates
+                .intStream()
+                .filter(peerId -> !excluded.contains(peerId) && topology.isUsable(peerId))
+                .boxed()
+                .min(Comparator.comparingInt(peers::getRoundTripMillis))
+                .orElse(RelayTopology.NONE);
+    }
+
+    /** Returns false if this relay is the root. */
+    private boolean subscribeAtParent(Fetch fetch) {
+        long nowNanos = ticker.nanoTime();
+        if (fetch.parent != RelayTopology.NONE) {
+            if (fetch.parentDeadlineNanos - nowNanos > 0
+                    && !fetch.excludedParents.contains(fetch.parent)
+                    && topology.isUsable(fetch.parent)) {
+                return true;
+            }
+            fetch.excludedParents.add(fetch.parent);
+        }
+        fetch.parent = topology.findParent(fetch.header.getProver(), fetch.excludedParents);
+        if (fetch.parent != RelayTopology.NONE) {
+            long timeoutNanos = SUBSCRIPTION_NANOS + fetch.header.getBodyLength() * Downloader.MAX_NANOS_PER_BYTE;
+            fetch.parentDeadlineNanos =
+                    nowNanos + (timeoutNanos << Math.min(fetch.excludedParents.size(), MAX_DOUBLING_COUNT));
+            sendHeader(fetch.parent, BundleFrames.SUBSCRIBE, fetch.header);
+        }
+        return fetch.parent != RelayTopology.NONE;
+    }
+
+    @Override
+    public void onDownloaded(Download download, Bundle bundle) {
+        Fetch fetch = (Fetch) download;
+        removeFetch(fetch);
+        store.addBundle(bundle);
+        for (int peerId : fetch.subscribers.toIntArray()) {
+            sendHeader(peerId, BundlePeers.isHost(peerId) ? BundleFrames.STORED : BundleFrames.OFFER, fetch.header);
+            if (BundlePeers.isHost(peerId)) {
+                announceBundle(fetch.header);
+            }
+        }
+    }
+
+    @Override
+    public void onFailed(Download download, int sourceId, boolean isFault) {
+        Fetch fetch = (Fetch) download;
+        fetch.failedHolders.add(sourceId);
+        fetch.excludedParents.add(sourceId);
+        if (isFault) {
+            counters.sourceFaults.increment();
+            topology.suspendPeer(sourceId);
+        } else {
+            fetch.holders.remove(sourceId);
+            fetch.directHolders.remove(sourceId);
+        }
+        chooseSource(fetch);
+    }
+
+    private void announceBundle(BundleHeader header) {
+        if (!header.equals(announcedHeaders.put(header.getProver(), header))) {
+            topology.getConnectedRelays().forEach(index -> sendHeader(index, BundleFrames.ANNOUNCE, header));
+        }
+    }
+
+    private void removeFetch(Fetch fetch) {
+        fetchesByAsn.compute(fetch.header.getProver(), (asn, fetches) -> {
+            List<Fetch> others =
+                    fetches.stream().filter(other -> !other.equals(fetch)).toList();
+            return others.isEmpty() ? null : others;
+        });
+    }
+
+    private void cancelFetch(Fetch fetch) {
+        removeFetch(fetch);
+        downloader.cancelDownload(fetch);
+        store.quota.releaseMemory(fetch.header);
+    }
+
+    /** Follows the end of the connection that carries a peer's chunks. */
+    void handleDisconnect(int peerId) {
+        downloader.failSource(peerId);
+    }
+
+    /** Follows the log, and acts on every timeout. */
+    void runTick(Directory latest, boolean isDirectoryCurrent) {
+        IntSet changedAsns = store.update(latest, isDirectoryCurrent);
+        Directory directory = findDirectory();
+        if (directory == null) {
+            cancelFetches();
+            return;
+        }
+        IntSet newRelays = topology.update(directory.getRelayCount());
+        changedAsns.forEach(asn -> handleChange(directory, asn));
+        downloader.failStalledSources();
+        for (Fetch fetch : listFetches()) {
+            if (ticker.nanoTime() - fetch.startNanos > BundleStore.RETENTION_NANOS
+                    && !fetch.header.isCurrent(directory)) {
+                cancelFetch(fetch);
+            } else if (!fetch.isRunning()) {
+                chooseSource(fetch);
+            }
+        }
+        queries.sendQueries(directory, newRelays, index -> needsSource(directory, index));
+    }
+
+    private void handleChange(Directory directory, int asn) {
+        int index = directory.findIndex(asn);
+        queries.resetNetwork(index);
+        boolean isFetched = false;
+        for (Fetch fetch : getFetches(asn)) {
+            if (fetch.header.isCurrent(directory)) {
+                isFetched = true;
+                updateAwaiting(fetch.header);
+            } else if (!BundleStore.isAhead(fetch.header, directory)) {
+                cancelFetch(fetch);
+            }
+        }
+        if (!isFetched && store.quota.isRateExceeded(asn, true)) {
+            store.endAwaiting(asn, directory.getEpoch(index));
+        }
+    }
+
+    /** A fetch that has had a failure keeps looking, because its remaining holders may all lie. */
+    private boolean needsSource(Directory directory, int index) {
+        int asn = directory.getAsn(index);
+        if (directory.getEpoch(index) == 0 || store.findCurrent(asn) != null) {
+            return false;
+        }
+        for (Fetch fetch : getFetches(asn)) {
+            if (fetch.header.getEpoch() == directory.getEpoch(index)) {
+                return fetch.holders.isEmpty()
+                        || !fetch.excludedParents.isEmpty()
+                        || (!fetch.isRunning() && fetch.parent == RelayTopology.NONE);
+            }
+        }
+        return !store.quota.isRateExceeded(asn, true);
+    }
+
+    private List<Fetch> listFetches() {
+        return fetchesByAsn.values().stream().flatMap(List::stream).toList();
+    }
+
+    void cancelFetches() {
+        listFetches().forEach(this::cancelFetch);
+    }
+
+    /** Returns whether a header shows that the network seals its current epoch, and the bundle has yet to arrive. Thread-safe. */
+    boolean isFetching(int asn, int epoch) {
+        return getFetches(asn).stream().anyMatch(fetch -> fetch.header.getEpoch() == epoch);
+    }
+
+    private void sendHeader(int peerId, int operation, BundleHeader header) {
+        unsentHeaders
+                .computeIfAbsent(new Destination(peerId, operation), unused -> new ArrayList<>())
+                .add(header);
+    }
+
+    void flushHeaders() {
+        unsentHeaders.forEach((destination, headers) -> BundleFrames.writeHeaders(
+                destination.operation, headers, frame -> peers.sendFrame(destination.peerId, frame)));
+        unsentHeaders.clear();
+    }
+}

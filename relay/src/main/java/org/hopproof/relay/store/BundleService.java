@@ -1,0 +1,247 @@
+package org.hopproof.relay.store;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.FastThreadLocal;
+import io.netty.util.concurrent.Ticker;
+import io.netty.util.internal.PlatformDependent;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.relay.bundle.Bundle;
+import org.hopproof.relay.bundle.BundleFrames;
+import org.hopproof.relay.bundle.BundleHeader;
+import org.hopproof.relay.bundle.LookupFrames;
+import org.hopproof.relay.link.FairQueue;
+import org.hopproof.relay.link.Frames;
+import org.hopproof.relay.link.QueueBudget;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A relay's part in sealed answers. The event loops of its links answer lookups and reads themselves. All else, with its
+ * hashes and signature checks, runs on one further event loop, which takes the peers' frames in turns. Thread-safe.
+ */
+public final class BundleService implements AutoCloseable {
+    public static final int TICK_MILLIS = 100;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(BundleService.class);
+
+    /** Four TLS records, which stay in the processor's cache between their copy and their encryption. */
+    private static final int MAX_RESULTS_LENGTH = 2 * Frames.MAX_LENGTH;
+
+    private static final int MAX_RESULT_LENGTH = LookupFrames.RESULT_HEADER_LENGTH + BundleHeader.MAX_SEALED_LENGTH;
+    private static final int FRAMES_PER_TASK = 8;
+
+    private final BundleStore store;
+    private final BundlePeers peers;
+    private final BundleSettings settings;
+    private final Supplier<Directory> directorySupplier;
+    private final EventLoop eventLoop;
+    private final List<EventLoop> readerLoops;
+    private final BundleCounters counters = new BundleCounters();
+    private final BundleReplicator replicator;
+    private final FairQueue inbox = new FairQueue(QueueBudget.createDefault());
+    private final FastThreadLocal<LookupHandler> lookupHandlers = new FastThreadLocal<>();
+    private volatile Future<?> ticks = CompletableFuture.completedFuture(null);
+    private boolean isDrainPending;
+    private boolean isClosed;
+
+    /** Loads the stored bundles. {@code readerLoops} are the event loops that may call {@link #createReplies}. */
+    public BundleService(
+            BundleSettings settings,
+            BundlePeers peers,
+            Supplier<Directory> directorySupplier,
+            List<EventLoop> readerLoops) {
+        this.settings = settings;
+        this.peers = peers;
+        this.directorySupplier = directorySupplier;
+        this.readerLoops = readerLoops;
+        eventLoop = settings.eventLoop();
+        Ticker ticker = eventLoop.ticker();
+        // The sockets' buffers need the remaining quarter.
+        long capacityBytes = Math.min(settings.capacityBytes(), PlatformDependent.maxDirectMemory() / 4 * 3);
+        store = new BundleStore(settings.directory(), capacityBytes, ticker);
+        replicator = new BundleReplicator(store, peers, counters, ticker);
+        store.update(directorySupplier.get(), settings.isDirectoryCurrent().getAsBoolean());
+    }
+
+    public void start() {
+        ticks = eventLoop.scheduleWithFixedDelay(() -> runStep(this::runTick), 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    /** Returns whether lookups find the bundles that were loaded from disk, which takes a sync of the log. */
+    public boolean isReady() {
+        return store.isReady();
+    }
+
+    /**
+     * Answers the start of a {@link Frames#LOOKUPS} or a whole {@link BundleFrames#READ}, and moves the reader index of
+     * {@code request} past what it has answered. The caller releases the result.
+     */
+    public ByteBuf createReplies(ByteBuf request, ByteBufAllocator allocator) throws IOException {
+        if (request.getByte(Frames.TYPE) == Frames.BUNDLES) {
+            BundleFrames.Chunk chunk = BundleFrames.readChunk(request);
+            ByteBuf reply = BundleFrames.createReadReply(
+                    chunk,
+                    peers.getOwnIndex() < 0
+                            ? List.of()
+                            : store.findBundles(chunk.header().getProver()));
+            counters.sentBytes.add(BundleFrames.getOperation(reply) == BundleFrames.DATA ? chunk.getLength() : 0);
+            return reply;
+        }
+        request.readerIndex(Math.max(request.readerIndex(), Frames.HEADER_LENGTH));
+        if (request.readableBytes() % LookupFrames.LOOKUP_LENGTH != 0) {
+            throw new IOException(request.readableBytes() + " bytes are not a whole number of lookups");
+        }
+        if (!lookupHandlers.isSet()) {
+            lookupHandlers.set(new LookupHandler(store, counters));
+        }
+        int lookupCount = request.readableBytes() / LookupFrames.LOOKUP_LENGTH;
+        int capacity = Math.min(MAX_RESULTS_LENGTH, Frames.HEADER_LENGTH + lookupCount * MAX_RESULT_LENGTH);
+        ByteBuf output = allocator.directBuffer(capacity, capacity);
+        while (request.isReadable() && output.writableBytes() >= Frames.HEADER_LENGTH + MAX_RESULT_LENGTH) {
+            lookupHandlers.get().writeResults(request, output);
+        }
+        return output;
+    }
+
+    /** Takes a {@link Frames#BUNDLES} other than a read, from any thread. A peer that floods loses its own frames. */
+    public void handleFrame(int peerId, ByteBuf frame) {
+        // A flow of their own keeps a host's chunks from waiting behind its offers.
+        int flowId = 2 * peerId + (BundleFrames.getOperation(frame) == BundleFrames.DATA ? 1 : 0);
+        byte[] bytes = ByteBufUtil.getBytes(frame.setInt(Frames.SOURCE_HOST, peerId));
+        synchronized (inbox) {
+            if (!inbox.offerFrame(flowId, bytes) || isDrainPending) {
+                return;
+            }
+            isDrainPending = true;
+        }
+        execute(this::drainInbox);
+    }
+
+    private void drainInbox() {
+        for (int count = 0; count < FRAMES_PER_TASK; count++) {
+            byte[] bytes;
+            synchronized (inbox) {
+                bytes = inbox.pollFrame();
+                isDrainPending = bytes != null;
+            }
+            if (bytes == null) {
+                return;
+            }
+            ByteBuf frame = Unpooled.wrappedBuffer(bytes);
+            runStep(() -> replicator.handleFrame(frame.getInt(Frames.SOURCE_HOST), frame));
+        }
+        // A scheduled task lets the event loop poll its sockets first.
+        eventLoop.schedule(this::drainInbox, 0, TimeUnit.NANOSECONDS);
+    }
+
+    /** Follows the end of the connection that carries a peer's chunks. */
+    public void handleDisconnect(int peerId) {
+        execute(() -> runStep(() -> replicator.handleDisconnect(peerId)));
+    }
+
+    private void execute(Runnable task) {
+        if (!eventLoop.isShuttingDown()) {
+            eventLoop.execute(task);
+        }
+    }
+
+    private void runStep(Runnable step) {
+        try {
+            if (!isClosed) {
+                step.run();
+                replicator.flushHeaders();
+            }
+        } catch (RuntimeException e) {
+            LOGGER.error("a step of the exchange of bundles failed", e);
+        }
+    }
+
+    private void runTick() {
+        replicator.runTick(
+                directorySupplier.get(), settings.isDirectoryCurrent().getAsBoolean());
+        freeRemovedBundles();
+    }
+
+    /** Frees them once every reader has ended the task that it is running now. */
+    private void freeRemovedBundles() {
+        List<Bundle> removed = store.takeRemovedBundles();
+        if (removed.isEmpty()) {
+            return;
+        }
+        AtomicInteger remainingCount = new AtomicInteger(readerLoops.size());
+        Runnable countDown = () -> {
+            if (remainingCount.decrementAndGet() == 0) {
+                removed.forEach(bundle -> bundle.getBody().release());
+            }
+        };
+        for (EventLoop loop : readerLoops) {
+            if (loop.isShuttingDown()) {
+                loop.terminationFuture().addListener(terminated -> countDown.run());
+            } else {
+                loop.execute(countDown);
+            }
+        }
+    }
+
+    /** Takes time linear in the size of the directory. */
+    public BundleStatistics getStatistics() {
+        BundleStore.Snapshot snapshot = store.getSnapshot();
+        int currentCount = 0;
+        int awaitedCount = 0;
+        for (int index = 0; snapshot != null && index < snapshot.directory().getSize(); index++) {
+            Directory directory = snapshot.directory();
+            Bundle bundle = snapshot.currentBundles().get(index);
+            int asn = directory.getAsn(index);
+            int epoch = directory.getEpoch(index);
+            if (bundle != null) {
+                currentCount += bundle.getEntryCount() > 0 ? 1 : 0;
+            } else if (epoch > 0 && (replicator.isFetching(asn, epoch) || store.isAwaited(asn, epoch))) {
+                awaitedCount++;
+            }
+        }
+        return new BundleStatistics(
+                snapshot == null ? 0 : snapshot.directory().getHeight(),
+                currentCount,
+                awaitedCount,
+                store.countUnsavedBundles(),
+                store.quota.getUsedBytes(),
+                store.quota.getCapacityBytes(),
+                counters.hits.sum(),
+                counters.misses.sum(),
+                counters.awaitedLookups.sum(),
+                counters.hostBytes.sum(),
+                counters.relayBytes.sum(),
+                counters.sentBytes.sum(),
+                counters.refusedBundles.sum(),
+                counters.sourceFaults.sum());
+    }
+
+    /** Call it after the links are closed, and not on an event loop. It waits for the pending writes to disk. */
+    @Override
+    public void close() {
+        ticks.cancel(false);
+        if (!eventLoop.isShuttingDown()) {
+            eventLoop
+                    .submit(() -> {
+                        if (!isClosed) {
+                            isClosed = true;
+                            replicator.cancelFetches();
+                            store.close();
+                            freeRemovedBundles();
+                        }
+                    })
+                    .awaitUninterruptibly();
+        }
+    }
+}
