@@ -235,6 +235,7 @@ final class Phase {
             sums.put("unmetered_processes", (long) meter.getUnmeteredProcessCount());
         }
         sums.put("exhausted_budgets", usage.getEndValue(Counter.EXHAUSTED_BUDGETS));
+        sums.put("budgets_near_limit", usage.getEndValue(Counter.BUDGETS_NEAR_LIMIT));
         if (run.parameters.hasLinkTokens) {
             limits.put("exhausted_budgets", 0L);
         }
@@ -272,7 +273,9 @@ final class Phase {
                         run.parameters.expectsSealedAnswers() ? MAX_PROVER_SHARE : Double.MAX_VALUE));
         for (RouteTracker tracker : trackers) {
             shares.merge(
-                    "leaks_proven",
+                    tracker.traffic.name().startsWith(StrippedRoutes.UNDECIDABLE_PREFIX)
+                            ? "leaks_proven_on_undecidable_routes"
+                            : "leaks_proven",
                     tracker.countProvenLeaks(condition == LoadCondition.STRIPPED ? Traffic.NORMAL_PASSING_SHARE : 0),
                     Share::merge);
             shares.merge(

@@ -24,6 +24,8 @@ import org.hopproof.lab.workload.LinkTokenSource;
  * policies. Each choice depends on the seed only, so all workers make the same. Immutable.
  */
 final class StrippedRoutes {
+    static final String UNDECIDABLE_PREFIX = "undecidable ";
+
     private static final int LARGEST_COUNT = 10;
     private static final int STRIPPING_COUNT = 6;
     private static final double INVENTED_ASN_SHARE = 0.001;
@@ -88,7 +90,8 @@ final class StrippedRoutes {
         return List.of(
                 traffic.derive(
                         traffic.name(), plan.filterUpdates(index -> decidable[index] == 1), traffic.passingShare()),
-                traffic.derive("undecidable " + traffic.name(), plan.filterUpdates(index -> decidable[index] == 0), 0));
+                traffic.derive(
+                        UNDECIDABLE_PREFIX + traffic.name(), plan.filterUpdates(index -> decidable[index] == 0), 0));
     }
 
     /** Inserts the ASN anywhere behind the neighbor. All prefixes of a path get the same one. */

@@ -12,6 +12,7 @@ public enum Counter {
     RECEIVED_QUESTIONS,
     /** No total: the networks whose budget is now exhausted. */
     EXHAUSTED_BUDGETS,
+    BUDGETS_NEAR_LIMIT,
     LOOKUP_HITS,
     LOOKUP_MISSES,
     /** Lookups that a relay answered while it awaited the bundle. */

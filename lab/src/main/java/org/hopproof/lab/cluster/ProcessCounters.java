@@ -24,6 +24,8 @@ public final class ProcessCounters {
         if (budgets != null) {
             counters.put(Counter.EXHAUSTED_BUDGETS, (long)
                     budgets.countByStatus().getOrDefault(BudgetReport.Status.EXHAUSTED, 0));
+            counters.put(Counter.BUDGETS_NEAR_LIMIT, (long)
+                    budgets.countByStatus().getOrDefault(BudgetReport.Status.NEAR_LIMIT, 0));
         }
         counters.put(Counter.HOST_GC_MILLIS, readGcMillis());
         counters.put(Counter.HOST_COMPILATION_MILLIS, readCompilationMillis());
