@@ -16,23 +16,21 @@ import java.util.Map;
 import org.hopproof.cli.Main;
 import org.hopproof.lab.cluster.JvmOptions;
 
-/** Runs this build's processes on the files that release 0.1.0 wrote; the script beside the fixture describes them. */
+/** Runs this build's processes on the files that an earlier release wrote; the script beside the fixture describes them. */
 final class ReleasedFederation {
-    private static final Path FIXTURE = Path.of("src/test/resources/release-0.1.0/federation.tar.gz");
-
     private final Path directory;
     private final Map<String, Process> daemons = new LinkedHashMap<>();
 
     /** The signed directory fixes the addresses, so only one copy can run on a machine at a time. */
-    private final FileChannel addressLock = FileChannel.open(
-            Path.of(System.getProperty("java.io.tmpdir"), "hopproof-release-fixture.lock"), CREATE, WRITE);
+    private final FileChannel addressLock;
 
-    ReleasedFederation(Path directory) throws IOException, InterruptedException {
+    ReleasedFederation(String release, Path directory) throws IOException, InterruptedException {
         this.directory = directory;
+        addressLock = FileChannel.open(
+                Path.of(System.getProperty("java.io.tmpdir"), "hopproof-release-" + release + ".lock"), CREATE, WRITE);
         addressLock.lock();
-        Process tar = new ProcessBuilder(
-                        "tar", "--no-same-owner", "-xzf", FIXTURE.toString(), "-C", directory.toString())
-                .start();
+        String fixture = "src/test/resources/release-" + release + "/federation.tar.gz";
+        Process tar = new ProcessBuilder("tar", "--no-same-owner", "-xzf", fixture, "-C", directory.toString()).start();
         assertThat(tar.waitFor()).isZero();
     }
 

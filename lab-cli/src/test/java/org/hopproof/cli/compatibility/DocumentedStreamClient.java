@@ -15,8 +15,8 @@ import java.util.HexFormat;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 
-/** A client of version 1 of the stream protocol. It shares no codec with the product. Frames are hexadecimal text. */
-final class VersionOneClient implements Closeable {
+/** A client of a released version of the stream protocol. It shares no codec with the product. Frames are hexadecimal text. */
+final class DocumentedStreamClient implements Closeable {
     private static final int HEARTBEAT = 0x87;
     private static final HexFormat HEX = HexFormat.of();
 
@@ -24,7 +24,7 @@ final class VersionOneClient implements Closeable {
     private final DataInputStream input;
 
     /** Connects as {@code profile} says, checks the host's fingerprint, and sends HELLO and the OPEN of session 0. */
-    VersionOneClient(JsonNode profile) throws IOException, GeneralSecurityException {
+    DocumentedStreamClient(JsonNode profile, int version) throws IOException, GeneralSecurityException {
         SSLContext tls = SSLContext.getInstance("TLSv1.3");
         tls.init(null, InsecureTrustManagerFactory.INSTANCE.getTrustManagers(), null);
         URI address = URI.create("tcp://" + profile.path("stream_address").asText());
@@ -38,7 +38,7 @@ final class VersionOneClient implements Closeable {
             throw new IOException("the host's fingerprint is " + fingerprint);
         }
         input = new DataInputStream(socket.getInputStream());
-        sendFrame(0x01, "48505253 0001");
+        sendFrame(0x01, "48505253 %04x".formatted(version));
         sendFrame(
                 0x02,
                 "00000000" + HEX.toHexDigits(profile.path("asn").asInt())

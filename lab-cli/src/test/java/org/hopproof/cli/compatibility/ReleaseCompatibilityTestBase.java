@@ -3,6 +3,7 @@ package org.hopproof.cli.compatibility;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
@@ -19,31 +20,44 @@ import org.hopproof.net.Json;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * The stored data and the documented clients of release 0.1.0 against this build. AS64502 is a customer of AS64501 and
+ * The stored data and the documented clients of an earlier release against this build. AS64502 is a customer of AS64501 and
  * of the verifier AS64510. AS64501 starts from its backup, the others from their data directories.
  */
 @Timeout(300)
-class ReleaseCompatibilityTest {
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+abstract class ReleaseCompatibilityTestBase {
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
     private static final HttpClient HTTP =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     private static final String VERIFY_LEAK = "verify?path=64502,64501";
-    private static ReleasedFederation federation;
 
-    @TempDir
-    private static Path directory;
+    private final String release;
+    private final int streamVersion;
+    private Path directory;
+    private ReleasedFederation federation;
+
+    ReleaseCompatibilityTestBase(String release, int streamVersion) {
+        this.release = release;
+        this.streamVersion = streamVersion;
+    }
+
+    /** Starts the processes that only this release's fixture has. */
+    void startAdditionalDaemons(ReleasedFederation federation) throws IOException {}
 
     @BeforeAll
-    static void startFederation() throws Exception {
-        federation = new ReleasedFederation(directory);
+    void startFederation(@TempDir Path directory) throws Exception {
+        this.directory = directory;
+        federation = new ReleasedFederation(release, directory);
         for (String replica : List.of("log1", "log2", "log3")) {
             federation.startDaemon("log", replica);
         }
         federation.runCommand("restore --config as64501/node.toml --input as64501.backup --replace");
+        startAdditionalDaemons(federation);
         for (String member : List.of("as64501", "as64502", "as64510")) {
             federation.startDaemon("node", member);
         }
@@ -51,19 +65,24 @@ class ReleaseCompatibilityTest {
     }
 
     @AfterAll
-    static void stopFederation() throws Exception {
+    void stopFederation() throws Exception {
         federation.stopDaemons();
     }
 
-    private static JsonNode readProfile(int asn, String access) throws IOException {
+    private JsonNode readProfile(String host, String access) throws IOException {
         return Json.TOML.readTree(
-                directory.resolve("as" + asn + "/" + access + ".toml").toFile());
+                directory.resolve(host + "/" + access + ".toml").toFile());
     }
 
     /** Repeats the request while the node starts, or until {@code isExpected} accepts the body of a 200 response. */
-    private static String waitForResponse(
-            int asn, String method, String path, String body, Predicate<String> isExpected) throws IOException {
-        JsonNode profile = readProfile(asn, "operator");
+    String waitForResponse(int asn, String method, String path, String body, Predicate<String> isExpected)
+            throws IOException {
+        return waitForResponse("as" + asn, asn, method, path, body, isExpected);
+    }
+
+    String waitForResponse(String host, int asn, String method, String path, String body, Predicate<String> isExpected)
+            throws IOException {
+        JsonNode profile = readProfile(host, "operator");
         HttpRequest request = HttpRequest.newBuilder(URI.create(
                         "http://" + profile.path("http_address").asText() + "/v1/networks/" + asn + "/" + path))
                 .header("Authorization", "Bearer " + profile.path("credential").asText())
@@ -85,8 +104,8 @@ class ReleaseCompatibilityTest {
     }
 
     /** A first request may miss its deadline on a loaded machine, so Unknown results are repeated. */
-    private static JsonNode requestJson(int asn, String method, String path, String body) throws IOException {
-        return Json.MAPPER.readTree(waitForResponse(asn, method, path, body, ReleaseCompatibilityTest::isDecided));
+    JsonNode requestJson(int asn, String method, String path, String body) throws IOException {
+        return Json.MAPPER.readTree(waitForResponse(asn, method, path, body, ReleaseCompatibilityTestBase::isDecided));
     }
 
     private static boolean isDecided(String body) {
@@ -107,7 +126,10 @@ class ReleaseCompatibilityTest {
         assertThat(budget.path("status").asText()).isEqualTo("open");
         assertThat(budget.path("blocked_queriers")).hasToString("[64507]");
         assertThat(budget.at("/queriers/0/subjects")).hasToString("[64505]");
-        assertThat(requestJson(64502, "GET", "tokens", "").path("links"))
+        JsonNode links = requestJson(64502, "GET", "tokens", "").path("links");
+        links.forEach(
+                link -> ((ObjectNode) link).remove(List.of("import_second_community", "export_second_community")));
+        assertThat(links)
                 .isEqualTo(Json.MAPPER
                         .readTree(directory.resolve("tokens.json").toFile())
                         .path("links"));
@@ -130,7 +152,7 @@ class ReleaseCompatibilityTest {
         assertThat(leak.path("leak_hop").asInt()).isEqualTo(1);
         assertThat(leak.at("/hops/0/citations/1")).hasToString("{\"asn\":64502,\"epoch\":2,\"answer\":\"provider\"}");
         String batch = "{\"as_path\": [64502]}\n{\"as_path\": [0]}\n";
-        assertThat(waitForResponse(64510, "POST", "batch", batch, ReleaseCompatibilityTest::isDecided)
+        assertThat(waitForResponse(64510, "POST", "batch", batch, ReleaseCompatibilityTestBase::isDecided)
                         .lines())
                 .satisfiesExactly(
                         line -> assertThat(line).contains("\"verdict\":\"valid\""),
@@ -143,11 +165,13 @@ class ReleaseCompatibilityTest {
     void aStreamClientWatchesARouteThatAnHttpClientSeesAndChanges() throws Exception {
         String update = "00 00 04 18 00000000 0002 0000 c0000200 0000fbf6 0000fbf5";
         String route = "0000000000000007";
-        // Invalid, route_leak, no flags; a down hop in which AS64502 cites epoch 2, then the up hop to the verifier.
-        String leak = "01010100" + "0002" + "0000fbf50000fbf60000fbfe" + "26.{8}00000002" + "18.{16}";
-        try (VersionOneClient client = new VersionOneClient(readProfile(64510, "router"))) {
-            assertThat(client.readFrame()).isEqualTo("81" + "48505253" + "0001");
-            assertThat(client.readFrame()).isEqualTo("82" + "00000000");
+        // Invalid, route_leak, leak_proven from version 2; a down hop in which AS64502 cites epoch 2, then an up hop.
+        String leak = "010101" + (streamVersion == 1 ? "00" : "04") + "0002" + "0000fbf50000fbf60000fbfe"
+                + "26.{8}00000002" + "18.{16}";
+        try (DocumentedStreamClient client =
+                new DocumentedStreamClient(readProfile("as64510", "router"), streamVersion)) {
+            assertThat(client.readFrame()).isEqualTo("81" + "48505253" + "%04x".formatted(streamVersion));
+            assertThat(client.readFrame()).isEqualTo("82" + "00000000" + (streamVersion == 1 ? "" : "01"));
             Polling.waitUntil("an invalid RESULT", TIMEOUT, () -> {
                 client.sendFrame(0x03, "00000000 00000001" + update);
                 return client.readFrame().matches("83" + "00000000" + "00000001" + leak);
