@@ -11,6 +11,7 @@ import org.hopproof.cli.operator.EventsCommand;
 import org.hopproof.cli.operator.IncidentsCommand;
 import org.hopproof.cli.operator.PolicyCommand;
 import org.hopproof.cli.operator.RoutesCommand;
+import org.hopproof.cli.operator.SealingCommand;
 import org.hopproof.cli.operator.StatusCommand;
 import org.hopproof.cli.operator.TokensCommand;
 import org.hopproof.core.BadInputException;
@@ -30,6 +31,7 @@ import picocli.CommandLine.ScopeType;
             PolicyCommand.class,
             BudgetCommand.class,
             TokensCommand.class,
+            SealingCommand.class,
             StatusCommand.class,
             RoutesCommand.class,
             IncidentsCommand.class,

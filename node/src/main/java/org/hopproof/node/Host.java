@@ -62,6 +62,7 @@ public final class Host implements Closeable {
                 directory -> provers.findSigner(directory)
                         .map(signer -> new HostTransport.Signer(signer.asn(), signer.keys())));
         hostTransport.getEndpoint().setHandler(provers);
+        provers.startPublishing(hostTransport.getEndpoint().getBundlePublisher());
         hostTransport.whenReplaced().thenRun(provers::markReplaced);
         verifiers = new VerifierGroup(transport.getEventLoops(), hostTransport.getEndpoint(), mirror::getView, clock);
         nodes = provers.getProvers().stream()

@@ -13,7 +13,10 @@ import org.hopproof.core.commitment.PeerClaims;
 import org.hopproof.core.crypto.ConstantTime;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.log.directory.NetworkKeys;
+import org.hopproof.prover.store.CommitmentMetadata;
+import org.hopproof.prover.store.ProviderClaim;
 import org.hopproof.prover.store.StoredCommitment;
+import org.hopproof.transport.BundlePublisher;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +41,9 @@ public final class CommittedPolicy implements OwnCommitment {
     private final CommitmentTree tree;
     private final byte[] root;
     private final byte[] decoyKey;
+    private final CommitmentMetadata metadata;
+    private volatile boolean isLogged;
+    private volatile BundlePublisher.@Nullable Offer offer;
     private volatile Policy policy;
     private volatile KeyDirectory directory;
     private volatile KeyedClaims keyedClaims;
@@ -53,23 +59,27 @@ public final class CommittedPolicy implements OwnCommitment {
             int epoch,
             int leafCount,
             byte[] seed,
+            CommitmentMetadata metadata,
             KeyDirectory directory,
             NetworkKeys keys,
             @Nullable CommittedPolicy previous) {
         this.policy = policy;
+        this.metadata = metadata;
         this.epoch = epoch;
         this.leafCount = leafCount;
         this.directory = directory;
         int[] indices = findIndices(IntStream.of(policy.getNeighbors()));
         int openingLength = OpeningVerifier.getOpeningLength(leafCount);
         byte[] openings = new byte[indices.length * openingLength];
+        IntStream ownLeaf =
+                metadata.providerClaim() == ProviderClaim.ACTIVE ? IntStream.of(policy.asn()) : IntStream.empty();
         tree = CommitmentTree.build(
                 new Leaves(
                         policy.asn(),
                         epoch,
                         leafCount,
                         seed,
-                        findIndices(IntStream.of(policy.providers())),
+                        findIndices(IntStream.concat(IntStream.of(policy.providers()), ownLeaf)),
                         findIndices(IntStream.of(policy.peers()))),
                 directory::getAsn,
                 new CommitmentTree.OpeningBuffer(indices, openings, 0, openingLength),
@@ -133,6 +143,32 @@ public final class CommittedPolicy implements OwnCommitment {
         return tree.findPeerKey(subjectIndex);
     }
 
+    public CommitmentMetadata getMetadata() {
+        return metadata;
+    }
+
+    int findIndex(int subject) {
+        return directory.findIndex(subject);
+    }
+
+    /** Returns whether this host has seen the root in the log. */
+    boolean isLogged() {
+        return isLogged;
+    }
+
+    void markLogged() {
+        isLogged = true;
+    }
+
+    void setOffer(BundlePublisher.Offer newOffer) {
+        offer = newOffer;
+    }
+
+    int getStoredRelayCount() {
+        BundlePublisher.Offer known = offer;
+        return known == null ? 0 : known.getStoredRelayCount();
+    }
+
     boolean isProvider(int subject) {
         return Arrays.binarySearch(policy.providers(), subject) >= 0;
     }
@@ -157,7 +193,7 @@ public final class CommittedPolicy implements OwnCommitment {
     }
 
     StoredCommitment toStored() {
-        return new StoredCommitment(policy, epoch, leafCount, tree.getLeaves().seed(), root);
+        return new StoredCommitment(policy, epoch, leafCount, tree.getLeaves().seed(), root, metadata);
     }
 
     /** Recomputes the entry of a subject that has a leaf. */

@@ -27,6 +27,8 @@ import org.hopproof.prover.NetworkState.Step;
 import org.hopproof.prover.store.NodeStore;
 import org.hopproof.prover.store.SecretsRequest;
 import org.hopproof.prover.store.StoredNetwork;
+import org.hopproof.transport.BundlePublisher;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,13 +57,17 @@ final class Committer {
     private final LogMirror mirror;
     private final Fingerprint host;
     private final Clock clock;
+    private final Runnable wakeUp;
+    private volatile @Nullable BundlePublisher publisher;
+    private boolean hasPublisher;
     private Directory directory;
     private KeyDirectory keyDirectory;
     private long dataVersion = -1;
     private long nextScanNanos;
     private volatile boolean isReplaced;
 
-    Committer(List<Prover> provers, NodeStore store, LogMirror mirror, Fingerprint host, Clock clock) {
+    Committer(List<Prover> provers, NodeStore store, LogMirror mirror, Fingerprint host, Clock clock, Runnable wakeUp) {
+        this.wakeUp = wakeUp;
         this.store = store;
         this.mirror = mirror;
         this.host = host;
@@ -80,6 +86,11 @@ final class Committer {
 
     void failRequests(String cause) {
         networks.values().forEach(network -> network.getRequests().failAll(cause));
+    }
+
+    /** May be called on any thread. */
+    void setPublisher(BundlePublisher newPublisher) {
+        publisher = newPublisher;
     }
 
     /** May be called on any thread. */
@@ -179,12 +190,24 @@ final class Committer {
             keyDirectory = keyDirectory.update(newest);
             nextScanNanos = nowNanos;
         }
+        if (!hasPublisher && publisher != null) {
+            hasPublisher = true;
+            nextScanNanos = nowNanos;
+        }
         if (nowNanos - nextScanNanos >= 0) {
             nextScanNanos = nowNanos + SCAN_INTERVAL_NANOS;
             active.addAll(networks.values());
         }
         directory = newest;
-        return new Round(directory, keyDirectory, host, view.syncSendMonotonicNanos(), nowNanos, clock.getWallMillis());
+        return new Round(
+                directory,
+                keyDirectory,
+                host,
+                view.syncSendMonotonicNanos(),
+                nowNanos,
+                clock.getWallMillis(),
+                publisher,
+                wakeUp);
     }
 
     private void loadStoreRequests() throws IOException {

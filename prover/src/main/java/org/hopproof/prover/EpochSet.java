@@ -71,6 +71,7 @@ final class EpochSet {
         List<CommittedPolicy> trees = new ArrayList<>();
         superseded.forEach(entry -> trees.add(entry.committed()));
         if (current != null) {
+            current.markLogged();
             trees.add(current);
         }
         if (pending != null) {

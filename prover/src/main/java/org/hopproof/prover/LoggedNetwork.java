@@ -127,6 +127,15 @@ record LoggedNetwork(Directory directory, int index) {
                 : network;
     }
 
+    /** Puts the customer edits of the commitment that the log holds into effect. */
+    StoredNetwork promoteCustomers(StoredNetwork network) {
+        StoredCommitment row = findCurrentRow(network);
+        return row == null
+                ? network
+                : network.withCustomerEdits(
+                        network.customerEdits().merge(row.metadata().customerEdits()));
+    }
+
     /** Returns {@code network} with the given pending change in place of any other, under the current fence. */
     StoredNetwork replacePending(
             StoredNetwork network, @Nullable StoredCommitment row, @Nullable NetworkSecrets secrets) {
@@ -173,7 +182,10 @@ record LoggedNetwork(Directory directory, int index) {
                 && !(hasPendingChange(merged) && (isCommitter || hasSamePending(merged, remote)))) {
             merged = replacePending(merged, findPendingRow(remote), findPendingSecrets(remote));
         }
-        return merged.withCustomerEdits(merged.customerEdits().merge(remote.customerEdits()));
+        return merged.withCustomerEdits(
+                local.isUpgraded() || remote.isUpgraded()
+                        ? merged.customerEdits().merge(remote.customerEdits())
+                        : merged.customerEdits().mergeLegacy(remote.customerEdits()));
     }
 
     private boolean hasSamePending(StoredNetwork first, StoredNetwork second) {

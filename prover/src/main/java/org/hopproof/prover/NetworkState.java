@@ -2,7 +2,9 @@ package org.hopproof.prover;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.commitment.Leaves;
 import org.hopproof.core.crypto.Secrets;
@@ -14,6 +16,9 @@ import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.prover.ProverStatus.State;
+import org.hopproof.prover.replication.CustomerChange;
+import org.hopproof.prover.store.CommitmentMetadata;
+import org.hopproof.prover.store.CustomerEdits;
 import org.hopproof.prover.store.NetworkSecrets;
 import org.hopproof.prover.store.SecretsRequest;
 import org.hopproof.prover.store.StoredCommitment;
@@ -61,10 +66,16 @@ final class NetworkState {
     record Change(
             NetworkState owner,
             StoredNetwork network,
+            int epoch,
             @Nullable CommittedPolicy tree,
             @Nullable ChangeRequest request) {}
 
+    /** A change that this standby has sent to the committer. */
+    private record Forwarding(ChangeRequest request, CustomerChange change, CompletableFuture<Boolean> isSaved) {}
+
     private final Prover prover;
+    private final CommitmentPlanner planner;
+    private final NetworkBundles bundles = new NetworkBundles();
     private final NetworkTrees trees;
     private final RequestQueue requests;
     private final RecommitTimer recommitTimer = new RecommitTimer();
@@ -75,9 +86,12 @@ final class NetworkState {
     private @Nullable Long pendingSinceNanos;
     private @Nullable Long rotationSeenNanos;
     private int epochAtRotation;
+    private @Nullable Long revokedSinceNanos;
+    private @Nullable Forwarding forwarding;
 
     NetworkState(Prover prover) {
         this.prover = prover;
+        planner = new CommitmentPlanner(prover);
         trees = new NetworkTrees(prover);
         requests = new RequestQueue(prover);
     }
@@ -100,7 +114,7 @@ final class NetworkState {
         isMoveRequested = false;
     }
 
-    /** Returns whether the log has made secrets current that the store still holds as pending. */
+    /** Returns whether the log has made a change current that the store still holds as pending. */
     boolean isUnsaved() {
         return isUnsaved;
     }
@@ -115,7 +129,7 @@ final class NetworkState {
     void buildTrees(Round round) {
         LoggedNetwork logged = LoggedNetwork.find(round.directory(), prover.getAsn());
         if (logged != null) {
-            promoteSecrets(logged);
+            promoteChanges(logged);
             trees.buildMissing(logged, round);
         }
     }
@@ -129,8 +143,9 @@ final class NetworkState {
         return logged.mergeCopy(local, copy, isCommitter(logged, round), trees.hasRoot(logged.getRoot()));
     }
 
-    private void promoteSecrets(LoggedNetwork logged) {
-        StoredNetwork promoted = logged.promoteSecrets(prover.getNetwork());
+    private void promoteChanges(LoggedNetwork logged) {
+        StoredNetwork promoted = logged.promoteCustomers(logged.promoteSecrets(prover.getNetwork()))
+                .withUpgraded(prover.areHostsUpgraded());
         if (!promoted.equals(prover.getNetwork())) {
             prover.setNetwork(promoted);
             isUnsaved = true;
@@ -147,7 +162,7 @@ final class NetworkState {
         if (logged == null) {
             return stopAnswering(State.NOT_ADMITTED);
         }
-        promoteSecrets(logged);
+        promoteChanges(logged);
         StoredNetwork network = prover.getNetwork();
         NetworkKeys keys = logged.findKeys(network);
         boolean isOutdated = logged.isOutdated(network);
@@ -166,6 +181,7 @@ final class NetworkState {
             stopAnswering(State.SECRETS_OUTDATED);
         } else {
             trees.publish(logged, round, keys);
+            bundles.updateOffers(trees.getCurrent(), trees.getPending(), keys, round);
         }
         return selectStep(logged, round, keys);
     }
@@ -199,17 +215,28 @@ final class NetworkState {
         boolean isCommitter = isCommitter(logged, round);
         boolean isPending = logged.hasPendingChange(network);
         pendingSinceNanos = isPending ? Objects.requireNonNullElse(pendingSinceNanos, round.nowNanos()) : null;
-        if (requests.resolveActive(logged, round)) {
+        CommittedPolicy current = logged.isOutdated(network) ? null : trees.getCurrent();
+        boolean isRevoked = current != null && planner.isBundleRevoked(current.getMetadata());
+        revokedSinceNanos = isRevoked ? Objects.requireNonNullElse(revokedSinceNanos, round.nowNanos()) : null;
+        boolean needsNewEpoch =
+                isRevoked || (isCommitter && current != null && planner.needsNewEpoch(current.getMetadata(), round));
+        if (requests.resolveActive(logged, round, needsNewEpoch)) {
             return Step.WAIT;
         }
         if (pendingSinceNanos != null) {
             long elapsedNanos = round.nowNanos() - pendingSinceNanos;
             if (isCommitter) {
-                return prover.isWaitingForCopies(elapsedNanos) ? Step.WAIT : Step.APPEND_CHANGE;
+                return prover.isWaitingForCopies(elapsedNanos) || bundles.isSending() ? Step.WAIT : Step.APPEND_CHANGE;
             }
             if (prover.isWaitingForCommitter(elapsedNanos)) {
                 return requests.isEmpty() && queuedRequests.isEmpty() ? Step.NONE : Step.WAIT;
             }
+        }
+        if (needsNewEpoch && isCommitter) {
+            return Step.COMMIT_POLICY;
+        }
+        if (revokedSinceNanos != null) {
+            return prover.isWaitingForCommitter(round.nowNanos() - revokedSinceNanos) ? Step.WAIT : Step.TAKE_OVER;
         }
         isTakeoverNeeded &= !isCommitter && !requests.isEmpty();
         boolean isOutdated = logged.isOutdated(network);
@@ -221,7 +248,8 @@ final class NetworkState {
             return step;
         }
         if (!requests.isEmpty()) {
-            if (requests.needsNewerSync(round)) {
+            if (requests.needsNewerSync(round)
+                    || (forwarding != null && !forwarding.isSaved().isDone())) {
                 return Step.WAIT;
             }
             return isTakeoverNeeded ? Step.TAKE_OVER : Step.SERVE_REQUEST;
@@ -273,6 +301,7 @@ final class NetworkState {
     Step stopAnswering(State state) {
         ProverStatus status = ProverStatus.of(state, 0);
         prover.publish(status, null, List.of());
+        bundles.withdrawOffers();
         requests.failAll(status.describeCause());
         return Step.NONE;
     }
@@ -288,7 +317,7 @@ final class NetworkState {
                 CommittedPolicy current = trees.getCurrent();
                 Policy policy =
                         current != null ? current.policy() : prover.getNetwork().initialPolicy();
-                yield prepareTree(prover.getNetwork(), Objects.requireNonNull(policy), round, null);
+                yield prepareTree(planner.inheritMetadata(logged), Objects.requireNonNull(policy), round, null);
             }
             case APPLY_QUEUED_REQUEST -> {
                 var queued = Objects.requireNonNull(findQueuedRequest(logged.isOutdated(prover.getNetwork())));
@@ -309,12 +338,26 @@ final class NetworkState {
         try {
             StoredNetwork network = prover.getNetwork();
             if (request instanceof ChangeRequest.OfPolicy change) {
-                return preparePolicy(change.policy().get(), logged, round, request);
+                return preparePolicy(change, logged, round);
+            }
+            if (request instanceof ChangeRequest.Forwarded forwarded) {
+                return prepareForwarded(forwarded, logged, round);
+            }
+            if (request instanceof ChangeRequest.OfMetadata change) {
+                Policy policy = prover.getPolicy();
+                CommitmentMetadata metadata = change.update().apply(planner.inheritMetadata(logged));
+                isTakeoverNeeded = !isCommitter(logged, round);
+                return isTakeoverNeeded ? null : prepareTree(metadata, policy, round, request);
             }
             NetworkSecrets updated =
                     ((ChangeRequest.OfSecrets) request).update().apply(network.secrets());
             if (network.secrets().differsOnlyInReset(updated)) {
-                return new Change(this, network.withSecrets(updated, network.pendingSecrets()), null, request);
+                return new Change(
+                        this,
+                        network.withSecrets(updated, network.pendingSecrets()),
+                        logged.getLastEpoch(),
+                        null,
+                        request);
             }
             isTakeoverNeeded = !isCommitter(logged, round);
             return isTakeoverNeeded ? null : prepareSecrets(updated, 0, logged, request);
@@ -324,40 +367,99 @@ final class NetworkState {
         }
     }
 
-    /** A change of customers alone needs no takeover, which the log would show. */
-    private @Nullable Change preparePolicy(Policy policy, LoggedNetwork logged, Round round, ChangeRequest request) {
+    /**
+     * The committer orders every change, also one that repeats the policy. A standby has it order one that keeps the
+     * epoch, so that the log shows nothing. Only a takeover fences a committer that does not reply.
+     */
+    private @Nullable Change preparePolicy(ChangeRequest.OfPolicy request, LoggedNetwork logged, Round round) {
+        Forwarding finished = forwarding;
+        forwarding = null;
+        if (finished != null && finished.request().equals(request)) {
+            isTakeoverNeeded = finished.isSaved().isCompletedExceptionally();
+            if (isTakeoverNeeded) {
+                return null;
+            }
+            if (finished.isSaved().join()) {
+                return prepareCustomers(finished.change(), request);
+            }
+        }
+        Policy policy = request.policy().get();
         if (policy.asn() != prover.getAsn()) {
             throw new BadInputException(
                     "the policy is for " + Asn.format(policy.asn()) + ", not " + Asn.format(prover.getAsn()));
         }
         StoredNetwork network = prover.getNetwork();
         CommittedPolicy current = trees.getCurrent();
-        StoredNetwork edited = network.withCustomerEdits(network.customerEdits()
-                .recordChange(current == null ? policy : current.policy(), policy.customers(), round.wallMillis()));
-        if (current != null && current.policy().hasSameCommittedLists(policy)) {
-            return new Change(this, edited, null, request);
+        CustomerEdits base = network.customerEdits();
+        Policy before = base.applyTo(current == null ? policy : current.policy());
+        int[] namedCustomers = request.namedCustomers();
+        int fence = logged.getFence();
+        CustomerEdits edits = namedCustomers == null
+                ? base.recordReplacement(before, policy, network.isUpgraded(), fence, round.wallMillis())
+                : base.recordChange(before, policy, IntStream.of(namedCustomers), fence, round.wallMillis());
+        if (current == null || !current.policy().hasSameCommittedLists(policy)) {
+            isTakeoverNeeded = !isCommitter(logged, round);
+            return isTakeoverNeeded
+                    ? null
+                    : prepareTree(planner.inheritMetadata(logged).withCustomerEdits(edits), policy, round, request);
         }
-        isTakeoverNeeded = !isCommitter(logged, round);
-        return isTakeoverNeeded ? null : prepareTree(edited, policy, round, request);
+        CustomerChange change =
+                new CustomerChange(policy.asn(), fence, current.getEpoch(), base.getLatestTime(), edits);
+        if (isCommitter(logged, round)) {
+            return prepareCustomers(change, request);
+        }
+        forwarding = new Forwarding(request, change, prover.forwardChange(change));
+        forwarding.isSaved().whenComplete((isSaved, failure) -> round.wakeUp().run());
+        return null;
     }
 
-    private Change prepareTree(StoredNetwork network, Policy policy, Round round, @Nullable ChangeRequest request) {
+    private @Nullable Change prepareForwarded(ChangeRequest.Forwarded request, LoggedNetwork logged, Round round) {
+        CustomerChange change = request.change();
+        if (isCommitter(logged, round)
+                && change.fence() == logged.getFence()
+                && change.epoch() == prover.getCurrent().getEpoch()
+                && change.baseTime() >= prover.getNetwork().customerEdits().getLatestTime()) {
+            return prepareCustomers(change, request);
+        }
+        prover.copyToPartners();
+        request.result().complete(0);
+        return null;
+    }
+
+    private Change prepareCustomers(CustomerChange change, ChangeRequest request) {
+        StoredNetwork network = prover.getNetwork();
+        return new Change(
+                this,
+                network.withCustomerEdits(network.customerEdits().merge(change.edits())),
+                change.epoch(),
+                null,
+                request);
+    }
+
+    private Change prepareTree(
+            CommitmentMetadata inherited, Policy policy, Round round, @Nullable ChangeRequest request) {
+        StoredNetwork network = prover.getNetwork();
         LoggedNetwork logged = getLogged(round);
         CommittedPolicy tree = trees.buildTree(
                 policy,
                 logged.getLastEpoch() + 1,
                 round.directory().getSize(),
                 Secrets.generateBytes(Leaves.SEED_LENGTH),
+                planner.planMetadata(inherited, policy, round),
                 round,
                 Objects.requireNonNull(logged.findKeys(network)));
-        return new Change(this, logged.replacePending(network, tree.toStored(), null), tree, request);
+        return new Change(this, logged.replacePending(network, tree.toStored(), null), tree.getEpoch(), tree, request);
     }
 
     private Change prepareSecrets(
             NetworkSecrets secrets, long requestMillis, LoggedNetwork logged, @Nullable ChangeRequest request) {
         NetworkSecrets.Version version = secrets.version().createSuccessor(logged.getSequence(), requestMillis);
         return new Change(
-                this, logged.replacePending(prover.getNetwork(), null, secrets.withVersion(version)), null, request);
+                this,
+                logged.replacePending(prover.getNetwork(), null, secrets.withVersion(version)),
+                logged.getLastEpoch(),
+                null,
+                request);
     }
 
     /** Applies a change that is now on disk. A new tree is answerable before its root is appended. */
@@ -372,7 +474,7 @@ final class NetworkState {
             recommitTimer.reset();
         }
         if (change.request() != null) {
-            requests.activate(change.request(), change.tree(), hasNewPending ? pending : null, round);
+            requests.activate(change.request(), change.epoch(), change.tree(), hasNewPending ? pending : null, round);
         }
     }
 

@@ -4,6 +4,7 @@ import org.hopproof.core.commitment.Leaves;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.prover.ProverStatus.State;
+import org.hopproof.prover.store.CommitmentMetadata;
 import org.hopproof.prover.store.CustomerEdits;
 import org.hopproof.prover.store.StoredCommitment;
 import org.hopproof.prover.store.StoredNetwork;
@@ -15,6 +16,7 @@ final class NetworkTrees {
     private final EpochSet epochs = new EpochSet();
     private @Nullable CommittedPolicy editedTree;
     private @Nullable CustomerEdits appliedEdits;
+    private @Nullable Policy budgetPolicy;
 
     NetworkTrees(Prover prover) {
         this.prover = prover;
@@ -25,6 +27,11 @@ final class NetworkTrees {
         return epochs.getCurrent();
     }
 
+    @Nullable
+    CommittedPolicy getPending() {
+        return epochs.getPending();
+    }
+
     boolean hasRoot(byte[] root) {
         return epochs.getAll().stream().anyMatch(tree -> tree.hasRoot(root));
     }
@@ -32,10 +39,19 @@ final class NetworkTrees {
     void setPending(CommittedPolicy tree) {
         prover.getBudget().setPolicy(tree.policy());
         epochs.setPending(tree);
+        budgetPolicy = null;
     }
 
-    CommittedPolicy buildTree(Policy policy, int epoch, int leafCount, byte[] seed, Round round, NetworkKeys keys) {
-        return new CommittedPolicy(policy, epoch, leafCount, seed, round.keyDirectory(), keys, epochs.getCurrent());
+    CommittedPolicy buildTree(
+            Policy policy,
+            int epoch,
+            int leafCount,
+            byte[] seed,
+            CommitmentMetadata metadata,
+            Round round,
+            NetworkKeys keys) {
+        return new CommittedPolicy(
+                policy, epoch, leafCount, seed, metadata, round.keyDirectory(), keys, epochs.getCurrent());
     }
 
     void buildMissing(LoggedNetwork logged, Round round) {
@@ -64,8 +80,8 @@ final class NetworkTrees {
                 || row.seed().length != Leaves.SEED_LENGTH) {
             return null;
         }
-        Policy policy = prover.getNetwork().customerEdits().applyTo(row.policy());
-        CommittedPolicy tree = buildTree(policy, row.epoch(), row.leafCount(), row.seed(), round, keys);
+        Policy policy = prover.getNetwork().getEditedPolicy(row);
+        CommittedPolicy tree = buildTree(policy, row.epoch(), row.leafCount(), row.seed(), row.metadata(), round, keys);
         return tree.hasRoot(row.root()) ? tree : null;
     }
 
@@ -88,9 +104,10 @@ final class NetworkTrees {
             prover.publish(ProverStatus.of(describeMissingTree(logged), 0), null, epochs.getAll());
             return;
         }
-        // The customers of a pending commitment take effect with its root.
-        if (epochs.getPending() == null) {
-            applyCustomerEdits(current);
+        applyCustomerEdits(current);
+        if (epochs.getPending() == null && !current.policy().equals(budgetPolicy)) {
+            budgetPolicy = current.policy();
+            prover.getBudget().setPolicy(budgetPolicy);
         }
         prover.publish(ProverStatus.of(State.READY, current.getEpoch()), current, epochs.getAll());
     }
@@ -99,8 +116,8 @@ final class NetworkTrees {
         CustomerEdits edits = prover.getNetwork().customerEdits();
         if (current != editedTree || !edits.equals(appliedEdits)) {
             Policy policy = edits.applyTo(current.policy());
-            prover.getBudget().setPolicy(policy);
             if (!policy.equals(current.policy())) {
+                prover.getBudget().setPolicy(policy);
                 current.replaceCustomers(policy);
             }
             editedTree = current;

@@ -11,16 +11,20 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.core.policy.Relation;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.prover.budget.Budget;
 import org.hopproof.prover.budget.BudgetState;
+import org.hopproof.prover.replication.CustomerChange;
 import org.hopproof.prover.replication.Partner;
 import org.hopproof.prover.replication.PartnerTable;
 import org.hopproof.prover.store.Access;
 import org.hopproof.prover.store.NetworkSecrets;
+import org.hopproof.prover.store.ProviderClaim;
 import org.hopproof.prover.store.StoredNetwork;
 import org.jspecify.annotations.Nullable;
 
@@ -144,8 +148,7 @@ public final class Prover {
         return null;
     }
 
-    @Nullable
-    CommittedPolicy findCurrent() {
+    public @Nullable CommittedPolicy findCurrent() {
         return current;
     }
 
@@ -163,9 +166,10 @@ public final class Prover {
         return committed;
     }
 
-    /** Returns whether the latest saved policy names {@code neighborAsn}. It needs no sync with the log. */
+    /** Returns whether the policy names {@code neighborAsn}. Before a sync with the log, it reads the latest saved one. */
     public boolean isNeighborListed(int neighborAsn) {
-        Policy saved = network.findLatestPolicy();
+        CommittedPolicy committed = current;
+        Policy saved = committed == null ? network.findLatestPolicy() : committed.policy();
         return saved != null && saved.getRelation(neighborAsn) != Relation.NONE;
     }
 
@@ -176,16 +180,72 @@ public final class Prover {
 
     /**
      * Commits {@code policy} and returns its epoch once a majority of the log's replicas have it. If only customers
-     * differ, the epoch stays and the log is not written. On a standby, any other change is a takeover. The future fails with a {@code BadInputException} or a {@link
-     * ProverUnavailableException}; after a timeout the change may still take effect.
+     * differ, the epoch stays. A standby takes over for any other change, and whenever it cannot reach the committer.
+     * The future fails with a {@link BadInputException} or a {@link ProverUnavailableException}; after a timeout the
+     * change may take effect until a later one is acknowledged.
      */
     public CompletableFuture<Integer> setPolicy(Policy policy) {
-        return submitChange(result -> new ChangeRequest.OfPolicy(asn, () -> policy, result));
+        return submitChange(result -> new ChangeRequest.OfPolicy(asn, () -> policy, null, result));
     }
 
     /** Like {@link #setPolicy}, with the result of {@code update} on the policy that earlier changes leave. */
     public CompletableFuture<Integer> updatePolicy(UnaryOperator<Policy> update) {
-        return submitChange(result -> new ChangeRequest.OfPolicy(asn, () -> update.apply(getPolicy()), result));
+        return updatePolicy(update, new int[0]);
+    }
+
+    /**
+     * Like {@link #updatePolicy(UnaryOperator)}, and overrides what an unreachable host has saved about {@code
+     * namedCustomers}, or about all customers if that is null.
+     */
+    public CompletableFuture<Integer> updatePolicy(UnaryOperator<Policy> update, int @Nullable [] namedCustomers) {
+        return submitChange(
+                result -> new ChangeRequest.OfPolicy(asn, () -> update.apply(getPolicy()), namedCustomers, result));
+    }
+
+    /** Turns sealing on or off for all hosts of the network, and returns the new epoch that holds the choice. */
+    public CompletableFuture<Integer> setSealing(boolean isEnabled) {
+        return submitChange(
+                result -> new ChangeRequest.OfMetadata(asn, metadata -> metadata.withSealing(isEnabled), result));
+    }
+
+    /** Commits a new epoch that claims that no provider is outside its tree. Fails if the directory lacks a provider. */
+    public CompletableFuture<Integer> resetProviderClaim() {
+        return submitChange(result -> new ChangeRequest.OfMetadata(
+                asn,
+                metadata -> {
+                    CommittedPolicy committed = getCurrent();
+                    IntStream.of(committed.policy().providers())
+                            .filter(provider -> committed.findIndex(provider) < 0)
+                            .findFirst()
+                            .ifPresent(provider -> {
+                                throw new BadInputException("the directory does not list the provider "
+                                        + Asn.format(provider) + "; ask the federation operator to list it");
+                            });
+                    if (!network.isUpgraded()) {
+                        throw createFailure("a host of the network runs version 0.2.0; upgrade it first");
+                    }
+                    return metadata.withProviderClaim(ProviderClaim.ACTIVE);
+                },
+                result));
+    }
+
+    CompletableFuture<Boolean> applyForwardedChange(CustomerChange change) {
+        return submitChange(result -> new ChangeRequest.Forwarded(asn, change, result))
+                .thenApply(epoch -> epoch > 0);
+    }
+
+    /** Completes with whether the committer has saved {@code change}, and fails if it cannot be asked. */
+    CompletableFuture<Boolean> forwardChange(CustomerChange change) {
+        return partners.stream()
+                .filter(partner -> partner.getHost().fingerprint().equals(committerHost))
+                .findFirst()
+                .map(partner -> partner.forwardChange(change))
+                .orElseGet(() -> CompletableFuture.failedFuture(createFailure("the committer is not a partner")));
+    }
+
+    /** Returns whether no host runs version 0.2.0. The store answers for a host that has not been heard yet. */
+    boolean areHostsUpgraded() {
+        return partners.stream().allMatch(partner -> partner.isUpgraded(network.isUpgraded()));
     }
 
     /** Records a change of the secrets in the log, and completes once it is in effect. It fails like {@link #setPolicy}. */

@@ -31,6 +31,7 @@ import org.hopproof.prover.budget.BudgetGroup;
 import org.hopproof.prover.budget.BudgetSettings;
 import org.hopproof.prover.budget.BudgetSpec;
 import org.hopproof.prover.budget.BudgetState;
+import org.hopproof.prover.replication.CustomerChange;
 import org.hopproof.prover.replication.Partner;
 import org.hopproof.prover.replication.PartnerTable;
 import org.hopproof.prover.replication.Replicator;
@@ -38,6 +39,7 @@ import org.hopproof.prover.store.DataDirectoryLock;
 import org.hopproof.prover.store.NodeStore;
 import org.hopproof.prover.store.StoredNetwork;
 import org.hopproof.transport.AnswerWriter;
+import org.hopproof.transport.BundlePublisher;
 import org.hopproof.transport.Question;
 import org.hopproof.transport.QuestionHandler;
 import org.jspecify.annotations.Nullable;
@@ -68,7 +70,7 @@ public final class ProverGroup implements QuestionHandler, Closeable {
     private final PartnerTable partnerTable;
     private final AtomicLong credentialVersion = new AtomicLong();
     private final Queue<Delivery> deliveries = new ConcurrentLinkedQueue<>();
-    private final Responder responder = new Responder();
+    private final Responder responder;
     private final Queue<ChangeRequest> requests = new ConcurrentLinkedQueue<>();
     private final Semaphore wakeups = new Semaphore(0);
     private final Consumer<LogView> syncListener = this::wakeCommitter;
@@ -76,6 +78,7 @@ public final class ProverGroup implements QuestionHandler, Closeable {
     private final Thread thread = new DefaultThreadFactory("committer", true).newThread(this::runCommitter);
     private volatile @Nullable BudgetGroup budgets;
     private volatile @Nullable Replicator replicator;
+    private volatile @Nullable BundlePublisher publisher;
     private volatile boolean hasLoggedLedger;
     private volatile boolean isStopped;
     private Map<State, Integer> loggedCounts = Map.of();
@@ -99,7 +102,8 @@ public final class ProverGroup implements QuestionHandler, Closeable {
                 .map(network -> new Prover(network, this::submitRequest, partnerTable, credentialVersion))
                 .toList();
         provers.forEach(prover -> proverByAsn.put(prover.getAsn(), prover));
-        committer = new Committer(provers, store, mirror, host, clock);
+        committer = new Committer(provers, store, mirror, host, clock, wakeups::release);
+        responder = new Responder(mirror);
         lock = DataDirectoryLock.acquire(dataDirectory);
     }
 
@@ -130,6 +134,18 @@ public final class ProverGroup implements QuestionHandler, Closeable {
     /** Connects to the other hosts of the networks, now and whenever a standby is added. Call it once. */
     public void startReplication(Replicator.Settings settings) throws IOException {
         replicator = new Replicator(settings, partnerTable, new LocalNetworks(), store, mirror);
+    }
+
+    /** Offers the networks' bundles to {@code newPublisher}, now and for each new epoch. Call it once. */
+    public void startPublishing(BundlePublisher newPublisher) {
+        publisher = newPublisher;
+        committer.setPublisher(newPublisher);
+        wakeups.release();
+    }
+
+    public SealingStatus getSealingStatus(Prover prover) {
+        BundlePublisher started = publisher;
+        return SealingStatus.read(prover, started == null ? 0 : started.getRelayCount());
     }
 
     /** Returns the other hosts of this host's networks. */
@@ -396,6 +412,11 @@ public final class ProverGroup implements QuestionHandler, Closeable {
             deliveries.add(delivery);
             wakeups.release();
             return delivery.result();
+        }
+
+        @Override
+        public CompletableFuture<Boolean> applyChange(CustomerChange change) {
+            return proverByAsn.get(change.asn()).applyForwardedChange(change);
         }
 
         @Override

@@ -9,11 +9,16 @@ import org.jspecify.annotations.Nullable;
 final class RequestQueue {
     private record Waiting(ChangeRequest request, long arrivalNanos) {}
 
-    /** Both {@code tree} and {@code secrets} are null for a change of customers and for a budget reset. */
+    /**
+     * Both {@code tree} and {@code secrets} are null for a change of customers and for a budget reset.
+     *
+     * @param epoch the epoch that holds the change, whatever follows it before the acknowledgement
+     */
     private record Active(
             ChangeRequest request,
             @Nullable CommittedPolicy tree,
             @Nullable NetworkSecrets secrets,
+            int epoch,
             long startNanos) {}
 
     private final Prover prover;
@@ -48,17 +53,28 @@ final class RequestQueue {
 
     /** Starts to track {@code request}, whose change is on disk. */
     void activate(
-            ChangeRequest request, @Nullable CommittedPolicy tree, @Nullable NetworkSecrets secrets, Round round) {
+            ChangeRequest request,
+            int epoch,
+            @Nullable CommittedPolicy tree,
+            @Nullable NetworkSecrets secrets,
+            Round round) {
         waiting.removeIf(entry -> entry.request().equals(request));
-        active = new Active(request, tree, secrets, round.nowNanos());
+        if (request instanceof ChangeRequest.Forwarded) {
+            // The standby waits for the copies.
+            request.result().complete(epoch);
+            return;
+        }
+        active = new Active(request, tree, secrets, epoch, round.nowNanos());
         isInEffect = tree == null && secrets == null;
     }
 
     /**
      * Acknowledges the active request once it is in effect here and on the hosts that reply, or fails it if the log took
      * another host's change. Returns whether it still waits for a host.
+     *
+     * @param needsNewEpoch whether the current commitment contradicts the secrets, whose change then waits for the next
      */
-    boolean resolveActive(LoggedNetwork logged, Round round) {
+    boolean resolveActive(LoggedNetwork logged, Round round, boolean needsNewEpoch) {
         StoredNetwork network = prover.getNetwork();
         if (active == null) {
             return false;
@@ -75,11 +91,25 @@ final class RequestQueue {
             // The copy carries the log's height, which makes the other hosts apply the change at once.
             prover.copyToPartners();
         }
+        if (active.secrets() != null) {
+            if (needsNewEpoch) {
+                return false;
+            }
+            if (active.epoch() != prover.getStatus().epoch()) {
+                active = new Active(
+                        active.request(),
+                        null,
+                        active.secrets(),
+                        prover.getStatus().epoch(),
+                        active.startNanos());
+                prover.copyToPartners();
+            }
+        }
         if (prover.isWaitingForCopies(round.nowNanos() - active.startNanos())) {
             return true;
         }
         prover.recordReplication();
-        active.request().result().complete(prover.getStatus().epoch());
+        active.request().result().complete(active.epoch());
         active = null;
         return false;
     }

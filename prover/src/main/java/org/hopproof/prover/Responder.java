@@ -2,9 +2,11 @@ package org.hopproof.prover;
 
 import io.netty.util.concurrent.FastThreadLocal;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.hopproof.core.commitment.OpeningVerifier;
 import org.hopproof.core.commitment.PeerClaims;
 import org.hopproof.core.commitment.PeerClaims.Release;
+import org.hopproof.log.client.LogMirror;
 import org.hopproof.prover.budget.Admission;
 import org.hopproof.prover.budget.Budget;
 import org.hopproof.transport.AnswerWriter;
@@ -20,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class Responder {
     private static final int CACHE_LINE_LENGTH = 64;
     private static final byte[] PROVIDER_FIELDS = new byte[PeerClaims.FIELDS_LENGTH];
+
+    /** How long a question about a pending tree waits for the log, before the querier is sent to another host. */
+    private static final long SYNC_TIMEOUT_MILLIS = 40;
 
     private static final class ThreadState {
         final Admission admission = new Admission();
@@ -37,6 +42,14 @@ final class Responder {
             return new ThreadState();
         }
     };
+
+    private final LogMirror mirror;
+    private CompletableFuture<?> sync = CompletableFuture.completedFuture(null);
+    private CompletableFuture<?> syncOrTimeout = sync;
+
+    Responder(LogMirror mirror) {
+        this.mirror = mirror;
+    }
 
     /**
      * Answers the first {@code provers.length} questions, and refuses those whose prover is null. A host of many networks
@@ -56,7 +69,7 @@ final class Responder {
                 continue;
             }
             prover.receivedQuestionCount.increment();
-            commitments[index] = admitQuestion(state, prover, questions[index], writer);
+            commitments[index] = admitQuestion(state, prover, questions[index], writer, true);
             releases[index] = state.admission.release;
             answerTokens[index] = state.admission.answerToken;
         }
@@ -128,10 +141,23 @@ final class Responder {
 
     /** Returns the commitment whose stored entry may answer, or null if the question was refused or queued. */
     private @Nullable CommittedPolicy admitQuestion(
-            ThreadState state, Prover prover, Question question, AnswerWriter writer) {
+            ThreadState state, Prover prover, Question question, AnswerWriter writer, boolean canWaitForLog) {
         CommittedPolicy committed = prover.findCommitted(question.proverEpoch);
         if (committed == null || !committed.canAnswer(question.subject, question.subjectEpoch)) {
             writer.writeRefusal(question.id, Refusal.UNAVAILABLE);
+            return null;
+        }
+        if (isVoidable(prover, committed)) {
+            if (canWaitForLog && !state.queue.isFull(question.querier)) {
+                Question copy = question.copy();
+                state.queue.submitTask(
+                        writer.getEventLoop(),
+                        copy.querier,
+                        syncLog(),
+                        () -> retryQuestion(state, prover, copy, writer));
+            } else {
+                writer.writeRefusal(question.id, Refusal.UNAVAILABLE);
+            }
             return null;
         }
         Admission admission = state.admission;
@@ -148,6 +174,33 @@ final class Responder {
             enqueueQuestion(state, prover, committed, question.copy(), writer);
         }
         return null;
+    }
+
+    /** Returns whether another host may have committed another tree as this epoch, which is all that a question names. */
+    private boolean isVoidable(Prover prover, CommittedPolicy committed) {
+        if (committed.isLogged() || !prover.hasPartners()) {
+            return false;
+        }
+        LoggedNetwork logged = LoggedNetwork.find(mirror.getView().directory(), prover.getAsn());
+        return logged == null || !committed.hasRoot(logged.getRoot());
+    }
+
+    /** All questions share one sync at a time. */
+    private synchronized CompletableFuture<?> syncLog() {
+        if (sync.isDone()) {
+            sync = mirror.syncNow();
+            syncOrTimeout = sync.copy().orTimeout(SYNC_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+        }
+        return syncOrTimeout;
+    }
+
+    private void retryQuestion(ThreadState state, Prover prover, Question question, AnswerWriter writer) {
+        CommittedPolicy admitted = admitQuestion(state, prover, question, writer, false);
+        if (admitted != null) {
+            byte[] entry = admitted.findEntry(question.subject);
+            completeQuestion(
+                    state, admitted, question, entry, state.admission.release, state.admission.answerToken, writer);
+        }
     }
 
     /** A valid token may name a former neighbor, which has no stored {@code entry}. */
@@ -183,18 +236,7 @@ final class Responder {
             if (checkpoint != null && checkpoint.isCompletedExceptionally()) {
                 writer.writeRefusal(question.id, Refusal.UNAVAILABLE);
             } else if (isPostponed) {
-                CommittedPolicy admitted = admitQuestion(state, prover, question, writer);
-                if (admitted != null) {
-                    byte[] entry = admitted.findEntry(question.subject);
-                    completeQuestion(
-                            state,
-                            admitted,
-                            question,
-                            entry,
-                            state.admission.release,
-                            state.admission.answerToken,
-                            writer);
-                }
+                retryQuestion(state, prover, question, writer);
             } else {
                 writeAnswer(state, question, committed.computeEntry(question.subject), release, answerToken, writer);
             }

@@ -218,11 +218,12 @@ class RecoveryTest extends ProverTestBase {
 
     static Stream<UnaryOperator<StoredCommitment>> listCorruptions() {
         return Stream.of(
-                row -> new StoredCommitment(row.policy(), 1, row.leafCount(), new byte[32], row.root()),
-                row -> new StoredCommitment(row.policy(), 1, row.leafCount(), new byte[1], row.root()),
-                row -> new StoredCommitment(row.policy(), 1, 599, row.seed(), row.root()),
-                row -> new StoredCommitment(row.policy(), 1, 9999, row.seed(), row.root()),
-                row -> new StoredCommitment(withProviders(1), 1, row.leafCount(), row.seed(), row.root()));
+                row -> new StoredCommitment(row.policy(), 1, row.leafCount(), new byte[32], row.root(), row.metadata()),
+                row -> new StoredCommitment(row.policy(), 1, row.leafCount(), new byte[1], row.root(), row.metadata()),
+                row -> new StoredCommitment(row.policy(), 1, 599, row.seed(), row.root(), row.metadata()),
+                row -> new StoredCommitment(row.policy(), 1, 9999, row.seed(), row.root(), row.metadata()),
+                row -> new StoredCommitment(
+                        withProviders(1), 1, row.leafCount(), row.seed(), row.root(), row.metadata()));
     }
 
     @ParameterizedTest

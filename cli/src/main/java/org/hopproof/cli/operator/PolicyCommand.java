@@ -72,6 +72,14 @@ public final class PolicyCommand {
         options.submitChange(change);
     }
 
+    @Command(
+            name = "reset-claim",
+            description = "Claims again that no provider is outside the directory. Soon after a provider was listed,"
+                    + " this shows which one it is.")
+    void resetClaim(@Mixin RecommitOptions options) throws IOException {
+        options.submitChange("policy/reset-claim", "It claims that no provider is outside the directory.");
+    }
+
     @Command(name = "add", description = "Adds neighbors, all of them in one epoch.")
     void addNeighbors(@Mixin ChangeOptions options, @Mixin ListOptions lists) throws IOException {
         PolicyChange change = new PolicyChange();

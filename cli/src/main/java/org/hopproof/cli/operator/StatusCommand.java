@@ -14,8 +14,10 @@ import org.hopproof.http.api.HostStatus;
 import org.hopproof.http.api.NetworkStatus;
 import org.hopproof.net.Json;
 import org.hopproof.prover.NetworkHost;
+import org.hopproof.prover.SealingStatus;
 import org.hopproof.transport.TransportStatus;
 import org.hopproof.verifier.VerifierStatistics;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -113,6 +115,7 @@ public final class StatusCommand implements Callable<Integer> {
                         log.listedAsnCount(),
                         log.syncAgeMs() == null ? "never synced" : "synced " + log.syncAgeMs() + " ms ago"));
         output.println("network:    " + network.receivedQuestions() + " questions received");
+        output.println("sealing:    " + describeSealing(network.sealing()));
         output.println(
                 "leaks:      " + network.leakCount() + " routes in " + network.openIncidentCount() + " incidents");
         output.println("ASPA:       " + host.aspa().state().getLabel() + ", "
@@ -144,6 +147,15 @@ public final class StatusCommand implements Callable<Integer> {
         output.println("lookups:    " + formatCounts(verifier.lookups()));
         output.println("reasons:    " + formatCounts(verifier.reasons()));
         output.println("budgets:    " + formatCounts(host.budgetStates()));
+    }
+
+    private static String describeSealing(@Nullable SealingStatus sealing) {
+        if (sealing == null || !sealing.enabled()) {
+            return "disabled";
+        }
+        return sealing.sealed()
+                ? "bundle on " + sealing.storedRelayCount() + " of " + sealing.relayCount() + " relays"
+                : "suspended by " + sealing.suspendedBy();
     }
 
     private static String formatCounts(Map<String, ? extends Number> counts) {

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.Labels;
 import org.hopproof.core.path.Asn;
@@ -30,6 +31,7 @@ import org.hopproof.prover.Prover;
 import org.hopproof.prover.ProverStatus;
 import org.hopproof.prover.store.Access;
 import org.hopproof.verifier.Verifier;
+import org.jspecify.annotations.Nullable;
 
 /** Reads and changes a network's policy. */
 record PolicyEndpoints(NodeServices services) {
@@ -94,13 +96,25 @@ record PolicyEndpoints(NodeServices services) {
         AtomicReference<Policy> base = new AtomicReference<>(findBasePolicy(prover, status, change));
         CompletableFuture<Integer> epoch = status.epoch() == 0
                 ? prover.setPolicy(change.apply(requireNonNull(base.get())))
-                : prover.updatePolicy(current -> {
-                    base.set(current);
-                    return change.apply(current);
-                });
+                : prover.updatePolicy(
+                        current -> {
+                            base.set(current);
+                            return change.apply(current);
+                        },
+                        findNamedCustomers(change));
         return epoch.thenApplyAsync(
                 acknowledged -> createReport(requireNonNull(base.get()), change, acknowledged, false)
                         .put("replicated", prover.isReplicated()));
+    }
+
+    /** Returns null if {@code change} replaces the list. */
+    private static int @Nullable [] findNamedCustomers(PolicyChange change) {
+        PolicyList list = PolicyList.CUSTOMERS;
+        return change.isReplaced(list)
+                ? null
+                : IntStream.concat(IntStream.of(change.getAdded(list)), IntStream.of(change.getRemoved(list)))
+                        .filter(asn -> asn != 0)
+                        .toArray();
     }
 
     private static boolean isComplete(PolicyChange change) {

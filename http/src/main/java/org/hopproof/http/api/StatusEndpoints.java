@@ -13,9 +13,11 @@ import org.hopproof.core.path.Asn;
 import org.hopproof.http.leak.LeakCounts;
 import org.hopproof.node.Host;
 import org.hopproof.node.Node;
+import org.hopproof.prover.CommittedPolicy;
 import org.hopproof.prover.Prover;
 import org.hopproof.prover.ProverStatus;
 import org.hopproof.prover.store.Access;
+import org.hopproof.prover.store.ProviderClaim;
 import org.hopproof.router.session.RouterStatus;
 import org.jspecify.annotations.Nullable;
 
@@ -118,6 +120,13 @@ record StatusEndpoints(Host host, NodeServices services, EventLoopMonitor eventL
                 .forEach(hop -> warnings.add(
                         "a route may leak, but the privacy budget of AS" + hop.asn() + " refuses the answer about AS"
                                 + hop.subject() + "; ask its operator to run 'hopproof budget show'"));
+        CommittedPolicy current = node.getProver().findCurrent();
+        if (request.getAccess() == Access.OPERATOR
+                && current != null
+                && current.getMetadata().providerClaim() == ProviderClaim.SUSPENDED) {
+            warnings.add("the commitment does not exclude providers outside the directory, so an unlisted ASN can"
+                    + " hide a leak; see 'hopproof policy reset-claim'");
+        }
         return new NetworkStatus(
                 Asn.toLong(node.getAsn()),
                 Labels.format(request.getAccess()),
@@ -132,6 +141,7 @@ record StatusEndpoints(Host host, NodeServices services, EventLoopMonitor eventL
                 blockedHops,
                 node.getProver().getHosts(),
                 node.getProver().isReplicated(),
+                host.getProvers().getSealingStatus(node.getProver()),
                 routers.stream()
                         .map(router -> new NetworkStatus.Router(
                                 router.protocol(),

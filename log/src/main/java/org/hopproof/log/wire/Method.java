@@ -29,5 +29,7 @@ public enum Method {
     /** The response is every network that the two hosts share. */
     READ_NETWORKS,
     /** For clients. A height; the response is the replica's state digest at that height, which must be recent. */
-    READ_DIGEST
+    READ_DIGEST,
+    /** From a standby to its network's committer. A change of customers; the response is whether it was saved. */
+    CHANGE_CUSTOMERS
 }

@@ -78,6 +78,12 @@ public final class Budget {
             admission.refusal = Refusal.BUDGET_EXCEEDED;
             return;
         }
+        // The network's own leaf names no neighbor.
+        if (question.subject == asn) {
+            admission.release = Release.NONE;
+            admission.answerToken = 0;
+            return;
+        }
         Tokens tokens = admission.tokens;
         long nowMillis = group.getCoarseWallMillis();
         boolean hasLinkToken = hasLinkToken(tokens, state, question);
@@ -168,6 +174,10 @@ public final class Budget {
         int[] unmigratedBlocks = limiter.getUnmigratedBlocks();
         state = unmigratedBlocks.length == 0 ? newState : newState.withBlocks(true, unmigratedBlocks);
         limiter.configure(settings, newState.resetMillis);
+    }
+
+    public boolean hasDisclosureLimit() {
+        return settings.disclosureLimit() != null;
     }
 
     public BudgetState getState() {

@@ -20,6 +20,7 @@ public final class BudgetState {
     private static final byte VERSION = 2;
 
     private static final int MAX_FIXED_LENGTH = 160;
+    private static final int MAX_BUNDLE_OFFSET = 16;
     private static final int NO_DISCLOSURE_LIMIT = -1;
     private static final int[] NO_QUERIERS = {};
 
@@ -157,6 +158,16 @@ public final class BudgetState {
     /** Returns whether {@code subject} is in the quarter that costs a charge unless it is a neighbor or was paid for. */
     public boolean isChargeable(int subject) {
         return getChargeableMask(hashSubject(new KeyedHash(), subject)) != 0;
+    }
+
+    /** Returns the key of the current link tokens, which callers must not modify. */
+    public byte[] getTokenKey() {
+        return tokenKey;
+    }
+
+    /** Returns the secret and permanent number, from 1 to 16, that is added to a bundle's subject count. */
+    public int deriveBundleOffset() {
+        return 1 + (int) (new KeyedHash().compute(subjectKey, Purpose.BUNDLE_OFFSET, 0, 0, 0, 0) % MAX_BUNDLE_OFFSET);
     }
 
     long hashSubject(KeyedHash hash, int subject) {

@@ -15,7 +15,8 @@ final class KeyedHash {
         LINK_TOKEN,
         ANSWER_TOKEN,
         SUBJECT,
-        LINK_TOKEN_SECOND_HALF
+        LINK_TOKEN_SECOND_HALF,
+        BUNDLE_OFFSET
     }
 
     private final Sha256 sha256 = new Sha256();

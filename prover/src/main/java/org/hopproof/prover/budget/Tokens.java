@@ -10,7 +10,7 @@ import org.hopproof.transport.Question;
  * over the flag, the whole day number, the querier and the subject. The flag says that the token inherits a link token.
  * Not thread-safe.
  */
-final class Tokens {
+public final class Tokens {
     private static final long DAY_MILLIS = TimeUnit.DAYS.toMillis(1);
     private static final long LIFETIME_DAYS = BudgetSettings.WINDOW.toDays();
     private static final int DAY_SHIFT = Long.bitCount(LinkTokens.TOKEN_MASK);
@@ -18,11 +18,11 @@ final class Tokens {
 
     private final KeyedHash hash = new KeyedHash();
 
-    long createLinkToken(byte[] key, int network, int neighbor) {
+    public long createLinkToken(byte[] key, int network, int neighbor) {
         return hash.compute(key, Purpose.LINK_TOKEN, network, neighbor, 0, 0);
     }
 
-    long createSecondHalf(byte[] key, int network, int neighbor) {
+    public long createSecondHalf(byte[] key, int network, int neighbor) {
         return hash.compute(key, Purpose.LINK_TOKEN_SECOND_HALF, network, neighbor, 0, 0);
     }
 

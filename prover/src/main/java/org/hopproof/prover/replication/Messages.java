@@ -2,6 +2,7 @@ package org.hopproof.prover.replication;
 
 import io.netty.buffer.ByteBuf;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import org.hopproof.log.directory.Binary;
 import org.hopproof.prover.store.StoredNetwork;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +11,25 @@ import org.jspecify.annotations.Nullable;
 final class Messages {
     private static final int FORMAT_VERSION = 1;
 
+    /** The version of a list of networks with their commitments' metadata. */
+    static final byte NETWORKS_VERSION = 2;
+
+    /**
+     * The high half of the process id of a host that reads {@link #NETWORKS_VERSION}. Version 0.2.0 rejects any new field,
+     * and draws the whole id at random.
+     */
+    private static final long PROCESS_ID_PREFIX = 0x48505202;
+
     private Messages() {}
+
+    static long generateProcessId() {
+        return PROCESS_ID_PREFIX << Integer.SIZE
+                | Integer.toUnsignedLong(ThreadLocalRandom.current().nextInt());
+    }
+
+    static boolean isLegacyProcess(long processId) {
+        return processId >>> Integer.SIZE != PROCESS_ID_PREFIX;
+    }
 
     /**
      * A {@code REPLICATE} request, which is also the heartbeat.
@@ -22,10 +41,10 @@ final class Messages {
      */
     record Request(
             long processId, long height, boolean needsLedgers, byte @Nullable [] ledger, List<StoredNetwork> networks) {
-        void writeTo(ByteBuf output) {
+        void writeTo(ByteBuf output, boolean isLegacy) {
             output.writeByte(FORMAT_VERSION).writeLong(processId).writeLong(height);
             writeLedger(ledger, output.writeBoolean(needsLedgers));
-            writeNetworks(networks, output);
+            writeNetworks(networks, output, isLegacy);
         }
 
         static Request readFrom(ByteBuf input) {
@@ -53,13 +72,18 @@ final class Messages {
         }
     }
 
-    static void writeNetworks(List<StoredNetwork> networks, ByteBuf output) {
-        Binary.writeList(output.writeByte(FORMAT_VERSION), networks, StoredNetwork::writeTo);
+    static void writeNetworks(List<StoredNetwork> networks, ByteBuf output, boolean isLegacy) {
+        output.writeByte(isLegacy ? FORMAT_VERSION : NETWORKS_VERSION);
+        Binary.writeList(output, networks, (network, target) -> network.writeTo(target, isLegacy));
     }
 
     static List<StoredNetwork> readNetworks(ByteBuf input) {
-        readVersion(input);
-        return Binary.readList(input, StoredNetwork::readFrom);
+        int version = input.readByte();
+        boolean isLegacy = version == FORMAT_VERSION;
+        if (!isLegacy) {
+            Binary.requireVersion("replicated network", version, NETWORKS_VERSION);
+        }
+        return Binary.readList(input, source -> StoredNetwork.readFrom(source, isLegacy));
     }
 
     private static void readVersion(ByteBuf input) {

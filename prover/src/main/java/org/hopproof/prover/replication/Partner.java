@@ -2,11 +2,14 @@ package org.hopproof.prover.replication;
 
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.hopproof.log.directory.HostRecord;
+import org.hopproof.log.wire.RpcException;
+import org.jspecify.annotations.Nullable;
 
 /** Another host of some of this host's networks, and which of them it has yet to confirm. Thread-safe. */
 public final class Partner {
@@ -32,6 +35,8 @@ public final class Partner {
     private final Map<Integer, Long> unconfirmed = new ConcurrentHashMap<>();
 
     private volatile Health health = Health.UNKNOWN;
+    private volatile @Nullable Long processId;
+    private volatile @Nullable PartnerLink link;
 
     Partner(HostRecord host, Runnable changeListener) {
         this.host = host;
@@ -91,5 +96,33 @@ public final class Partner {
 
     void setHealth(Health newHealth) {
         health = newHealth;
+    }
+
+    /** Returns whether the host runs version 0.3.0 or later, or {@code fallback} if it has not been heard since this one started. */
+    public boolean isUpgraded(boolean fallback) {
+        Long known = processId;
+        return known == null ? fallback : !Messages.isLegacyProcess(known);
+    }
+
+    /** Completes with whether the host has saved {@code change}, and fails if it cannot be asked. */
+    public CompletableFuture<Boolean> forwardChange(CustomerChange change) {
+        PartnerLink open = link;
+        return open == null || isDown() || !isUpgraded(true)
+                ? CompletableFuture.failedFuture(
+                        RpcException.createUnavailable("the host is down or runs version 0.2.0"))
+                : open.forwardChange(change);
+    }
+
+    @Nullable
+    Long getProcessId() {
+        return processId;
+    }
+
+    void setProcessId(long newProcessId) {
+        processId = newProcessId;
+    }
+
+    void setLink(PartnerLink newLink) {
+        link = newLink;
     }
 }

@@ -1,5 +1,6 @@
 package org.hopproof.prover.replication;
 
+import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -31,7 +32,6 @@ final class PartnerLink implements AutoCloseable {
     private final Replicator.Local local;
     private final Executor thread;
     private final Runnable idleListener;
-    private @Nullable Long partnerProcessId;
     private long sentLedgerVersion = NOT_SENT;
     private long nextHeartbeatNanos = System.nanoTime();
     private boolean needsLedgers = true;
@@ -47,6 +47,7 @@ final class PartnerLink implements AutoCloseable {
 
     /** A partner that has restarted may have an old disk, so it gets everything again. */
     void observeProcess(long processId) {
+        Long partnerProcessId = partner.getProcessId();
         if (partnerProcessId != null && partnerProcessId != processId) {
             partner.sharedAsns.forEach(partner::markChanged);
             sentLedgerVersion = NOT_SENT;
@@ -54,7 +55,11 @@ final class PartnerLink implements AutoCloseable {
         if (partnerProcessId == null || partnerProcessId != processId) {
             nextHeartbeatNanos = System.nanoTime();
         }
-        partnerProcessId = processId;
+        partner.setProcessId(processId);
+    }
+
+    CompletableFuture<Boolean> forwardChange(CustomerChange change) {
+        return client.call(Method.CHANGE_CUSTOMERS, Binary.encode(change::writeTo), ByteBuf::readBoolean);
     }
 
     /** Calls the partner if it lacks something or a heartbeat is due. Until a call succeeds, only heartbeats are sent. */
@@ -80,7 +85,9 @@ final class PartnerLink implements AutoCloseable {
                 sendsLedger ? budgets.exportLedger(partner.sharedAsns::contains) : null,
                 networks);
         isCalling = true;
-        client.call(Method.REPLICATE, Binary.encode(request::writeTo), Response::readFrom)
+        // Every version reads a heartbeat, whose response names the version of the partner.
+        boolean isLegacy = networks.isEmpty() || !partner.isUpgraded(false);
+        client.call(Method.REPLICATE, Binary.encode(output -> request.writeTo(output, isLegacy)), Response::readFrom)
                 .thenComposeAsync(
                         response -> {
                             partner.confirmChanges(changes);

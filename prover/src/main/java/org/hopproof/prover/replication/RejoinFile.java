@@ -101,7 +101,7 @@ public record RejoinFile(int version, String hostKey, HostRecord host, List<Host
                 Thread.sleep(RETRY_DELAY_MILLIS);
             }
             try {
-                client.call(Method.READ_NETWORKS, new byte[0], Messages::readNetworks)
+                client.call(Method.READ_NETWORKS, new byte[] {Messages.NETWORKS_VERSION}, Messages::readNetworks)
                         .get()
                         .forEach(network -> networks.putIfAbsent(network.asn(), network));
             } catch (ExecutionException e) {

@@ -14,10 +14,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.hopproof.core.path.Asn;
 import org.hopproof.log.client.LogMirror;
 import org.hopproof.log.directory.Binary;
 import org.hopproof.log.directory.HostRecord;
@@ -80,6 +80,9 @@ public final class Replicator implements AutoCloseable {
         /** Completes once all that {@code copies} add is on disk and in effect. */
         CompletableFuture<Void> mergeCopies(Fingerprint sender, List<StoredNetwork> copies);
 
+        /** Completes with true once {@code change} is on disk, or with false if it conflicts with another change. */
+        CompletableFuture<Boolean> applyChange(CustomerChange change);
+
         /** Called when a partner has confirmed a change, failed or recovered. */
         void handleProgress();
     }
@@ -89,7 +92,7 @@ public final class Replicator implements AutoCloseable {
     private final Local local;
     private final NodeStore store;
     private final LogMirror mirror;
-    private final long processId = ThreadLocalRandom.current().nextLong();
+    private final long processId = Messages.generateProcessId();
     private final Map<Partner, PartnerLink> links = new HashMap<>();
     private final AtomicBoolean isPollQueued = new AtomicBoolean();
     private final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(
@@ -153,7 +156,7 @@ public final class Replicator implements AutoCloseable {
     }
 
     private PartnerLink getLink(Partner partner) {
-        return links.computeIfAbsent(
+        PartnerLink link = links.computeIfAbsent(
                 partner,
                 key -> new PartnerLink(
                         key,
@@ -161,6 +164,8 @@ public final class Replicator implements AutoCloseable {
                         local,
                         thread,
                         this::queuePoll));
+        partner.setLink(link);
+        return link;
     }
 
     private Transport getTransport() {
@@ -236,7 +241,9 @@ public final class Replicator implements AutoCloseable {
                 case REPLICATE ->
                     CompletableFuture.supplyAsync(() -> Binary.decode(payload, Request::readFrom), thread)
                             .thenCompose(request -> mergeRequest(client, request));
-                case READ_NETWORKS -> CompletableFuture.supplyAsync(() -> encodeSharedNetworks(client), thread);
+                case READ_NETWORKS ->
+                    CompletableFuture.supplyAsync(() -> encodeSharedNetworks(client, payload.length == 0), thread);
+                case CHANGE_CUSTOMERS -> applyChange(client, Binary.decode(payload, CustomerChange::readFrom));
                 default -> throw new RpcException(RpcException.Code.MALFORMED, method + " is not a method of a host");
             };
             return response.thenApply(Unpooled::wrappedBuffer);
@@ -246,12 +253,21 @@ public final class Replicator implements AutoCloseable {
         public void closeSession() {}
     }
 
-    private byte[] encodeSharedNetworks(Fingerprint client) {
+    private CompletableFuture<byte[]> applyChange(Fingerprint client, CustomerChange change) throws RpcException {
+        Partner partner = table.findPartner(client);
+        if (partner == null || !partner.sharedAsns.contains(change.asn())) {
+            throw new RpcException(
+                    RpcException.Code.DENIED, "host " + client + " is not a host of " + Asn.format(change.asn()));
+        }
+        return local.applyChange(change).thenApply(isSaved -> Binary.encode(output -> output.writeBoolean(isSaved)));
+    }
+
+    private byte[] encodeSharedNetworks(Fingerprint client, boolean isLegacy) {
         Partner partner = table.findPartner(client);
         List<StoredNetwork> networks = partner == null
                 ? List.of()
                 : partner.sharedAsns.stream().map(local::getNetwork).toList();
-        return Binary.encode(output -> Messages.writeNetworks(networks, output));
+        return Binary.encode(output -> Messages.writeNetworks(networks, output, isLegacy));
     }
 
     private CompletableFuture<byte[]> mergeRequest(Fingerprint client, Request request) {

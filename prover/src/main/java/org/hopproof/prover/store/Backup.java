@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A node's networks, with its host key and its other files. The file is a magic number, the format version, the SHA-256
- * of the rest, and the rest. In version 2 that is a salt, a nonce, and gzipped JSON under AES-256-GCM with a key from
+ * of the rest, and the rest. From version 2 on that is a salt, a nonce, and gzipped JSON under AES-256-GCM with a key from
  * PBKDF2-HMAC-SHA256. In version 1 it is plain JSON. The checksum distinguishes a damaged file from a wrong passphrase.
  *
  * @param hostKey the host's PEM file; absent from the backup of one network, since it speaks for the others too
@@ -42,7 +42,7 @@ public record Backup(
         Map<String, byte[]> files,
         Map<String, byte[]> ledgerFiles) {
     private static final byte[] MAGIC = {'H', 'P', 'B', 'A', 'C', 'K', 'U', 'P'};
-    private static final byte FORMAT_VERSION = 2;
+    private static final byte FORMAT_VERSION = 3;
     private static final int CHECKSUM_OFFSET = MAGIC.length + 1;
     private static final int BODY_OFFSET = CHECKSUM_OFFSET + Sha256.LENGTH;
     private static final long MAX_FILE_LENGTH = 1L << 30;
@@ -121,7 +121,10 @@ public record Backup(
             Version1Format rows = Json.MAPPER.readValue(body, Version1Format.class);
             return new Backup(rows.hostKey(), rows.convertNetworks(), Map.of(), Map.of());
         }
-        Binary.requireVersion(file + ": backup format", version, FORMAT_VERSION);
+        boolean isLegacy = version == 2;
+        if (!isLegacy) {
+            Binary.requireVersion(file + ": backup format", version, FORMAT_VERSION);
+        }
         byte[] plaintext;
         try {
             plaintext = createCipher(Cipher.DECRYPT_MODE, passphrase.readPassphrase(), body)
@@ -135,7 +138,7 @@ public record Backup(
         return new Backup(
                 content.hostKey(),
                 content.networks().stream()
-                        .map(network -> Binary.decode(network, StoredNetwork::readFrom))
+                        .map(network -> Binary.decode(network, input -> StoredNetwork.readFrom(input, isLegacy)))
                         .toList(),
                 content.files(),
                 content.ledgerFiles());

@@ -13,10 +13,20 @@ import org.hopproof.log.directory.Binary;
  * out of the log, where their time would pair them with the customer's new epoch. Hosts that were cut off from each
  * other merge their maps, and so keep each other's changes. Immutable.
  *
- * @param stamps for each changed ASN, twice the time of its latest change, plus 1 if it is a customer
+ * <p>The time of a change is the committer's fence followed by its wall time, so the log's order of takeovers decides
+ * between hosts, and their clocks do not.
+ *
+ * @param stamps for each changed ASN, twice the time of its latest change, plus 1 if it is a customer. The stamp of AS0
+ *     marks the latest replacement of the whole list, which voids all earlier stamps
  */
 public record CustomerEdits(Map<Integer, Long> stamps) {
     static final CustomerEdits NONE = new CustomerEdits(Map.of());
+
+    /** The key whose stamp marks a replacement of the whole list. */
+    public static final int WHOLE_LIST = 0;
+
+    private static final int WALL_TIME_BITS = 42;
+    private static final long MAX_FENCE = (1 << 20) - 1;
 
     private static boolean isCustomer(long stamp) {
         return (stamp & 1) != 0;
@@ -27,9 +37,10 @@ public record CustomerEdits(Map<Integer, Long> stamps) {
         if (stamps.isEmpty()) {
             return policy;
         }
+        long minStamp = getStamp(WHOLE_LIST);
         int[] customers = IntStream.concat(
-                        IntStream.of(policy.customers()).filter(asn -> !stamps.containsKey(asn)),
-                        streamAsns().filter(asn -> isCustomer(stamps.getOrDefault(asn, 0L))))
+                        IntStream.of(policy.customers()).filter(asn -> minStamp == 0 && !stamps.containsKey(asn)),
+                        streamAsns().filter(asn -> isCustomer(getStamp(asn)) && getStamp(asn) > minStamp))
                 .sorted()
                 .toArray();
         return Arrays.equals(customers, policy.customers())
@@ -37,37 +48,74 @@ public record CustomerEdits(Map<Integer, Long> stamps) {
                 : new Policy(policy.asn(), policy.providers(), policy.peers(), customers);
     }
 
-    /** Returns the edits that turn the customers of {@code base} into the sorted {@code customers}. */
-    public CustomerEdits recordChange(Policy base, int[] customers, long wallMillis) {
-        int[] before = applyTo(base).customers();
+    private long getStamp(int asn) {
+        return stamps.getOrDefault(asn, 0L);
+    }
+
+    /** Returns the time of the latest change, or 0. */
+    public long getLatestTime() {
+        return stamps.values().stream().mapToLong(stamp -> stamp / 2).max().orElse(0);
+    }
+
+    /**
+     * Returns these edits with the change from the customers of {@code before} to those of {@code after}.
+     *
+     * @param namedAsns stamped even if they do not differ, since another host may have changed them; may include {@link #WHOLE_LIST}
+     */
+    public CustomerEdits recordChange(Policy before, Policy after, IntStream namedAsns, int fence, long wallMillis) {
+        long time = Math.max(Math.min(fence, MAX_FENCE) << WALL_TIME_BITS | wallMillis, getLatestTime() + 1);
+        IntStream differing = IntStream.concat(IntStream.of(before.customers()), IntStream.of(after.customers()))
+                .filter(asn -> hasCustomer(before, asn) != hasCustomer(after, asn));
         Map<Integer, Long> changed = new HashMap<>(stamps);
-        IntStream.concat(IntStream.of(before), IntStream.of(customers)).forEach(asn -> {
-            boolean isCustomer = Arrays.binarySearch(customers, asn) >= 0;
-            if (isCustomer != (Arrays.binarySearch(before, asn) >= 0)) {
-                long millis = Math.max(wallMillis, stamps.getOrDefault(asn, 0L) / 2 + 1);
-                changed.put(asn, 2 * millis + (isCustomer ? 1 : 0));
-            }
-        });
+        IntStream.concat(differing, namedAsns)
+                .forEach(asn -> changed.put(asn, 2 * time + (hasCustomer(after, asn) ? 1 : 0)));
         return new CustomerEdits(changed);
+    }
+
+    /**
+     * Like {@link #recordChange}, for a change that gives the whole list.
+     *
+     * @param isUpgraded whether all hosts understand {@link #WHOLE_LIST}
+     */
+    public CustomerEdits recordReplacement(
+            Policy before, Policy after, boolean isUpgraded, int fence, long wallMillis) {
+        IntStream namedAsns = IntStream.concat(
+                IntStream.of(after.customers()), isUpgraded ? IntStream.of(WHOLE_LIST) : IntStream.empty());
+        return recordChange(before, after, namedAsns, fence, wallMillis);
+    }
+
+    private static boolean hasCustomer(Policy policy, int asn) {
+        return Arrays.binarySearch(policy.customers(), asn) >= 0;
+    }
+
+    /** Merges the edits of a host of version 0.2.0, whose times lack the fence, so that no replacement voids them. */
+    public CustomerEdits mergeLegacy(CustomerEdits other) {
+        Map<Integer, Long> raised = new HashMap<>(other.stamps);
+        raised.replaceAll(
+                (asn, stamp) -> stamp > getStamp(asn) ? Math.max(stamp, getStamp(WHOLE_LIST) + (stamp & 1)) : stamp);
+        return merge(new CustomerEdits(raised));
     }
 
     /** Returns this object if {@code other} has nothing newer. */
     public CustomerEdits merge(CustomerEdits other) {
+        if (other.stamps.entrySet().stream().allMatch(entry -> entry.getValue() <= getStamp(entry.getKey()))) {
+            return this;
+        }
         Map<Integer, Long> merged = new HashMap<>(stamps);
         other.stamps.forEach((asn, stamp) -> merged.merge(asn, stamp, Math::max));
-        return merged.equals(stamps) ? this : new CustomerEdits(merged);
+        return new CustomerEdits(merged);
     }
 
     private IntStream streamAsns() {
         return stamps.keySet().stream().mapToInt(Integer::intValue);
     }
 
-    void writeTo(ByteBuf output) {
+    public void writeTo(ByteBuf output) {
         output.writeInt(stamps.size());
         stamps.forEach((asn, stamp) -> output.writeInt(asn).writeLong(stamp));
     }
 
-    static CustomerEdits readFrom(ByteBuf input) {
+    public static CustomerEdits readFrom(ByteBuf input) {
         Map<Integer, Long> stamps = new HashMap<>();
         for (int remaining = Binary.readCount(input); remaining > 0; remaining--) {
             stamps.put(input.readInt(), input.readLong());

@@ -24,7 +24,7 @@ import org.hopproof.net.Fingerprint;
 public final class NodeStore implements Closeable {
     public static final String FILE_NAME = "node.db";
 
-    private static final int FORMAT_VERSION = 2;
+    private static final int FORMAT_VERSION = 3;
     private static final String RESTORE_ACTION = "; stop the node and run 'hopproof restore --replace' with a backup";
     private static final List<String> SCHEMA = List.of(
             "CREATE TABLE network_states (asn INTEGER PRIMARY KEY, state BLOB NOT NULL) STRICT",
@@ -72,7 +72,7 @@ public final class NodeStore implements Closeable {
         }
     }
 
-    private void migrateVersion1() throws IOException {
+    private void migrateFormat() throws IOException {
         // Another process may have migrated the store before this transaction began.
         if (database.readPragma("user_version") == 1) {
             createTables();
@@ -80,10 +80,13 @@ public final class NodeStore implements Closeable {
             database.executeStatement("INSERT INTO move_requests SELECT asn FROM networks WHERE is_move_requested");
             database.executeStatement("DROP TABLE networks");
             database.executeStatement("DROP TABLE commitments");
+        } else if (database.readPragma("user_version") == 2) {
+            writeNetworks(database.queryRows("SELECT state FROM network_states", row -> readNetwork(row, true)));
+            database.executeStatement("PRAGMA user_version = " + FORMAT_VERSION);
         }
     }
 
-    /** Opens the store in {@code dataDirectory}, migrating version 1. The message of a failure says what the operator must do. */
+    /** Opens the store in {@code dataDirectory}, migrating versions 1 and 2. The message of a failure says what the operator must do. */
     public static NodeStore open(Path dataDirectory) throws IOException {
         Path file = dataDirectory.resolve(FILE_NAME);
         if (!Files.exists(file)) {
@@ -95,12 +98,12 @@ public final class NodeStore implements Closeable {
             database = new Database(file);
             long version = database.readPragma("user_version");
             NodeStore store = new NodeStore(file, database);
-            if (version == 1) {
+            if (version == 1 || version == 2) {
                 if (DataDirectoryLock.isHeld(dataDirectory)) {
                     throw new BadInputException("an earlier version of hopproof is running on " + dataDirectory
                             + ", and could not read the store after its migration; restart that node first");
                 }
-                database.runTransaction(store::migrateVersion1);
+                database.runTransaction(store::migrateFormat);
             } else if (version != FORMAT_VERSION) {
                 throw new IOException(file + " has format version " + version + ", not " + FORMAT_VERSION);
             }
@@ -132,18 +135,20 @@ public final class NodeStore implements Closeable {
 
     /** Returns the networks in ascending order of ASN. */
     public List<StoredNetwork> loadNetworks() throws IOException {
-        return loadRows("SELECT state FROM network_states ORDER BY asn", NodeStore::readNetwork);
+        return loadRows("SELECT state FROM network_states ORDER BY asn", row -> readNetwork(row, false));
     }
 
     public StoredNetwork loadNetwork(int asn) throws IOException {
-        return loadRows("SELECT state FROM network_states WHERE asn = " + Asn.toLong(asn), NodeStore::readNetwork)
+        return loadRows(
+                        "SELECT state FROM network_states WHERE asn = " + Asn.toLong(asn),
+                        row -> readNetwork(row, false))
                 .stream()
                 .findFirst()
                 .orElseThrow(() -> new BadInputException(file + " does not hold " + Asn.format(asn)));
     }
 
-    private static StoredNetwork readNetwork(ResultSet row) throws SQLException {
-        return Binary.decode(row.getBytes("state"), StoredNetwork::readFrom);
+    private static StoredNetwork readNetwork(ResultSet row, boolean isLegacy) throws SQLException {
+        return Binary.decode(row.getBytes("state"), input -> StoredNetwork.readFrom(input, isLegacy));
     }
 
     private <T> List<T> loadRows(String sql, Database.RowReader<T> reader) throws IOException {

@@ -12,16 +12,20 @@ final class PolicyCodec {
 
     static void writePolicy(Policy policy, ByteBuf output) {
         for (int[] asns : List.of(policy.providers(), policy.peers(), policy.customers())) {
-            output.writeInt(asns.length);
-            Arrays.stream(asns).forEach(output::writeInt);
+            writeAsns(asns, output);
         }
+    }
+
+    static void writeAsns(int[] asns, ByteBuf output) {
+        output.writeInt(asns.length);
+        Arrays.stream(asns).forEach(output::writeInt);
     }
 
     static Policy readPolicy(int asn, ByteBuf input) {
         return new Policy(asn, readAsns(input), readAsns(input), readAsns(input));
     }
 
-    private static int[] readAsns(ByteBuf input) {
+    static int[] readAsns(ByteBuf input) {
         int[] asns = new int[Binary.readCount(input)];
         Arrays.setAll(asns, index -> input.readInt());
         return asns;

@@ -30,16 +30,22 @@ public final class Provisioning {
 
     /**
      * Generates a network for each of {@code initialPolicies} in parallel, and returns them in that order. Once the
-     * federation admits them, the host binds and commits them by itself.
+     * federation admits them, the host binds and commits them by itself. The networks do not seal.
      */
     public static List<ProvisionedNetwork> provisionHost(Path dataDirectory, List<Policy> initialPolicies)
             throws IOException {
+        return provisionHost(dataDirectory, initialPolicies, false);
+    }
+
+    /** Like {@link #provisionHost(Path, List)}, with the networks' choice of sealing. */
+    public static List<ProvisionedNetwork> provisionHost(
+            Path dataDirectory, List<Policy> initialPolicies, boolean isSealing) throws IOException {
         List<ProvisionedNetwork> networks = initialPolicies.parallelStream()
                 .map(policy -> generateNetwork(policy.asn()))
                 .toList();
         List<StoredNetwork> rows = IntStream.range(0, networks.size())
                 .parallel()
-                .mapToObj(i -> networks.get(i).toStored(initialPolicies.get(i)))
+                .mapToObj(i -> networks.get(i).toStored(initialPolicies.get(i)).withInitialSealing(isSealing))
                 .toList();
         NodeStore.create(dataDirectory, rows);
         return networks;

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param pendingFence the committer's fence under which the pending secrets or commitment were made; a takeover voids
  *     them
  * @param initialPolicy committed only if the log has never held a commitment of the network
+ * @param isInitiallySealing whether the first commitment turns sealing on
+ * @param isUpgraded whether every host of the network is known to read {@link CommitmentMetadata}
  */
 public record StoredNetwork(
         int asn,
@@ -25,8 +27,11 @@ public record StoredNetwork(
         List<StoredCommitment> commitments,
         int pendingFence,
         CustomerEdits customerEdits,
-        @Nullable Policy initialPolicy) {
+        @Nullable Policy initialPolicy,
+        boolean isInitiallySealing,
+        boolean isUpgraded) {
 
+    /** Returns a new network, which seals. */
     public static StoredNetwork create(
             int asn,
             NetworkKeys keys,
@@ -41,12 +46,16 @@ public record StoredNetwork(
                 Credentials.hash(operatorCredential),
                 BudgetState.derive(keys.toBytes()).encode(),
                 List.of());
-        return create(asn, secrets, List.of(), initialPolicy);
+        return create(asn, secrets, List.of(), initialPolicy, true);
     }
 
     static StoredNetwork create(
-            int asn, NetworkSecrets secrets, List<StoredCommitment> commitments, @Nullable Policy initialPolicy) {
-        return new StoredNetwork(asn, secrets, null, commitments, 0, CustomerEdits.NONE, initialPolicy);
+            int asn,
+            NetworkSecrets secrets,
+            List<StoredCommitment> commitments,
+            @Nullable Policy initialPolicy,
+            boolean isNew) {
+        return new StoredNetwork(asn, secrets, null, commitments, 0, CustomerEdits.NONE, initialPolicy, isNew, isNew);
     }
 
     public NetworkKeys keys() {
@@ -59,47 +68,120 @@ public record StoredNetwork(
 
     /** Returns the policy of the latest commitment, which the log may not hold, or else the initial one. */
     public @Nullable Policy findLatestPolicy() {
-        return commitments.isEmpty()
-                ? initialPolicy
-                : customerEdits.applyTo(commitments.get(commitments.size() - 1).policy());
+        return commitments.isEmpty() ? initialPolicy : getEditedPolicy(commitments.get(commitments.size() - 1));
+    }
+
+    /** Returns the policy that is in effect while the log holds the root of {@code row}. */
+    public Policy getEditedPolicy(StoredCommitment row) {
+        return customerEdits.merge(row.metadata().customerEdits()).applyTo(row.policy());
+    }
+
+    public StoredNetwork withInitialSealing(boolean isEnabled) {
+        return new StoredNetwork(
+                asn,
+                secrets,
+                pendingSecrets,
+                commitments,
+                pendingFence,
+                customerEdits,
+                initialPolicy,
+                isEnabled,
+                isUpgraded);
+    }
+
+    public StoredNetwork withUpgraded(boolean areHostsUpgraded) {
+        return new StoredNetwork(
+                asn,
+                secrets,
+                pendingSecrets,
+                commitments,
+                pendingFence,
+                customerEdits,
+                initialPolicy,
+                isInitiallySealing,
+                areHostsUpgraded);
     }
 
     public StoredNetwork withSecrets(NetworkSecrets newSecrets, @Nullable NetworkSecrets newPendingSecrets) {
         return new StoredNetwork(
-                asn, newSecrets, newPendingSecrets, commitments, pendingFence, customerEdits, initialPolicy);
+                asn,
+                newSecrets,
+                newPendingSecrets,
+                commitments,
+                pendingFence,
+                customerEdits,
+                initialPolicy,
+                isInitiallySealing,
+                isUpgraded);
     }
 
     public StoredNetwork withCommitments(List<StoredCommitment> newCommitments) {
         return new StoredNetwork(
-                asn, secrets, pendingSecrets, newCommitments, pendingFence, customerEdits, initialPolicy);
+                asn,
+                secrets,
+                pendingSecrets,
+                newCommitments,
+                pendingFence,
+                customerEdits,
+                initialPolicy,
+                isInitiallySealing,
+                isUpgraded);
     }
 
     public StoredNetwork withPendingFence(int fence) {
-        return new StoredNetwork(asn, secrets, pendingSecrets, commitments, fence, customerEdits, initialPolicy);
+        return new StoredNetwork(
+                asn,
+                secrets,
+                pendingSecrets,
+                commitments,
+                fence,
+                customerEdits,
+                initialPolicy,
+                isInitiallySealing,
+                isUpgraded);
     }
 
     public StoredNetwork withCustomerEdits(CustomerEdits edits) {
-        return new StoredNetwork(asn, secrets, pendingSecrets, commitments, pendingFence, edits, initialPolicy);
+        return new StoredNetwork(
+                asn,
+                secrets,
+                pendingSecrets,
+                commitments,
+                pendingFence,
+                edits,
+                initialPolicy,
+                isInitiallySealing,
+                isUpgraded);
     }
 
     /** The encoding in the store, in a backup and between hosts. Each of them carries the format version. */
     public void writeTo(ByteBuf output) {
-        secrets.writeTo(output.writeInt(asn));
-        Binary.writeOptional(output, pendingSecrets, NetworkSecrets::writeTo);
-        Binary.writeList(output, commitments, StoredCommitment::writeTo);
-        customerEdits.writeTo(output.writeInt(pendingFence));
-        Binary.writeOptional(output, initialPolicy, PolicyCodec::writePolicy);
+        writeTo(output, false);
     }
 
-    public static StoredNetwork readFrom(ByteBuf input) {
+    /** {@code isLegacy} selects the encoding of version 0.2.0, which lacks the metadata and the last two fields. */
+    public void writeTo(ByteBuf output, boolean isLegacy) {
+        secrets.writeTo(output.writeInt(asn));
+        Binary.writeOptional(output, pendingSecrets, NetworkSecrets::writeTo);
+        Binary.writeList(output, commitments, (row, target) -> row.writeTo(target, isLegacy));
+        customerEdits.writeTo(output.writeInt(pendingFence));
+        Binary.writeOptional(output, initialPolicy, PolicyCodec::writePolicy);
+        if (!isLegacy) {
+            output.writeBoolean(isInitiallySealing).writeBoolean(isUpgraded);
+        }
+    }
+
+    public static StoredNetwork readFrom(ByteBuf input, boolean isLegacy) {
         int asn = input.readInt();
         return new StoredNetwork(
                 asn,
                 NetworkSecrets.readFrom(input),
                 Binary.readOptional(input, NetworkSecrets::readFrom),
-                Binary.readList(input, row -> StoredCommitment.readFrom(asn, row)),
+                Binary.readList(input, row -> StoredCommitment.readFrom(asn, row, isLegacy)),
                 input.readInt(),
                 CustomerEdits.readFrom(input),
-                Binary.readOptional(input, policy -> PolicyCodec.readPolicy(asn, policy)));
+                Binary.readOptional(input, policy -> PolicyCodec.readPolicy(asn, policy)),
+                !isLegacy && input.readBoolean(),
+                !isLegacy && input.readBoolean());
     }
 }

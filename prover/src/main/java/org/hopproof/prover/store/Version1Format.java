@@ -33,13 +33,15 @@ record Version1Format(byte @Nullable [] hostKey, List<NetworkRow> networks, List
                     asn,
                     secrets,
                     commitments.stream().map(CommitmentRow::convert).toList(),
-                    initialPolicy == null ? null : decodePolicy(asn, initialPolicy));
+                    initialPolicy == null ? null : decodePolicy(asn, initialPolicy),
+                    false);
         }
     }
 
     record CommitmentRow(int asn, int epoch, int leafCount, byte[] seed, byte[] root, byte[] policy) {
         StoredCommitment convert() {
-            return new StoredCommitment(decodePolicy(asn, policy), epoch, leafCount, seed, root);
+            return new StoredCommitment(
+                    decodePolicy(asn, policy), epoch, leafCount, seed, root, CommitmentMetadata.NONE);
         }
     }
 

@@ -15,6 +15,7 @@ import org.hopproof.lab.cluster.Lab;
 import org.hopproof.lab.cluster.MemberEndpoint;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.prover.store.NodeStore;
+import org.hopproof.prover.store.ProviderClaim;
 import org.hopproof.prover.store.StoredCommitment;
 import org.hopproof.transport.AnswerListener;
 import org.hopproof.transport.AnswerWriter;
@@ -77,7 +78,7 @@ final class LyingProver implements AutoCloseable {
                 key,
                 unused -> buildTree(
                         row,
-                        findIndices(row.policy().providers()),
+                        findIndices(listProviderLeaves(row)),
                         findIndices(row.policy().peers())));
         int[] providers = tree.getLeaves().providerIndices();
         boolean isProvider = Arrays.binarySearch(providers, subjectIndex) >= 0;
@@ -100,6 +101,13 @@ final class LyingProver implements AutoCloseable {
                 .filter(index -> Arrays.binarySearch(providers, index) < 0)
                 .toArray();
         return buildTree(row, others, new int[0]);
+    }
+
+    private static int[] listProviderLeaves(StoredCommitment row) {
+        IntStream ownLeaf = row.metadata().providerClaim() == ProviderClaim.ACTIVE
+                ? IntStream.of(row.policy().asn())
+                : IntStream.empty();
+        return IntStream.concat(IntStream.of(row.policy().providers()), ownLeaf).toArray();
     }
 
     private int[] findIndices(int[] asns) {
