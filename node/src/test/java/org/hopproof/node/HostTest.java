@@ -154,16 +154,18 @@ class HostTest {
     }
 
     @Test
-    void nonMemberProvesNothingAndAnUnlistedAsnGetsNoAnswer() throws Exception {
+    void nonMemberProvesNothingAndAnUnlistedAsnIsNoProvider() throws Exception {
         assertThat(router.verifyPath(Role.OBSERVER, NON_MEMBER, ORIGIN).verdict).isEqualTo(Verdict.VALID);
         assertThat(router.verifyPath(Role.PROVIDER, EAST, WEST, NON_MEMBER).reason)
                 .isEqualTo(Reason.NO_COMMITMENT);
         assertThat(router.verifyPath(Role.PROVIDER, EAST, WEST, 999).getReceiverAnswer(0))
-                .isEqualTo(Answer.NONE);
+                .isEqualTo(Answer.NOT_PROVIDER);
     }
 
     @Test
-    void neighborWithoutALeafLeavesTheOwnHopUnproven() throws Exception {
+    void neighborWithoutALeafLeavesTheOwnHopUnprovenOnlyWithoutTheClaim() throws Exception {
+        assertThat(router.verifyPath(Role.CUSTOMER, 999).getReceiverAnswer(0)).isEqualTo(Answer.NOT_PROVIDER);
+        federation.setPolicy(new Policy(VERIFIER, new int[] {998}, new int[0], new int[0]));
         Result result = router.verifyPath(Role.CUSTOMER, 999);
 
         assertThat(result.reason).isEqualTo(Reason.NO_COMMITMENT);

@@ -29,9 +29,12 @@ class ProverTest extends ProverTestBase {
     @Test
     void provesEachSubjectOfTheInitialPolicy() throws IOException {
         TestHost host = fixture.startHost(new Policy(1, asns(2, 300), asns(3), asns(4, 300)));
-        for (int subject : asns(2, 3, 4, 5, 300, 599, 1)) {
+        for (int subject : asns(2, 3, 4, 5, 300, 599)) {
             assertThat(fixture.verifyReply(host.sendQuestion(1, subject))).isEqualTo(subject == 2 || subject == 300);
         }
+        assertThat(fixture.verifyReply(host.sendQuestion(1, 1)))
+                .as("the provider claim")
+                .isTrue();
     }
 
     @Test

@@ -17,10 +17,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.log.directory.Directory;
@@ -43,6 +46,7 @@ import org.hopproof.transport.Refusal;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Hosts of AS1 that replicate over real TLS connections. */
@@ -243,19 +247,134 @@ class StandbyTest extends ProverTestBase {
     }
 
     @Test
-    void keepsTheCustomerChangesOfBothSidesOfAPartitionOutOfTheLog() {
+    void keepsCustomerChangesAndRepeatedPoliciesOfBothHostsOutOfTheLog() {
+        long height = fixture.log.getDirectory().getHeight();
+        for (int step = 0; step < 8; step++) {
+            Policy policy = new Policy(1, asns(2), NONE, asns(5 + step / 3));
+            assertThat((step % 2 == 0 ? first : second)
+                            .getProver(1)
+                            .setPolicy(policy)
+                            .join())
+                    .isEqualTo(1);
+            assertThat(List.of(
+                            first.getProver(1).getPolicy(), second.getProver(1).getPolicy()))
+                    .containsOnly(policy);
+        }
+        assertThat(fixture.log.getDirectory().getHeight()).isEqualTo(height);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ordersTheCustomerChangesOfBothSidesOfAPartition(boolean isReplacement) {
         first.getProver(1).setPolicy(new Policy(1, asns(2), NONE, asns(5, 6))).join();
         long height = fixture.log.getDirectory().getHeight();
         setPartitioned(true);
         first.getProver(1).setPolicy(new Policy(1, asns(2), NONE, asns(6, 7))).join();
+        assertThat(fixture.log.getDirectory().getHeight()).isEqualTo(height);
         second.getProver(1)
-                .setPolicy(new Policy(1, asns(2), NONE, asns(5, 6, 8)))
+                .updatePolicy(policy -> new Policy(1, asns(2), NONE, asns(5, 6, 8)), isReplacement ? null : asns(8))
                 .join();
         setPartitioned(false);
         for (TestHost host : List.of(first, second)) {
-            waitUntilProves(host, new Policy(1, asns(2), NONE, asns(6, 7, 8)));
+            waitUntilProves(host, new Policy(1, asns(2), NONE, isReplacement ? asns(5, 6, 8) : asns(6, 7, 8)));
         }
-        assertThat(fixture.log.getDirectory().getHeight()).isEqualTo(height);
+        assertThat(fixture.getLoggedEpoch(1)).isEqualTo(1);
+    }
+
+    /** Leaves {@code policy} on the committer's disk, and in neither the log nor the standby. */
+    private void saveWithoutCommit(Policy policy) {
+        setPartitioned(true);
+        first.appender = commands -> new CompletableFuture<>();
+        first.getProver(1).setPolicy(policy);
+        waitUntil(() -> policy.equals(first.getProver(1).getNetwork().findLatestPolicy()));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 3", "true, 2", "false, 3", "false, 2"})
+    void acknowledgementFencesTheSavedChangeOfADeadCommitter(boolean changesTree, int provider) throws IOException {
+        Policy original = new Policy(1, asns(2), NONE, asns(11));
+        first.getProver(1).setPolicy(original).join();
+        saveWithoutCommit(
+                changesTree ? new Policy(1, asns(4), asns(11), NONE) : new Policy(1, asns(2), NONE, asns(12)));
+        if (changesTree) {
+            assertThat(first.getProver(1).getPolicy()).isEqualTo(original);
+        }
+        first.stop();
+        Policy expected = new Policy(1, asns(provider), NONE, asns(11));
+        second.getProver(1).setPolicy(expected).join();
+        setPartitioned(false);
+        first.restartFrom(first.readStoreFile());
+        waitUntil(() -> first.getProver(1).hasAllCopies() && second.getProver(1).hasAllCopies());
+        waitUntilProves(first, expected);
+        waitUntilProves(second, expected);
+    }
+
+    @Test
+    void hostWithAVoidedTreeSendsTheQuerierToItsStandby() {
+        saveWithoutCommit(withProviders(1, 3));
+        waitUntil(() -> first.getProver(1).findCommitted(2) != null);
+        first.syncFailure = new IOException("the log is unreachable");
+        assertThat(second.getProver(1).setPolicy(withProviders(1, 3, 4)).join()).isEqualTo(2);
+        assertThat(first.sendQuestion(1, 3).refusal()).isEqualTo(Refusal.UNAVAILABLE);
+        assertThat(fixture.verifyReply(second.sendQuestion(1, 3))).isTrue();
+    }
+
+    /** Each round writes to both hosts at once under a fault, and then reads through the committer's order. */
+    @Test
+    void concurrentChangesUnderCrashesAndPartitionsAreLinearizable() throws Exception {
+        List<TestHost> hosts = List.of(first, second);
+        Random random = new Random(19);
+        Map<Integer, Integer> providerByEpoch = new HashMap<>(Map.of(1, 2));
+        AtomicReference<Policy> lastRead = new AtomicReference<>(withProviders(1, 2));
+        for (int round = 0; round < 16; round++) {
+            int startEpoch = fixture.getLoggedEpoch(1);
+            setPartitioned(round % 4 >= 2);
+            Map<Policy, CompletableFuture<Integer>> writes = new HashMap<>();
+            for (TestHost host : hosts) {
+                int unique = 10 + 2 * round + writes.size();
+                Policy policy = new Policy(
+                        1, random.nextBoolean() ? asns(unique) : lastRead.get().providers(), NONE, asns(100 + unique));
+                writes.put(policy, host.getProver(1).setPolicy(policy).exceptionally(failure -> 0));
+                Thread.sleep(random.nextInt(30));
+            }
+            TestHost crashed = round % 2 == 1 ? hosts.get(random.nextInt(2)) : null;
+            if (crashed != null) {
+                crashed.stop();
+            }
+            int maxEpoch = writes.values().stream()
+                    .mapToInt(CompletableFuture::join)
+                    .max()
+                    .orElseThrow();
+            List<Policy> allowed = new ArrayList<>(maxEpoch == 0 ? List.of(lastRead.get()) : List.of());
+            writes.forEach((policy, result) -> {
+                int epoch = result.join();
+                if (epoch == 0 || epoch == maxEpoch) {
+                    allowed.add(policy);
+                }
+                if (epoch > 0) {
+                    assertThat(epoch).isGreaterThanOrEqualTo(startEpoch);
+                    assertThat(providerByEpoch.computeIfAbsent(epoch, key -> policy.providers()[0]))
+                            .isEqualTo(policy.providers()[0]);
+                }
+            });
+            setPartitioned(false);
+            if (crashed != null) {
+                crashed.start();
+            }
+            waitUntil(() -> hosts.stream().allMatch(host -> host.getProver(1).hasAllCopies()));
+            for (TestHost host : hosts) {
+                waitUntil(() -> host.getProver(1)
+                                .updatePolicy(policy -> {
+                                    lastRead.set(policy);
+                                    return policy;
+                                })
+                                .exceptionally(failure -> 0)
+                                .join()
+                        > 0);
+                assertThat(lastRead.get()).as("round %d", round).isIn(allowed);
+            }
+            hosts.forEach(host -> waitUntilProves(host, lastRead.get()));
+        }
     }
 
     @Test

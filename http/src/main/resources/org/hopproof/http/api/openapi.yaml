@@ -220,6 +220,30 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Budget"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/networks/{asn}/sealing/enable:
+    parameters: [$ref: "#/components/parameters/Asn"]
+    post:
+      operationId: enableSealing
+      summary: Commits an epoch with sealed answers (operator)
+      responses:
+        "200": {$ref: "#/components/responses/Epoch"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/networks/{asn}/sealing/disable:
+    parameters: [$ref: "#/components/parameters/Asn"]
+    post:
+      operationId: disableSealing
+      summary: Commits an epoch without sealed answers (operator)
+      responses:
+        "200": {$ref: "#/components/responses/Epoch"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/networks/{asn}/policy/reset-claim:
+    parameters: [$ref: "#/components/parameters/Asn"]
+    post:
+      operationId: resetProviderClaim
+      summary: Commits an epoch that excludes providers outside the directory (operator)
+      responses:
+        "200": {$ref: "#/components/responses/Epoch"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/networks/{asn}/budget/reset:
     parameters: [$ref: "#/components/parameters/Asn"]
     post:
@@ -304,6 +328,9 @@ components:
     DryRun: {name: dry_run, in: query, description: Evaluates the change and commits nothing, schema: {type: boolean, default: false}}
     Limit: {name: limit, in: query, description: The most routes that a dry run lists, schema: {type: integer, minimum: 0, maximum: 10000, default: 100}}
   responses:
+    Epoch:
+      description: The epoch that holds the change
+      content: {application/json: {schema: {type: object, properties: {asn: {type: integer}, epoch: {type: integer}, replicated: {type: boolean}}}}}
     Error:
       description: >-
         400 bad input, 401 no valid credential, 403 operator credential needed or foreign origin, 404 no such path or
@@ -610,6 +637,14 @@ components:
               asn: {type: integer, format: int64}
               subject: {type: integer, format: int64}
         replicated: {type: boolean, description: Whether every standby has confirmed the last change}
+        sealing:
+          type: object
+          properties:
+            enabled: {type: boolean}
+            sealed: {type: boolean, description: Whether the current commitment has sealed answers}
+            suspended_by: {type: [string, "null"]}
+            stored_relay_count: {type: integer, description: The relays of this host that hold the bundle}
+            relay_count: {type: integer}
         warnings: {type: array, description: Routers that are down; for the operator also neighbors that the policy lacks, items: {type: string}}
         routers:
           type: array
