@@ -101,7 +101,7 @@ public final class DemoCommand implements Callable<Integer> {
 
         private void showProbe() throws IOException {
             int answeredCount = 0;
-            for (int guess : ExampleTopology.UNRELATED) {
+            for (int guess : ExampleTopology.WRONG_GUESSES) {
                 Update probe = Update.of(Role.OBSERVER, guess, ORIGIN);
                 Result result = awaitResult("an answer to the probe", probe, any -> true);
                 if (result.reason == Reason.BUDGET_EXCEEDED) {

@@ -17,9 +17,16 @@ public final class ExampleTopology {
     public static final int NON_MEMBER = 64506;
     public static final int VERIFIER = 64510;
 
-    /** Members without a link, which serve as wrong guesses. */
+    /** Members without a link. */
     public static final List<Integer> UNRELATED =
             IntStream.range(65000, 65012).boxed().toList();
+
+    /**
+     * Listed non-members, which serve as wrong guesses. A secret quarter of them is charged, so they exceed a querier's
+     * default budget except with a probability below one in a billion.
+     */
+    public static final List<Integer> WRONG_GUESSES =
+            IntStream.range(65100, 65228).boxed().toList();
 
     public static final String DIAGRAM = """
                      64502 ---- peers ---- 64503
@@ -42,6 +49,9 @@ public final class ExampleTopology {
                 new Policy(MULTIHOMED, new int[] {LEFT_TRANSIT, RIGHT_TRANSIT}, none, none),
                 new Policy(VERIFIER, new int[] {RIGHT_TRANSIT}, none, none)));
         UNRELATED.forEach(asn -> members.add(new Policy(asn, none, none, none)));
-        return new Topology(members, List.of(new Policy(NON_MEMBER, new int[] {LEFT_TRANSIT}, none, none)));
+        List<Policy> nonMembers =
+                new ArrayList<>(List.of(new Policy(NON_MEMBER, new int[] {LEFT_TRANSIT}, none, none)));
+        WRONG_GUESSES.forEach(asn -> nonMembers.add(new Policy(asn, none, none, none)));
+        return new Topology(members, nonMembers);
     }
 }
