@@ -6,22 +6,30 @@ import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
+import org.hopproof.log.client.InMemoryLog;
+import org.hopproof.log.directory.Commands;
 import org.hopproof.log.directory.HostRoute;
+import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.net.Environment;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.net.Identity;
 import org.hopproof.net.PinnedTls;
 import org.hopproof.net.Transport;
+import org.hopproof.relay.bundle.Bundle;
+import org.hopproof.relay.bundle.BundleWriter;
+import org.hopproof.relay.bundle.LookupFrames;
 import org.hopproof.relay.link.Frames;
-import org.hopproof.relay.link.Link;
 import org.hopproof.relay.link.QueueBudget;
 
-/** Has the JIT compiler compile the forwarding code, by passing messages between the hosts of a {@link RelayNetwork}. */
+/** Has the JIT compiler compile the forwarding and lookup code, with traffic from the hosts of a {@link RelayNetwork}. */
 final class RelayWarmUp {
     private static final int RELAY_COUNT = 3;
     private static final int HOST_COUNT = 16;
+    private static final int SEALED_LENGTH = 608;
+    private static final int ENTRY_COUNT = 64;
     private static final int MESSAGES_IN_FLIGHT = 4;
     private static final int MAX_SHORT_MESSAGE_LENGTH = 2048;
 
@@ -45,15 +53,16 @@ final class RelayWarmUp {
             for (int index = 0; index < HOST_COUNT; index++) {
                 Identity identity = Identity.generate();
                 int relayIndex = index % RELAY_COUNT;
-                network.addMember(
+                NetworkKeys keys = network.addMember(
                         index + 1, identity, new HostRoute(new byte[HostRoute.MESSAGE_KEY_LENGTH], new int[] {relayIndex
                         }));
+                Bundle bundle = commitBundle(network.log, index + 1, keys);
                 SslContext tls = PinnedTls.createClientContext(
                         identity, key -> network.log.getDirectory().findRelayIndex(key) >= 0);
                 transport.connect(
                         transport.getNextEventLoop(),
                         network.relays.get(relayIndex).getAddress(),
-                        channel -> new EchoHost(channel, budget).attach(tls));
+                        channel -> new EchoHost(channel, budget, bundle).attach(tls));
             }
             while (endNanos - System.nanoTime() > 0 && !Thread.currentThread().isInterrupted()) {
                 LockSupport.parkNanos(endNanos - System.nanoTime());
@@ -64,21 +73,48 @@ final class RelayWarmUp {
         }
     }
 
+    private static Bundle commitBundle(InMemoryLog log, int asn, NetworkKeys keys) {
+        byte[] root = keys.getSigningKey();
+        log.appendAll(List.of(Commands.commit(
+                        log.getDirectory(), asn, keys, 1, log.getDirectory().getSize(), root)))
+                .join();
+        return new BundleWriter(asn, 1, root, SEALED_LENGTH, ENTRY_COUNT)
+                .buildBundle(root, keys.getSigner(), log.getFederation().publicKey());
+    }
+
     /** Sends a message to a random host for each that it receives. */
-    private static final class EchoHost extends Link {
+    private static final class EchoHost extends BundleHost {
         private final ByteBuf frame = Unpooled.wrappedBuffer(new byte[Frames.MAX_LENGTH]);
 
-        EchoHost(Channel channel, QueueBudget budget) {
-            super(channel, true, budget);
+        private final Bundle bundle;
+        private boolean hasPendingLookups;
+
+        EchoHost(Channel channel, QueueBudget budget, Bundle bundle) {
+            super(channel, budget);
+            this.bundle = bundle;
         }
 
         @Override
-        protected ByteBuf createHello() {
-            return super.createHello().setShort(Frames.TARGET_SLOT, 1);
+        protected void handleBundleFrame(ByteBuf received) throws IOException {
+            hasPendingLookups &= received.getByte(Frames.TYPE) != Frames.LOOKUP_RESULTS;
+            super.handleBundleFrame(received);
+        }
+
+        /** Every eighth is a miss. */
+        private void sendLookups(ThreadLocalRandom random) {
+            Frames.beginFrame(frame.clear(), Frames.LOOKUPS, 0);
+            for (int index = random.nextInt(ENTRY_COUNT); index >= 0; index--) {
+                long idLow = index % 8 == 0 ? 0 : bundle.getIdLow(index);
+                LookupFrames.writeLookup(
+                        frame, index, bundle.getHeader().getProver(), 1, bundle.getIdHigh(index), idLow);
+            }
+            hasPendingLookups = true;
+            sendControl(Frames.endFrame(frame, 0));
         }
 
         @Override
         protected void handleHello(Fingerprint peerKey, ByteBuf hello) {
+            offerBundles(List.of(bundle));
             for (int count = 0; count < MESSAGES_IN_FLIGHT; count++) {
                 handleMessage(hello);
             }
@@ -93,14 +129,12 @@ final class RelayWarmUp {
             frame.setIndex(0, random.nextInt(Frames.HEADER_LENGTH, maxLength));
             Frames.setTarget(frame, Frames.QUESTIONS, 0, target, 0, target % RELAY_COUNT);
             sendFrame(channel.eventLoop(), target, frame);
+            if (!hasPendingLookups) {
+                sendLookups(random);
+            }
         }
 
         @Override
         protected void handleClose() {}
-
-        @Override
-        protected boolean isAuthorized() {
-            return true;
-        }
     }
 }
