@@ -72,7 +72,11 @@ public final class NodeDaemon implements Closeable {
         HostSettings settings = new HostSettings(
                 config.resolvePath(config.dataDirectory),
                 identity,
-                new RelaySettings(config.relays, config.peerListen, config.peerAddress),
+                new RelaySettings(
+                        config.relays,
+                        config.peerListen,
+                        config.peerAddress,
+                        config.resolvePath(config.dataDirectory).resolve("relay-bundles")),
                 threadCount,
                 config.budget);
         WarmUp warmUp = new WarmUp(config, environment);

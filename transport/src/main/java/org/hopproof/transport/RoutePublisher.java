@@ -22,6 +22,7 @@ import org.hopproof.net.Identity;
 import org.hopproof.net.Transport;
 import org.hopproof.relay.Relay;
 import org.hopproof.relay.link.QueueBudget;
+import org.hopproof.relay.store.BundleSettings;
 import org.hopproof.transport.HostTransport.Signer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -167,7 +168,13 @@ final class RoutePublisher implements AutoCloseable {
     private Address openOwnRelay() throws IOException {
         Relay relay = ownRelay;
         if (relay == null) {
-            relay = new Relay(transport, settings.ownListen(), identity, peers::getDirectory, budget);
+            relay = new Relay(
+                    transport,
+                    settings.ownListen(),
+                    identity,
+                    peers::getDirectory,
+                    budget,
+                    BundleSettings.createEmbedded(settings.bundleDirectory(), transport.getNextEventLoop()));
             ownRelay = relay;
         }
         return settings.ownAddress() != null ? settings.ownAddress() : relay.getAddress();

@@ -54,7 +54,7 @@ class HostTransportTest {
                 transport,
                 member.identity,
                 mirror,
-                new RelaySettings(List.of(relays), RelaySettings.LOOPBACK.ownListen(), null),
+                new RelaySettings(List.of(relays), RelaySettings.LOOPBACK.ownListen(), null, null),
                 directory -> Optional.of(new HostTransport.Signer(member.asn, member.keys)));
         resources.push(mirror);
         resources.push(host);
