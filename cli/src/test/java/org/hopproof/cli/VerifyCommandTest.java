@@ -212,8 +212,13 @@ class VerifyCommandTest {
     @Test
     void auditConfirmsSavedEvidence() throws IOException {
         CommandOutput output = runAudit(savedEvidence);
-        assertThat(output.out()).contains("2 results confirmed", "1 refused", "0 failed");
+        assertThat(output.out())
+                .contains("2 results confirmed", "1 refused", "0 failed")
+                .contains("result 1: valid, no leak is proven", "result 2: invalid, leaker AS4: AS4 received");
         assertThat(output.status()).isZero();
+        assertThat(runAudit(savedEvidence.replace("\"evidence\":", "\"detail\":\"AS7 leaks\",\"evidence\":"))
+                        .out())
+                .isEqualTo(output.out());
     }
 
     @ParameterizedTest

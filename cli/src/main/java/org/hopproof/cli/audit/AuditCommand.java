@@ -46,7 +46,7 @@ public final class AuditCommand implements Callable<Integer> {
     @Option(
             names = "--evidence",
             paramLabel = "FILE",
-            description = "Results saved by 'verify --evidence'. Checks each proof and recomputes each verdict.")
+            description = "Results from 'verify --evidence', the page or the HTTP API. Checks each proof and verdict.")
     private @Nullable Path evidenceFile;
 
     @Mixin
@@ -87,6 +87,16 @@ public final class AuditCommand implements Callable<Integer> {
                 + " proofs, " + evidence.unprovenCount() + " refused or without citations, " + evidence.aspaCount()
                 + " with public ASPA records that the log cannot confirm, "
                 + evidence.failures().size() + " failed."
+                + evidence.findings().stream()
+                        .map(AuditCommand::describeFinding)
+                        .collect(Collectors.joining())
                 + evidence.failures().stream().map(failure -> "\n  " + failure).collect(Collectors.joining());
+    }
+
+    private static String describeFinding(EvidenceAudit.Finding finding) {
+        String leak = finding.leaker() == null ? "no leak is proven" : "leaker AS" + finding.leaker();
+        return "\n  result " + finding.number() + ": " + finding.verdict() + ", " + leak
+                + (finding.isConfirmed() ? "" : " if its public ASPA records are authentic") + ": "
+                + finding.explanation();
     }
 }

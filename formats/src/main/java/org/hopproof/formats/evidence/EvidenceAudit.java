@@ -1,9 +1,13 @@
 package org.hopproof.formats.evidence;
 
 import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -16,6 +20,7 @@ import org.hopproof.core.commitment.PeerClaims;
 import org.hopproof.core.path.Asn;
 import org.hopproof.core.path.NormalizedPath;
 import org.hopproof.core.path.Role;
+import org.hopproof.core.path.Update;
 import org.hopproof.core.policy.Relation;
 import org.hopproof.core.verdict.Answer;
 import org.hopproof.core.verdict.Evidence;
@@ -25,10 +30,12 @@ import org.hopproof.core.verdict.Verdict;
 import org.hopproof.core.verdict.VerdictRules;
 import org.hopproof.formats.input.TextLines;
 import org.hopproof.formats.text.ResultJson;
+import org.hopproof.formats.text.ResultText;
 import org.hopproof.formats.text.UpdateJson;
 import org.hopproof.formats.text.UpdateLine;
 import org.hopproof.log.audit.LogHistory;
 import org.hopproof.net.Json;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks saved results without trusting the node that issued them: every citation must be proven against the root that
@@ -46,10 +53,24 @@ public final class EvidenceAudit {
      * @param confirmedCount the results whose proofs and verdict are right
      * @param unprovenCount the refused results, and the Unknown ones with no citation, which claim nothing
      * @param aspaCount the results that are right if their public ASPA records are, which the log cannot show
+     * @param findings what each confirmed result, or one with ASPA records, shows
      * @param failures one message for each of the other results
      */
     public record Report(
-            long confirmedCount, long unprovenCount, long aspaCount, long proofCount, List<String> failures) {}
+            long confirmedCount,
+            long unprovenCount,
+            long aspaCount,
+            long proofCount,
+            List<Finding> findings,
+            List<String> failures) {}
+
+    /**
+     * @param number counts the file's results from 1
+     * @param leaker null unless a leak is proven
+     * @param isConfirmed false if the result cites public ASPA records
+     */
+    public record Finding(
+            long number, String verdict, @Nullable Long leaker, boolean isConfirmed, String explanation) {}
 
     private static final class MismatchException extends Exception {
         private static final long serialVersionUID = 1;
@@ -62,6 +83,7 @@ public final class EvidenceAudit {
     private final LogHistory history;
     private final OpeningVerifier openings = new OpeningVerifier();
     private final List<String> failures = new ArrayList<>();
+    private final List<Finding> findings = new ArrayList<>();
     private long resultCount;
     private long unprovenCount;
     private long aspaCount;
@@ -72,19 +94,48 @@ public final class EvidenceAudit {
         this.history = history;
     }
 
-    /** @throws BadInputException if {@code file} is empty or has a line that is not a saved result */
+    /** Writes the fields that an audit needs beside those of a result with evidence. */
+    public static void writeContextFields(JsonGenerator generator, int verifierAsn, @Nullable Update route)
+            throws IOException {
+        generator.writeNumberField("version", FORMAT_VERSION);
+        generator.writeNumberField("verifier", Asn.toLong(verifierAsn));
+        if (route != null) {
+            UpdateJson.writeRouteFields(generator, route);
+        }
+    }
+
+    /** @throws BadInputException if {@code file} is empty or has a value that is not a saved result */
     public static Report checkFile(Path file, LogHistory history) throws IOException {
         EvidenceAudit audit = new EvidenceAudit(history);
-        TextLines.parseFile(file, audit::checkLine);
+        TextLines.parseText(file, audit::checkValues);
         if (audit.resultCount == 0) {
             throw new BadInputException(file + " holds no result");
         }
         long confirmedCount = audit.resultCount - audit.unprovenCount - audit.aspaCount - audit.failures.size();
-        return new Report(confirmedCount, audit.unprovenCount, audit.aspaCount, audit.proofCount, audit.failures);
+        return new Report(
+                confirmedCount, audit.unprovenCount, audit.aspaCount, audit.proofCount, audit.findings, audit.failures);
     }
 
-    private void checkLine(String line) {
-        Result result = ResultJson.read(parseObject(line));
+    private EvidenceAudit checkValues(BufferedReader reader) throws IOException {
+        try (JsonParser parser =
+                Json.MAPPER.reader().with(JsonReadFeature.ALLOW_YAML_COMMENTS).createParser(reader)) {
+            while (parser.nextToken() != null) {
+                int lineNumber = parser.currentTokenLocation().getLineNr();
+                try {
+                    checkObject(Json.MAPPER.readTree(parser));
+                } catch (BadInputException e) {
+                    throw new BadInputException("line " + lineNumber + ": " + e.getMessage(), e);
+                }
+            }
+        } catch (JacksonException e) {
+            throw new BadInputException("invalid JSON: " + Json.describeError(e), e);
+        }
+        return this;
+    }
+
+    private void checkObject(JsonNode object) {
+        readVersion(object);
+        Result result = ResultJson.read(object);
         resultCount++;
         boolean hasCitation = false;
         for (int hop = 0; hop < result.hopCount; hop++) {
@@ -95,26 +146,36 @@ public final class EvidenceAudit {
             return;
         }
         try {
-            checkResult(UpdateJson.parseLine(line), result);
+            UpdateLine route = UpdateJson.parseLine(object.toString());
+            checkResult(route, result);
+            findings.add(createFinding(result, route.update.role));
             aspaCount += result.hasAspaAnswers ? 1 : 0;
         } catch (MismatchException e) {
             failures.add("result " + resultCount + ": " + e.getMessage());
         }
     }
 
-    private JsonNode parseObject(String line) {
-        try {
-            JsonNode object = Json.MAPPER.readTree(line);
-            lineVersion = object.path("version").asInt();
-            if (lineVersion < FIRST_FORMAT_VERSION || lineVersion > FORMAT_VERSION) {
-                throw new BadInputException(
-                        "version '" + object.path("version").asText() + "' is not " + FIRST_FORMAT_VERSION + " or "
-                                + FORMAT_VERSION + "; expected a file written by 'verify --evidence'");
-            }
-            return object;
-        } catch (JacksonException e) {
-            throw new BadInputException("invalid JSON: " + Json.describeCause(e), e);
+    private void readVersion(JsonNode object) {
+        lineVersion = object.path("version").asInt();
+        if (lineVersion < FIRST_FORMAT_VERSION || lineVersion > FORMAT_VERSION) {
+            String cause = object.has("version")
+                    ? object.get("version") + " is not from " + FIRST_FORMAT_VERSION + " to " + FORMAT_VERSION
+                    : "is missing";
+            throw new BadInputException("version " + cause
+                    + "; expected the output of 'verify --evidence', or of the HTTP API with evidence=true");
         }
+    }
+
+    private Finding createFinding(Result result, Role role) {
+        // No proof covers the file's own text.
+        result.detail = null;
+        int[] leakHops = VerdictRules.findLeakHops(result, role);
+        return new Finding(
+                resultCount,
+                Labels.format(result.verdict),
+                leakHops.length == 0 ? null : Asn.toLong(ResultText.findLeaker(result, leakHops[0])),
+                !result.hasAspaAnswers,
+                ResultText.describeCause(result, role));
     }
 
     private static void require(boolean condition, String failure) throws MismatchException {

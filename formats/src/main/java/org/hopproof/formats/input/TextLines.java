@@ -35,12 +35,12 @@ public final class TextLines {
     }
 
     @FunctionalInterface
-    interface TextParser<T> {
+    public interface TextParser<T> {
         T parseText(BufferedReader reader) throws IOException;
     }
 
     /** Opens {@code file} once, and adds its name to each error. */
-    static <T> T parseText(Path file, TextParser<T> parser) throws IOException {
+    public static <T> T parseText(Path file, TextParser<T> parser) throws IOException {
         try (InputStream raw = InputFiles.openFile(file)) {
             try (BufferedReader reader = createReader(raw)) {
                 return parser.parseText(reader);

@@ -13,6 +13,7 @@ import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
+import org.hopproof.formats.evidence.EvidenceAudit;
 import org.hopproof.formats.text.JsonLines;
 import org.hopproof.formats.text.ResultJson;
 import org.hopproof.http.api.LineSplitter.LineGroup;
@@ -103,7 +104,7 @@ record BatchPipeline(
         EventLoop eventLoop = verifier.getEventLoops().get(Math.floorMod(groupIndex, getEventLoopCount()));
         Result[] results = group.results();
         return Verification.verifyAll(eventLoop, client, group.updates(), results, defaults.withEvidence())
-                .thenApplyAsync(ignored -> formatResults(results), workers);
+                .thenApplyAsync(ignored -> formatResults(results, group.updates()), workers);
     }
 
     private ParsedGroup parseLines(LineGroup group) {
@@ -136,12 +137,18 @@ record BatchPipeline(
         return true;
     }
 
-    private ByteBuf formatResults(Result[] results) {
+    private ByteBuf formatResults(Result[] results, @Nullable Update[] updates) {
         ByteBuf lines = allocator.buffer(TYPICAL_RESULT_LENGTH * results.length);
         try (JsonGenerator generator = JsonLines.createGenerator(new ByteBufOutputStream(lines))) {
-            for (Result result : results) {
+            for (int index = 0; index < results.length; index++) {
+                Result result = results[index];
                 if (result != null) {
-                    ResultJson.write(generator, result);
+                    generator.writeStartObject();
+                    ResultJson.writeFields(generator, result);
+                    if (defaults.withEvidence()) {
+                        EvidenceAudit.writeContextFields(generator, defaults.verifierAsn(), updates[index]);
+                    }
+                    generator.writeEndObject();
                     JsonLines.endLine(generator);
                 }
             }

@@ -2,8 +2,9 @@ package org.hopproof.http.api;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
-import java.util.Arrays;
-import java.util.stream.IntStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
 import org.hopproof.core.path.Asn;
 import org.hopproof.core.verdict.Answer;
 import org.hopproof.core.verdict.HopType;
@@ -16,25 +17,41 @@ import org.jspecify.annotations.Nullable;
 final class ResultAdvice {
     private ResultAdvice() {}
 
-    /** Writes {@code unanswered} and {@code non_members}, the ends of the unproven hops that gave no answer, and {@code advice}. */
-    static void writeFields(JsonGenerator generator, Result result, Directory directory) throws IOException {
-        int[] asns = result.reason == Reason.STALE_LOG ? new int[0] : findMissingEnds(result);
-        writeAsns(generator, "unanswered", Arrays.stream(asns).filter(asn -> hasCommitment(directory, asn)));
-        writeAsns(generator, "non_members", Arrays.stream(asns).filter(asn -> !hasCommitment(directory, asn)));
+    /** One end of an unproven hop that gave no answer about the other. */
+    private record MissingAnswer(int asn, int subject) {}
+
+    /**
+     * Writes {@code unanswered}, the other members that could have answered, {@code non_members} and {@code advice}.
+     */
+    static void writeFields(JsonGenerator generator, Result result, int verifierAsn, Directory directory)
+            throws IOException {
+        List<MissingAnswer> missing = result.reason == Reason.STALE_LOG ? List.of() : findMissingAnswers(result);
+        writeAsns(
+                generator,
+                "unanswered",
+                missing.stream().filter(end -> end.asn() != verifierAsn && hasLeaf(directory, end)));
+        writeAsns(generator, "non_members", missing.stream().filter(end -> !hasCommitment(directory, end.asn())));
         generator.writeStringField("advice", findAdvice(result));
     }
 
-    private static int[] findMissingEnds(Result result) {
-        IntStream.Builder asns = IntStream.builder();
+    private static List<MissingAnswer> findMissingAnswers(Result result) {
+        List<MissingAnswer> missing = new ArrayList<>();
         for (int hop = 0; hop < result.hopCount; hop++) {
             if (result.getHopType(hop) == HopType.UNPROVEN && result.getSenderAnswer(hop) == Answer.NONE) {
-                asns.add(result.asns[hop]);
+                missing.add(new MissingAnswer(result.asns[hop], result.asns[hop + 1]));
             }
             if (result.getHopType(hop) == HopType.UNPROVEN && result.getReceiverAnswer(hop) == Answer.NONE) {
-                asns.add(result.asns[hop + 1]);
+                missing.add(new MissingAnswer(result.asns[hop + 1], result.asns[hop]));
             }
         }
-        return asns.build().distinct().toArray();
+        return missing;
+    }
+
+    private static boolean hasLeaf(Directory directory, MissingAnswer end) {
+        int subjectIndex = directory.findIndex(end.subject());
+        return hasCommitment(directory, end.asn())
+                && subjectIndex >= 0
+                && subjectIndex < directory.getLeafCount(directory.findIndex(end.asn()));
     }
 
     private static boolean hasCommitment(Directory directory, int asn) {
@@ -42,8 +59,8 @@ final class ResultAdvice {
         return index >= 0 && directory.getEpoch(index) > 0;
     }
 
-    private static void writeAsns(JsonGenerator generator, String name, IntStream asns) throws IOException {
-        long[] values = asns.mapToLong(Asn::toLong).toArray();
+    private static void writeAsns(JsonGenerator generator, String name, Stream<MissingAnswer> ends) throws IOException {
+        long[] values = ends.mapToLong(end -> Asn.toLong(end.asn())).distinct().toArray();
         generator.writeFieldName(name);
         generator.writeArray(values, 0, values.length);
     }

@@ -12,6 +12,7 @@ import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Result;
+import org.hopproof.formats.evidence.EvidenceAudit;
 import org.hopproof.formats.input.PastedText;
 import org.hopproof.formats.text.JsonValues;
 import org.hopproof.formats.text.ResultJson;
@@ -75,18 +76,19 @@ final class VerdictEndpoints {
                         new Update[] {update},
                         results,
                         withEvidence)
-                .thenApplyAsync(ignored -> explainResult(results[0], update.role), workers);
+                .thenApplyAsync(ignored -> explainResult(node, update, results[0]), workers);
     }
 
-    private JsonNode explainResult(Result result, Role role) {
+    private JsonNode explainResult(Node node, Update update, Result result) {
         return JsonValues.buildObject(generator -> {
             ResultJson.writeFields(generator, result);
-            ResultJson.writeExplanationFields(generator, result, role);
+            ResultJson.writeExplanationFields(generator, result, update.role);
+            EvidenceAudit.writeContextFields(generator, node.getAsn(), update);
             generator.writeStringField(
                     "time",
                     Instant.ofEpochMilli(host.getClock().getWallMillis()).toString());
             ResultAdvice.writeFields(
-                    generator, result, host.getMirror().getView().directory());
+                    generator, result, node.getAsn(), host.getMirror().getView().directory());
         });
     }
 
