@@ -77,6 +77,20 @@ final class Browser implements AutoCloseable {
         driver.executeScript("document.querySelector(arguments[0]).value = arguments[1]", selector, text);
     }
 
+    String readValue(String selector) {
+        return driver.findElement(By.cssSelector(selector)).getDomProperty("value");
+    }
+
+    /** Clicks {@code selector} and waits for the download of {@code file}. */
+    Path downloadFile(String selector, Path file) throws Exception {
+        driver.executeCdpCommand(
+                "Browser.setDownloadBehavior",
+                Map.of("behavior", "allow", "downloadPath", file.getParent().toString()));
+        clickElement(selector);
+        waitUntil(() -> file.toFile().length(), length -> length > 0);
+        return file;
+    }
+
     void clickElement(String selector) {
         driver.findElement(By.cssSelector(selector)).click();
     }

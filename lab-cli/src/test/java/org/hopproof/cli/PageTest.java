@@ -14,6 +14,10 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -31,6 +35,7 @@ import org.hopproof.lab.cluster.Lab;
 import org.hopproof.lab.cluster.LabOptions;
 import org.hopproof.lab.topology.Topology;
 import org.hopproof.net.Address;
+import org.hopproof.net.Json;
 import org.hopproof.router.bmp.BmpSettings;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -280,7 +285,15 @@ class PageTest {
             browser.awaitText("#no-incidents", "No incident");
             browser.pasteText("#filter-leaker", "<b>x</b>");
             browser.clickElement("#apply-filter");
-            browser.awaitText("#leaks-error", "'<b>x</b>' is not an ASN");
+            browser.awaitText("#leaks-error", "The leaker filter is not valid: '<b>x</b>' is not an ASN");
+            browser.awaitCount("#filter-leaker[aria-invalid=true]", 1);
+            browser.clickElement("#clear-filter");
+            browser.awaitCount(ROUTE_ROWS, 50);
+            browser.clickElement("#route-pages .next");
+            browser.driver.navigate().refresh();
+            browser.awaitCount(ROUTE_ROWS, 11);
+            router.withdrawRoutes(38, 61);
+            browser.awaitCount(ROUTE_ROWS, 38);
         }
     }
 
@@ -315,6 +328,13 @@ class PageTest {
         browser.awaitText("#sign-in-error", "not valid for AS64510");
         submitSignIn("64510", "hp1_\u00e9\u20ac 1");
         browser.awaitText("#sign-in-error", "one word");
+        submitSignIn(
+                "64510",
+                new ApiClient(lab.getProfile(VERIFIER))
+                        .get("metrics-credential", JsonNode.class)
+                        .path("credential")
+                        .asText());
+        browser.awaitText("#sign-in-error", "The metrics credential opens only /metrics");
         submitSignIn(" as64510 ", "credential: \u201c" + credential + "\u201d ");
         browser.awaitText("#session-name", "AS64510, operator");
         browser.driver.get(getUrl(VERIFIER) + "#as=AS64510&path=64502");
@@ -329,12 +349,122 @@ class PageTest {
             submitPath(text);
             browser.awaitText(".leaker", "AS64505");
         }
-        Map<String, String> causes =
-                Map.of("64502 0", "AS0, which is reserved", "64502 <b>", "'<b", " ", "Enter an AS path");
+        Map<String, String> causes = Map.of(
+                "64502 0",
+                "AS0, which is reserved",
+                "64502 <b>",
+                "'<b",
+                " ",
+                "Enter an AS path",
+                "{\"as_path\": [64502, 645",
+                "the text is truncated in or after the field 'as_path'.");
         for (Map.Entry<String, String> cause : causes.entrySet()) {
             submitPath(cause.getKey());
             browser.awaitText("#verify-error, #explanation", cause.getValue());
         }
+    }
+
+    @Test
+    void restoresTheViewFromAnAddressWithoutLinkTokens() throws Exception {
+        String row = "*> 203.0.113.0/24 192.0.2.1 0 100 0 64502 64505 64501 64500 i";
+        String json =
+                "{\"as_path\": [64501, 64500], \"neighbor_role\": \"observer\", \"large_communities\": [\"64500:77:88\"]}";
+        signIn(lab.getProfile(VERIFIER));
+        submitPath(row);
+        browser.awaitText(".leaker", "AS64505");
+        browser.pasteText("#filter-leaker", "64505");
+        browser.clickElement("#apply-filter");
+        submitPath(json);
+        browser.awaitText("#verdict.valid", "valid");
+        assertThat(browser.driver.getCurrentUrl()).endsWith("#as=64510&leaker=64505&path=64501+64500&role=observer");
+        browser.driver.navigate().refresh();
+        browser.awaitText("#verdict.valid", "valid");
+        assertThat(browser.readValue("#path")).isEqualTo(json);
+        assertThat(browser.readValue("#filter-leaker")).isEqualTo("64505");
+        browser.driver.navigate().back();
+        browser.driver.navigate().back();
+        browser.awaitText(".leaker", "AS64505");
+        assertThat(browser.readValue("#path")).isEqualTo(row);
+        assertThat(browser.readValue("#filter-leaker")).isEmpty();
+        assertThat(browser.driver.getCurrentUrl()).endsWith("#as=64510&path=64502+64505+64501+64500");
+    }
+
+    @Test
+    void namesOnlyTheNonMemberOfAnUnprovenHop() throws Exception {
+        signIn(lab.getProfile(VERIFIER));
+        submitPath("70123 64500");
+        assertThat(browser.awaitText("#advice", "AS70123")).doesNotContain("No answer", "AS645");
+    }
+
+    @Test
+    void linksAnIncidentFindsItOnceEndedAndDownloadsEvidenceThatAuditReads() throws Exception {
+        signIn(lab.getProfile(VERIFIER));
+        String id;
+        try (StreamRouter router = connectRouter()) {
+            router.announceRoutes(900, 901, Role.PROVIDER, 64502, 64506, 64503);
+            id = waitUntil(
+                    () -> new ApiClient(lab.getProfile(VERIFIER))
+                            .get("incidents?prefix=10.3.132.0/24", JsonNode.class)
+                            .at("/incidents/0/id")
+                            .asText(),
+                    text -> !text.isEmpty());
+            browser.awaitText("#incidents li:first-child .incident-id", "Incident " + id);
+            browser.clickElement(".incident-id");
+            assertThat(browser.driver.getCurrentUrl()).endsWith("#as=64510&incident=" + id);
+            browser.awaitCount("#incidents li", 1);
+        }
+        browser.driver.get(getUrl(VERIFIER) + "#as=64510&state=ended&prefix=10.3.0.0/16");
+        browser.awaitText("#incidents .state", "ended");
+        assertThat(browser.readTexts(".incident-id")).containsExactly("Incident " + id);
+        browser.clickElement("#incidents strong");
+        assertThat(runAudit(browser.downloadFile("#incidents button", directory.resolve("incident-" + id + ".jsonl"))))
+                .contains("1 results confirmed", "invalid, leaker AS64506");
+        browser.awaitText("#incidents .hint", "hopproof audit");
+        submitPath("64502 64505");
+        browser.awaitText("#verdict.valid", "valid");
+        assertThat(runAudit(browser.downloadFile("#download-evidence", directory.resolve("evidence.jsonl"))))
+                .contains("valid, no leak is proven");
+        browser.saveScreenshot("page-evidence.png");
+
+        HttpRequest batch = HttpRequest.newBuilder(
+                        URI.create(getUrl(VERIFIER) + "v1/networks/64510/batch?evidence=true"))
+                .header("Authorization", "Bearer " + lab.getProfile(VERIFIER).credential())
+                .version(HttpClient.Version.HTTP_1_1)
+                .POST(HttpRequest.BodyPublishers.ofString("64502 64506 64503"))
+                .build();
+        String line = HttpClient.newHttpClient()
+                .send(batch, HttpResponse.BodyHandlers.ofString())
+                .body();
+        assertThat(runAudit(Files.writeString(
+                        directory.resolve("batch.json"),
+                        line + Json.MAPPER.readTree(line).toPrettyString())))
+                .contains("2 results confirmed");
+    }
+
+    private static String runAudit(Path evidenceFile) {
+        CommandOutput output = runCommand("audit", "--log", lab.getDataDirectory("log-0"), "--evidence", evidenceFile);
+        assertThat(output.status()).as(output.out() + output.err()).isZero();
+        return output.out();
+    }
+
+    @Test
+    @Order(LATE)
+    void showsABlockAsPendingUntilTheLogReturns() throws Exception {
+        int target = STUBS[2];
+        probeNetwork(STUBS[3], target, 0, 70);
+        signIn(lab.getProfile(target));
+        browser.awaitText("#queriers li:first-child", "AS" + STUBS[3]);
+        lab.pause("log-0");
+        try {
+            browser.clickElement("#queriers button");
+            browser.driver.switchTo().alert().accept();
+            browser.awaitText("#budget-pending", "Blocking AS" + STUBS[3] + " is pending");
+            browser.awaitText("#budget-pending", "may still take effect");
+        } finally {
+            lab.resume("log-0");
+        }
+        browser.awaitText("#queriers", "(blocked)");
+        assertThat(browser.readTexts("#budget-pending, #budget-error")).isEmpty();
     }
 
     @Test

@@ -104,7 +104,7 @@ final class Dispatcher {
         Operation hostOperation = hostOperations.get(query.getPath());
         if (hostOperation != null) {
             checkMethod(request.method(), READ_METHODS);
-            String credential = parseCredential(request);
+            String credential = parseCredential(request, query);
             if (credential.startsWith(Credentials.METRICS_PREFIX)) {
                 return openMetrics(hostOperation, credential, query, connection);
             }
@@ -127,14 +127,11 @@ final class Dispatcher {
             throw new ApiException(HttpResponseStatus.NOT_FOUND, "this host runs no node for " + Asn.format(asn));
         }
         Operation operation = Objects.requireNonNull(byMethod.get(request.method()));
-        return openOperation(operation, node, parseCredential(request), query, connection);
+        return openOperation(operation, node, parseCredential(request, query), query, connection);
     }
 
     private Exchange openMetrics(Operation operation, String credential, Query query, HttpConnection connection)
             throws ApiException {
-        if (!query.getPath().equals(METRICS_PATH)) {
-            throw new ApiException(HttpResponseStatus.FORBIDDEN, "the metrics credential opens only " + METRICS_PATH);
-        }
         Node node = findOwner(owner -> hasMetricsCredential(owner, credential));
         connection.admitRequest(metricsQuota, () -> hasMetricsCredential(node, credential));
         return operation.factory().openExchange(node, operation.access(), query, connection);
@@ -186,10 +183,17 @@ final class Dispatcher {
         }
     }
 
-    private static String parseCredential(HttpRequest request) throws ApiException {
+    private static String parseCredential(HttpRequest request, Query query) throws ApiException {
         Matcher bearer = BEARER.matcher(request.headers().get(HttpHeaderNames.AUTHORIZATION, ""));
         if (!bearer.matches()) {
             throw new ApiException(HttpResponseStatus.UNAUTHORIZED, "expected 'Authorization: Bearer CREDENTIAL'");
+        }
+        if (bearer.group(1).startsWith(Credentials.METRICS_PREFIX)
+                && !query.getPath().equals(METRICS_PATH)) {
+            throw new ApiException(
+                    HttpResponseStatus.FORBIDDEN,
+                    "the metrics credential opens only " + METRICS_PATH
+                            + "; use the router or the operator credential");
         }
         return bearer.group(1);
     }

@@ -47,7 +47,8 @@ public final class HttpServer implements AutoCloseable {
         new PolicyEndpoints(services).createEndpoints().forEach(dispatcher::addEndpoint);
         addResource("/", "index.html", "text/html");
         addResource("/page.css", "page.css", "text/css");
-        for (String script : List.of("api", "budget", "dom", "health", "leaks", "page", "ramps", "session", "verify")) {
+        for (String script : List.of(
+                "api", "budget", "dom", "evidence", "health", "leaks", "page", "ramps", "session", "verify", "view")) {
             addResource("/" + script + ".js", script + ".js", "text/javascript");
         }
         addResource("/icon.svg", "icon.svg", "image/svg+xml");

@@ -3,8 +3,6 @@ package org.hopproof.http.api;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.concurrent.CompletableFuture;
 import org.hopproof.core.BadInputException;
-import org.hopproof.core.path.Update;
-import org.hopproof.formats.text.PrefixText;
 import org.hopproof.http.leak.IncidentPage;
 import org.hopproof.http.leak.LeakEventLog;
 import org.hopproof.http.leak.LeakQuery;
@@ -40,8 +38,12 @@ final class LeakEndpoints {
     }
 
     private CompletableFuture<IncidentPage> listIncidents(ApiRequest request) {
-        request.getQuery().checkNames("incident", "state", "leaker", "neighbor", "prefix", "cursor", "limit");
-        return tracker.listIncidents(request.getNode().getAsn(), parseQuery(request.getQuery(), MAX_INCIDENT_LIMIT));
+        request.getQuery()
+                .checkNames("incident", "state", "open_first", "leaker", "neighbor", "prefix", "cursor", "limit");
+        return tracker.listIncidents(
+                request.getNode().getAsn(),
+                parseQuery(request.getQuery(), MAX_INCIDENT_LIMIT),
+                request.getQuery().getFlag("open_first"));
     }
 
     private static LeakQuery parseQuery(Query query, int maxLimit) {
@@ -53,19 +55,10 @@ final class LeakEndpoints {
                 query.getCount("incident", 0, Integer.MAX_VALUE),
                 query.getAsn("leaker"),
                 query.getAsn("neighbor"),
-                parsePrefix(query.findText("prefix")),
+                query.findValue("prefix", Prefix::parse),
                 parseState(query.findText("state")),
                 query.findText("cursor"),
                 limit);
-    }
-
-    private static @Nullable Prefix parsePrefix(@Nullable String text) {
-        if (text == null) {
-            return null;
-        }
-        Update route = new Update();
-        PrefixText.parse(text, route);
-        return Prefix.of(route);
     }
 
     private static @Nullable Boolean parseState(@Nullable String state) {

@@ -3,6 +3,7 @@ package org.hopproof.http.api;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
 import org.jspecify.annotations.Nullable;
@@ -56,14 +57,23 @@ public final class Query {
         throw new BadInputException("query parameter " + name + ": '" + text + "' is not true or false");
     }
 
+    /** Returns null for an absent parameter, and adds {@code name} to an error of {@code parser}. */
+    <T> @Nullable T findValue(String name, Function<String, T> parser) {
+        String text = findText(name);
+        try {
+            return text == null ? null : parser.apply(text);
+        } catch (BadInputException e) {
+            throw new BadInputException("query parameter " + name + ": " + e.getMessage(), e);
+        }
+    }
+
     /** Returns 0 for an absent parameter. */
     int getAsn(String name) {
-        String text = findText(name);
-        int asn = text == null ? 0 : Asn.parse(text);
-        if (text != null && asn == 0) {
+        Integer asn = findValue(name, Asn::parse);
+        if (asn != null && asn == 0) {
             throw new BadInputException("query parameter " + name + ": AS0 is reserved and names no network");
         }
-        return asn;
+        return asn == null ? 0 : asn;
     }
 
     /** Returns an integer from 0 to {@code maxValue}. */

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.time.Instant;
 import org.hopproof.core.crypto.SecretHash;
 import org.hopproof.core.path.Asn;
+import org.hopproof.core.path.Update;
 import org.hopproof.formats.text.JsonValues;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,7 @@ final class Incident {
     private final Instant start;
     private final IntSet neighbors = new IntLinkedOpenCustomHashSet(2, SecretHash.INT_STRATEGY);
     private IncidentReport.Example example;
+    private Prefix examplePrefix;
     private @Nullable Instant end;
     private int prefixCount;
     private int peakPrefixCount;
@@ -47,6 +49,7 @@ final class Incident {
         this.link = link;
         start = Instant.ofEpochMilli(nowMillis);
         example = createExample(path, prefix);
+        examplePrefix = prefix;
     }
 
     /** Restores a stored incident. One that was open ends at {@code nowMillis}, unless its routes return. */
@@ -60,6 +63,8 @@ final class Incident {
         peakPrefixCount = report.peakPrefixCount();
         report.neighbors().forEach(neighbor -> neighbors.add(neighbor.intValue()));
         example = report.example();
+        String prefixText = example.route().path("prefix").textValue();
+        examplePrefix = prefixText == null ? Prefix.of(new Update()) : Prefix.parse(prefixText);
         isClosed = entry.isClosed();
         isStartNotificationDue = entry.isStartNotificationDue();
         isEndNotificationDue = entry.isEndNotificationDue();
@@ -104,8 +109,9 @@ final class Incident {
         return routes.testFirstPrefix(prefix, prefix::equals);
     }
 
+    /** An ended incident keeps only its example route. */
     boolean hasRouteWithin(Prefix prefix) {
-        return routes.testFirstPrefix(prefix, prefix::contains);
+        return isOpen() ? routes.testFirstPrefix(prefix, prefix::contains) : prefix.contains(examplePrefix);
     }
 
     /** Returns true for every ASN once the set of neighbors is full. */
@@ -117,7 +123,8 @@ final class Incident {
     IncidentReport createReport() {
         if (isOpen()) {
             LeakedRoute first = routes.getFirstRoute();
-            example = createExample(first.path(), first.key().prefix());
+            examplePrefix = first.key().prefix();
+            example = createExample(first.path(), examplePrefix);
         }
         return new IncidentReport(
                 id,

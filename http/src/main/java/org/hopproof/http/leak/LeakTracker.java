@@ -169,11 +169,11 @@ public final class LeakTracker implements AutoCloseable {
         return historyError == null;
     }
 
-    public CompletableFuture<IncidentPage> listIncidents(int asn, LeakQuery query) {
+    public CompletableFuture<IncidentPage> listIncidents(int asn, LeakQuery query, boolean isOpenFirst) {
         return CompletableFuture.supplyAsync(
                 () -> {
                     applyChanges();
-                    return IncidentPage.select(incidents.getIncidents(asn), query);
+                    return IncidentPage.select(incidents.getIncidents(asn).values(), query, isOpenFirst);
                 },
                 executor);
     }

@@ -1,6 +1,7 @@
 package org.hopproof.http.leak;
 
 import org.hopproof.core.path.Update;
+import org.hopproof.formats.text.PrefixText;
 
 /**
  * An IP prefix with the fields of {@link Update}, ordered so that a prefix is directly followed by its more specific
@@ -9,6 +10,12 @@ import org.hopproof.core.path.Update;
 public record Prefix(byte ipVersion, long high, long low, short length) implements Comparable<Prefix> {
     public static Prefix of(Update route) {
         return new Prefix((byte) route.ipVersion, route.prefixHigh, route.prefixLow, (short) route.prefixLength);
+    }
+
+    public static Prefix parse(String text) {
+        Update route = new Update();
+        PrefixText.parse(text, route);
+        return of(route);
     }
 
     void copyTo(Update route) {

@@ -1,6 +1,6 @@
 // @ts-check
 
-import { getMessage, requestNetwork } from "./api.js";
+import { RequestError, getMessage, requestNetwork } from "./api.js";
 import { appendElement, formatAsns, formatCount, formatLabel, formatSentence, getChild, getElement, renderList, renderRows, setText } from "./dom.js";
 
 const MAX_SHOWN_QUERIER_COUNT = 50;
@@ -10,6 +10,9 @@ const MAX_SHOWN_SUBJECT_COUNT = 12;
 const STATUS_CLASSES = { open: "valid", tokens_only: "valid", near_limit: "unknown" };
 
 /** @typedef {{asn: number, is_exhausted: boolean, subjects: number[], isBlocked: boolean}} Querier */
+
+/** The last change of a block, until the budget shows it. @type {{session: Session, asn: number, isBlocked: boolean} | null} */
+let pendingChange = null;
 
 /** Returns the queriers that were charged or are blocked, those at their limit first. @param {Budget} budget */
 function listQueriers(budget) {
@@ -26,11 +29,20 @@ async function setBlocked(session, asn, isBlocked) {
   if (isBlocked && !confirm(question)) {
     return;
   }
+  const change = { session, asn, isBlocked };
+  const action = `${isBlocked ? "Blocking" : "Unblocking"} AS${asn}`;
+  pendingChange = change;
   setText(getElement("budget-error"), "");
+  setText(getElement("budget-pending"), `${action} is pending…`);
   try {
     renderBudget(session, await requestNetwork(session, `budget/${isBlocked ? "block" : "unblock"}`, JSON.stringify({ querier: asn })));
   } catch (error) {
-    setText(getElement("budget-error"), formatSentence(getMessage(error)));
+    if (error instanceof RequestError && error.status >= 400 && error.status < 500) {
+      setText(getElement("budget-pending"), "");
+      setText(getElement("budget-error"), formatSentence(getMessage(error)));
+    } else if (pendingChange === change) {
+      setText(getElement("budget-pending"), `${action} is not acknowledged, and may still take effect. Check the log's state.`);
+    }
   }
 }
 
@@ -65,6 +77,10 @@ function renderQueriers(session, queriers) {
 
 /** @param {Session} session @param {Budget} budget @returns {Alert[]} */
 function renderBudget(session, budget) {
+  if (pendingChange?.session !== session || budget.blocked_queriers.includes(pendingChange.asn) === pendingChange.isBlocked) {
+    pendingChange = null;
+    setText(getElement("budget-pending"), "");
+  }
   const queriers = listQueriers(budget);
   const probingAsns = queriers.filter((querier) => querier.is_exhausted && !querier.isBlocked).map((querier) => querier.asn);
   const isProbed = budget.status === "open" && probingAsns.length > 0;

@@ -1,34 +1,47 @@
 // @ts-check
 
-import { getMessage, requestNetwork } from "./api.js";
+import { RequestError, getMessage, requestNetwork } from "./api.js";
 import { appendElement, createParameters, formatAmount, formatAsns, formatCount, formatSentence, formatTime, getChild, getElement, getInput, renderList, setText } from "./dom.js";
+import { downloadEvidence } from "./evidence.js";
 import { listCitations } from "./ramps.js";
+import { startLookup } from "./verify.js";
+import { createRouteFields, pushView, readView, replaceView } from "./view.js";
 
 const INCIDENT_PAGE_SIZE = 10;
 const ROUTE_PAGE_SIZE = 50;
+const FILTER_NAMES = ["incident", "leaker", "neighbor", "prefix", "state"];
 
 /** The position in a paged listing, and its two buttons. */
 class Pager {
-  /** The cursors of the pages after the first, up to the shown one. @type {string[]} */
-  cursors = [];
-
   /** @type {string | null} */
   nextCursor = null;
 
-  /** @param {string} id */
-  constructor(id) {
+  /** @param {string} id @param {string} fieldName the field of the view that holds the cursors */
+  constructor(id, fieldName) {
     this.element = getElement(id);
-    getChild(this.element, ".previous").onclick = () => {
-      this.cursors.pop();
-      refreshLeaks();
-    };
+    this.fieldName = fieldName;
+    getChild(this.element, ".previous").onclick = () => pushView({ [fieldName]: this.cursors.slice(0, -1).join(".") });
     getChild(this.element, ".next").onclick = () => {
-      if (this.nextCursor !== null) {
-        this.cursors.push(this.nextCursor);
-        this.nextCursor = null;
-        refreshLeaks();
+      const cursor = this.nextCursor;
+      this.nextCursor = null;
+      if (cursor !== null) {
+        pushView({ [fieldName]: [...this.cursors, cursor].join(".") });
       }
     };
+  }
+
+  /** The cursors of the pages after the first, up to the shown one. */
+  get cursors() {
+    return readView()[this.fieldName]?.split(".") ?? [];
+  }
+
+  /** Moves to the previous page if this one is empty, and returns whether it did. @param {number} itemCount */
+  leaveEmptyPage(itemCount) {
+    const isPastEnd = itemCount === 0 && this.cursors.length > 0;
+    if (isPastEnd) {
+      replaceView({ [this.fieldName]: this.cursors.slice(0, -1).join(".") });
+    }
+    return isPastEnd;
   }
 
   /** @param {string | null} nextCursor */
@@ -40,21 +53,24 @@ class Pager {
   }
 }
 
-const incidentPager = new Pager("incident-pages");
-const routePager = new Pager("route-pages");
+const incidentPager = new Pager("incident-pages", "incident_cursors");
+const routePager = new Pager("route-pages", "route_cursors");
 
 /** @type {Session | null} */
 let session = null;
-
-/** @type {Record<string, string | number>} */
-let filter = {};
 let requestCount = 0;
 
 /** @param {Element} parent @param {Route} route */
 function appendPathLink(parent, route) {
-  const path = route.as_path.join(" ");
-  const fragment = createParameters({ as: session?.asn, path, role: route.neighbor_role });
-  appendElement(parent, "a", path, "path").setAttribute("href", `#${fragment}`);
+  const fields = createRouteFields(route);
+  const link = appendElement(parent, "a", fields.path, "path");
+  link.setAttribute("href", `#${createParameters({ as: session?.asn, ...fields })}`);
+  link.onclick = (event) => {
+    if (!event.ctrlKey && !event.metaKey && !event.shiftKey) {
+      event.preventDefault();
+      startLookup(fields, null);
+    }
+  };
 }
 
 /** @param {Incident} incident */
@@ -63,15 +79,18 @@ function createIncident(incident) {
   const details = appendElement(item, "details");
   const summary = appendElement(details, "summary");
   const link = incident.leaker === 0 ? "Further links" : `AS${incident.leaker} to AS${incident.receiver}`;
+  const fragment = createParameters({ as: session?.asn, incident: incident.id });
+  appendElement(summary, "a", `Incident ${incident.id}`, "incident-id").setAttribute("href", `#${fragment}`);
   appendElement(summary, "strong", link);
   ["state", "prefixes", "neighbors muted", "period muted"].forEach((className) => appendElement(summary, "span", "", className));
   appendElement(details, "div", "", "evidence");
-  appendElement(details, "button", "List its routes", "secondary").onclick = () => setFilter({ incident: incident.id });
+  appendElement(details, "button", "Download evidence", "secondary");
+  appendElement(details, "p", "", "hint").role = "status";
   return item;
 }
 
 /** @param {HTMLElement} item @param {Incident} incident */
-function updateIncident(item, { start, end, prefix_count, peak_prefix_count, neighbors, example }) {
+function updateIncident(item, { id, start, end, prefix_count, peak_prefix_count, neighbors, example }) {
   const state = getChild(item, ".state");
   setText(state, end === null ? "leaking" : "ended");
   state.className = end === null ? "state invalid" : "state muted";
@@ -79,12 +98,14 @@ function updateIncident(item, { start, end, prefix_count, peak_prefix_count, nei
   setText(getChild(item, ".prefixes"), end === null ? formatAmount(prefix_count, "prefix", "prefixes") + peak : formatAmount(peak_prefix_count, "prefix", "prefixes"));
   setText(getChild(item, ".neighbors"), `received from ${formatAsns(neighbors)}`);
   setText(getChild(item, ".period"), end === null ? `since ${formatTime(start)}` : `${formatTime(start)} to ${formatTime(end)}`);
-  getChild(item, "button").hidden = end !== null;
+  getChild(item, "button").onclick = () =>
+    session && downloadEvidence(session, { text: JSON.stringify(example.route) }, `incident-${id}.jsonl`, getChild(item, ".hint"));
   const evidence = getChild(item, ".evidence");
   renderList(evidence, [example], JSON.stringify, () => {
     const block = appendElement(evidence, "div");
-    const doubt = example.is_leaker_certain ? "" : " Some answers are missing, so an earlier network of the path may be the leaker.";
-    appendElement(block, "p", formatSentence(example.explanation) + doubt);
+    const isExplained = example.is_leaker_certain || example.possibly_incomplete_policies;
+    const caveat = isExplained ? "" : " Another network of the path may be the leaker.";
+    appendElement(block, "p", formatSentence(example.explanation) + caveat);
     appendPathLink(appendElement(block, "p", `For example ${example.route.prefix ?? "a route"}: `), example.route);
     for (const { claim, source } of example.evidence.flatMap(listCitations)) {
       appendElement(block, "p", `${source}: ${claim}`, "muted");
@@ -115,25 +136,40 @@ function renderLeaks(incidents, routes) {
   renderList(getChild(getElement("routes"), "tbody"), routes, getKey, createRouteRow);
 }
 
+/** Marks the filter's input that `message` names. @param {string} message */
+function renderError(message) {
+  const [, name, cause] = /^query parameter (\w+): (.*)/s.exec(message) ?? [];
+  FILTER_NAMES.forEach((candidate) => (getInput(`filter-${candidate}`).ariaInvalid = String(candidate === name)));
+  setText(getElement("leaks-error"), message && formatSentence(name ? `the ${name} filter is not valid: ${cause}` : message));
+}
+
 export async function refreshLeaks() {
+  const view = readView();
+  const filter = Object.fromEntries(FILTER_NAMES.map((name) => [name, view[name]]));
   const requestNumber = ++requestCount;
   /** @param {string} path @param {Pager} pager @param {Record<string, number | null>} fields */
   const requestPage = (path, pager, fields) =>
     session && requestNetwork(session, `${path}?${createParameters({ ...filter, ...fields, cursor: pager.cursors.at(-1) })}`);
   try {
     const [incidentPage, routePage] = await Promise.all([
-      requestPage("incidents", incidentPager, { limit: INCIDENT_PAGE_SIZE }),
+      requestPage("incidents", incidentPager, { limit: INCIDENT_PAGE_SIZE, open_first: 1 }),
       requestPage("leaks", routePager, { limit: ROUTE_PAGE_SIZE, state: null }),
     ]);
-    if (requestNumber === requestCount && session !== null) {
-      setText(getElement("leaks-error"), "");
+    if (requestNumber !== requestCount || session === null) {
+      return;
+    }
+    if (incidentPager.leaveEmptyPage(incidentPage.incidents.length) || routePager.leaveEmptyPage(routePage.routes.length)) {
+      await refreshLeaks();
+    } else {
+      renderError("");
       renderLeaks(incidentPage.incidents, routePage.routes);
       incidentPager.renderButtons(incidentPage.next_cursor);
       routePager.renderButtons(routePage.next_cursor);
     }
   } catch (error) {
     if (requestNumber === requestCount) {
-      setText(getElement("leaks-error"), formatSentence(`this list is not current: ${getMessage(error)}`));
+      const isBadInput = error instanceof RequestError && error.status === 400;
+      renderError((isBadInput ? "" : "this list is not current: ") + getMessage(error));
     }
   }
 }
@@ -144,24 +180,24 @@ export function renderLeakCounts(network) {
   setText(getElement("leak-counts"), counts);
 }
 
-/** @param {Record<string, string | number>} fields */
-function setFilter(fields) {
-  filter = fields;
-  incidentPager.cursors = [];
-  routePager.cursors = [];
-  getElement("clear-filter").hidden = createParameters(fields).size === 0;
+/** Shows the lists with the filter and the pages of the view. @param {Session | null} newSession */
+export function showLeaks(newSession) {
+  if (newSession !== session) {
+    session = newSession;
+    renderLeaks([], []);
+  }
+  const view = readView();
+  FILTER_NAMES.forEach((name) => (getInput(`filter-${name}`).value = view[name] ?? ""));
+  getElement("clear-filter").hidden = !FILTER_NAMES.some((name) => view[name]);
   refreshLeaks();
 }
 
-/** Starts again at the first pages, with no filter. @param {Session | null} newSession */
-export function resetLeaks(newSession) {
-  session = newSession;
-  renderLeaks([], []);
-  /** @type {HTMLFormElement} */ (getElement("filter-form")).reset();
+/** @param {Event} event @param {(name: string) => string} getValue */
+function applyFilter(event, getValue) {
+  event.preventDefault();
+  const filter = Object.fromEntries(FILTER_NAMES.map((name) => [name, getValue(name)]));
+  pushView({ ...filter, [incidentPager.fieldName]: null, [routePager.fieldName]: null });
 }
 
-getElement("filter-form").addEventListener("reset", () => setFilter({}));
-getElement("filter-form").addEventListener("submit", (event) => {
-  event.preventDefault();
-  setFilter(Object.fromEntries(["leaker", "neighbor", "prefix", "state"].map((name) => [name, getInput(`filter-${name}`).value.trim()])));
-});
+getElement("filter-form").addEventListener("reset", (event) => applyFilter(event, () => ""));
+getElement("filter-form").addEventListener("submit", (event) => applyFilter(event, (name) => getInput(`filter-${name}`).value.trim()));

@@ -141,6 +141,7 @@ paths:
       summary: Present and past leaks, grouped by leaker and link, newest first
       parameters:
         - {name: state, in: query, schema: {type: string, enum: [open, ended]}}
+        - {name: open_first, in: query, description: Sorts the open incidents before the ended ones, schema: {type: boolean}}
         - $ref: "#/components/parameters/Incident"
         - $ref: "#/components/parameters/Leaker"
         - $ref: "#/components/parameters/Neighbor"
@@ -402,6 +403,7 @@ components:
         leak_hops: {type: array, description: The indexes of all leaks, items: {type: integer}}
         leaker: {$ref: "#/components/schemas/Asn"}
         possibly_incomplete_policies: {$ref: "#/components/schemas/Asns"}
+        version: {type: integer, description: "The evidence format. With verifier and the fields of the Update, without its communities: from verify, and from a batch with evidence"}
         time: {type: string, format: date-time, description: "This and the next three fields: only from verify"}
         unanswered: {$ref: "#/components/schemas/Asns"}
         non_members: {$ref: "#/components/schemas/Asns"}

@@ -11,7 +11,7 @@ interface Citation { asn: number; epoch?: number; answer: string }
 
 interface Hop { from: number; to: number; type: string; citations: Citation[]; aspa_citations?: Citation[] }
 
-interface Result {
+interface Result extends Route {
   verdict: string;
   reason: string | null;
   leak_proven: boolean;
@@ -24,7 +24,7 @@ interface Result {
   advice: string | null;
 }
 
-interface Route { prefix?: string; as_path: number[]; neighbor_role?: string }
+interface Route { prefix?: string; as_path: number[]; neighbor_role?: string; neighbor_asn?: number }
 
 interface LeakedRoute extends Route { incident: number; session: string; since: string; leaker?: number }
 
@@ -37,7 +37,7 @@ interface Incident {
   prefix_count: number;
   peak_prefix_count: number;
   neighbors: number[];
-  example: { route: Route; explanation: string; is_leaker_certain: boolean; evidence: Hop[] };
+  example: { route: Route; explanation: string; is_leaker_certain: boolean; possibly_incomplete_policies?: number[]; evidence: Hop[] };
 }
 
 interface HostStatus {

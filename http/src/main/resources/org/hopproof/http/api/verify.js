@@ -1,10 +1,12 @@
 // @ts-check
 
 import { getMessage, requestNetwork } from "./api.js";
-import { createParameters, formatAsns, formatLabel, formatSentence, formatTime, getElement, setText } from "./dom.js";
+import { createParameters, formatAsns, formatLabel, formatSentence, formatTime, getElement, getInput, setText } from "./dom.js";
+import { downloadEvidence } from "./evidence.js";
 import { drawRamps } from "./ramps.js";
+import { createRouteFields, pushView, readPastedText, readView, replaceView } from "./view.js";
 
-/** @typedef {{session: Session, path: string, role: string, shownResult?: string, isPending?: boolean}} Lookup */
+/** @typedef {{session: Session, text: string, role?: string, shownResult?: string, isPending?: boolean}} Lookup */
 
 /** @type {Lookup | null} */
 let lookup = null;
@@ -54,12 +56,15 @@ function renderResult(current, result) {
   setText(getElement("explanation"), formatSentence(result.explanation));
   setText(getElement("advice"), describeMissingAnswers(result));
   setText(getElement("budget-warning"), describeBudgetUse(result, current.session.asn));
-  // The link holds the ASNs only, because pasted text may have link tokens.
-  const asns = result.hops.flatMap((hop, index) => (index === 0 ? [hop.from, hop.to] : [hop.to]));
-  const hasOwnHop = current.role !== "observer" && asns.at(-1) === current.session.asn;
-  const path = (hasOwnHop ? asns.slice(0, -1) : asns).reverse().join(" ");
-  getElement("share-link").hidden = path === "";
-  getElement("share-link").setAttribute("href", `#${createParameters({ as: current.session.asn, path, role: current.role })}`);
+  const fields = createRouteFields(result);
+  const isShareable = result.as_path.every(Number.isInteger);
+  getElement("share-link").hidden = !isShareable;
+  getElement("share-link").setAttribute("href", `#${createParameters({ as: current.session.asn, ...fields })}`);
+  if (isShareable && readPastedText() !== null) {
+    current.role = fields.role;
+    getInput("role").value = fields.role ?? "";
+    replaceView(fields);
+  }
   drawRamps(getElement("ramps"), result, current.session.asn);
 }
 
@@ -68,7 +73,7 @@ async function sendLookup(current) {
   current.isPending = true;
   let message = "";
   try {
-    const result = await requestNetwork(current.session, `verify?${createParameters({ text: "true", role: current.role })}`, current.path);
+    const result = await requestNetwork(current.session, `verify?${createParameters({ text: "true", role: current.role })}`, current.text);
     if (current === lookup) {
       renderResult(current, result);
     }
@@ -88,10 +93,18 @@ function setBusy(isBusy) {
   setText(getElement("verify-busy"), isBusy ? "Verifying…" : "");
 }
 
-/** Replaces the shown result, and scrolls to the new one. @param {Session | null} session @param {string} path @param {string} role */
-export async function startLookup(session, path, role) {
-  const current = session !== null && path !== "" ? { session, path, role } : null;
+/** Verifies the route of the view, unless it is shown already, and scrolls to the result. @param {Session | null} session */
+export async function showLookup(session) {
+  const { path = "", role, neighbor_asn } = readView();
+  const text = readPastedText() ?? (neighbor_asn ? JSON.stringify({ as_path: path, neighbor_asn }) : path);
+  if (lookup !== null && lookup.session === session && lookup.text === text && lookup.role === role) {
+    return;
+  }
+  const current = session !== null && text !== "" ? { session, text, role } : null;
   lookup = current;
+  getInput("path").value = text;
+  getInput("role").value = role ?? "";
+  setText(getElement("evidence-status"), "");
   getElement("result").hidden = true;
   setText(getElement("verify-error"), "");
   setBusy(current !== null);
@@ -110,3 +123,31 @@ export async function refreshLookup() {
     await sendLookup(lookup);
   }
 }
+
+/** Verifies a route even if it is shown already. @param {import("./view.js").Fields} fields @param {string | null} pastedText */
+export function startLookup(fields, pastedText) {
+  lookup = null;
+  pushView(fields, pastedText);
+}
+
+function submitPath() {
+  const text = getInput("path").value.trim();
+  startLookup({ path: null, neighbor_asn: null, role: getInput("role").value }, text);
+  if (text === "") {
+    setText(getElement("verify-error"), "Enter an AS path, such as 64502 64501 64500.");
+  }
+}
+
+getElement("verify-form").addEventListener("submit", (event) => {
+  event.preventDefault();
+  submitPath();
+});
+
+getElement("path").addEventListener("keydown", (event) => {
+  if (event.key === "Enter" && !event.shiftKey) {
+    event.preventDefault();
+    submitPath();
+  }
+});
+
+getElement("download-evidence").onclick = () => lookup && downloadEvidence(lookup.session, lookup, "evidence.jsonl", getElement("evidence-status"));

@@ -117,7 +117,7 @@ class LeakTrackerTest {
     }
 
     private List<IncidentReport> listIncidents() {
-        return tracker.listIncidents(VERIFIER, ALL).join().incidents();
+        return tracker.listIncidents(VERIFIER, ALL, false).join().incidents();
     }
 
     private void awaitRouteCount(long expectedCount) throws Exception {
@@ -257,6 +257,29 @@ class LeakTrackerTest {
         awaitRouteCount(0);
         nowSeconds.addAndGet(60);
         awaitEvents("incident_started 1", "incident_started 2", "incident_ended 2", "incident_ended 1");
+    }
+
+    @Test
+    void pagesOpenIncidentsFirstAndFindsEndedOnesByTheirExampleAfterARestart() {
+        startTracker(false, Long.MAX_VALUE);
+        IntStream.rangeClosed(1, 5)
+                .forEach(id -> listener.onLeakStart(createLeak(1, id, formatPrefix(id), 20 + id, 30)));
+        tracker.close();
+        startTracker(false, Long.MAX_VALUE);
+        IntStream.of(1, 3).forEach(id -> listener.onLeakStart(createLeak(1, id, formatPrefix(id), 20 + id, 30)));
+        List<Long> ids = new ArrayList<>();
+        String cursor = null;
+        do {
+            IncidentPage page = tracker.listIncidents(VERIFIER, new LeakQuery(0, 0, 0, null, null, cursor, 1), true)
+                    .join();
+            ids.add(page.incidents().get(0).id());
+            cursor = page.nextCursor();
+        } while (cursor != null);
+        assertThat(ids).containsExactly(3L, 1L, 5L, 4L, 2L);
+        LeakQuery query = new LeakQuery(0, 0, 0, Prefix.parse("10.0.2.0/23"), null, null, 10);
+        assertThat(tracker.listIncidents(VERIFIER, query, true).join().incidents())
+                .map(IncidentReport::id)
+                .containsExactly(3L, 2L);
     }
 
     private List<IncidentStore.Entry> readEntries() throws IOException {
