@@ -27,3 +27,10 @@ The `bash` blocks for production were run once by a script, in a mount namespace
 unit's user. The units pass `systemd-analyze verify`, but never ran under systemd, so their sandbox settings are
 untested. The alert rules pass `promtool check rules`, and a test checks that every series they name is exported; no
 Prometheus has evaluated them.
+
+## Tables appended to a generated file
+
+The TOML library writes `leaks.hold_down_seconds = 60`, after which TOML forbids `[leaks]`, so the manual's snippets stopped the node.
+Writing only values that differ from the default would not help files that exist already, nor one with `--http-listen`. The reader
+therefore parses the part before the first header on its own, and lets each table override it. The price is that such a file is not
+strict TOML. A test now appends every snippet to a generated file and parses every command line, which found a missing option in two pages.

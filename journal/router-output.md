@@ -26,3 +26,8 @@ faults in the first version of the new reader. Both came from the belief that a 
 
 A pager prompt destroys a line's indentation. The reader then treats the line as a possible path, which costs a needless refusal when
 the prompt lands in a list of update groups.
+
+## Check
+
+Six route samples and three policy samples were saved again in 204 ways (encodings, line ends, separators, spreadsheet forms) and read
+through the command line. None gave another route or policy without a refusal.
