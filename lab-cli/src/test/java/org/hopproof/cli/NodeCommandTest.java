@@ -3,16 +3,23 @@ package org.hopproof.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.URI;
+import java.net.URL;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.daemon.NodeConfig;
+import org.hopproof.http.api.ApiClient;
 import org.hopproof.http.api.HttpSettings;
+import org.hopproof.lab.cluster.Lab;
+import org.hopproof.lab.cluster.LabOptions;
 import org.hopproof.lab.cluster.Polling;
+import org.hopproof.lab.topology.Topology;
 import org.hopproof.log.client.InMemoryLog;
 import org.hopproof.log.directory.Federation;
 import org.hopproof.log.directory.HostRecord;
@@ -78,5 +85,34 @@ class NodeCommandTest {
             }
         }
         assertThat(temporaryDirectory).isEmptyDirectory();
+    }
+
+    @Test
+    void isUnhealthyWhileItsOnlyConfiguredRelayIsNotListed() throws Exception {
+        LabOptions options = LabOptions.createLightweight();
+        options.replicaCount = 1;
+        options.hostCount = 1;
+        try (Lab lab = Lab.createTemporary(
+                new Topology(List.of(new Policy(1, new int[0], new int[0], new int[0]))), options)) {
+            String hostName = lab.getHostName(1);
+            lab.kill(hostName);
+            Path configFile = lab.getDataDirectory(hostName).resolveSibling("node.toml");
+            NodeConfig config = NodeConfig.load(configFile);
+            config.relays = List.of(config.peerListen);
+            config.save(configFile);
+            lab.startProcess(hostName);
+            ApiClient client = new ApiClient(lab.getProfile(1));
+            Polling.waitUntil("the host's problem", Duration.ofMinutes(2), () -> {
+                try {
+                    return client.getHostStatus().problems().toString().contains("no relay is connected");
+                } catch (IOException starting) {
+                    return false;
+                }
+            });
+            URL healthUrl =
+                    URI.create("http://" + config.http.listen() + "/health").toURL();
+            assertThat(((HttpURLConnection) healthUrl.openConnection()).getResponseCode())
+                    .isEqualTo(503);
+        }
     }
 }
