@@ -8,7 +8,7 @@ import java.util.List;
 
 /** The directory into which Netty and SQLite unpack their native libraries. */
 final class NativeLibraryDirectory {
-    private static final String REMEDY =
+    private static final String ERROR_HINT =
             "; name another directory with HOPPROOF_JAVA_OPTIONS=-Djava.io.tmpdir=DIRECTORY";
 
     private NativeLibraryDirectory() {}
@@ -18,7 +18,7 @@ final class NativeLibraryDirectory {
         for (String property : List.of("io.netty.native.workdir", "org.sqlite.tmpdir")) {
             Path directory = Path.of(System.getProperty(property, System.getProperty("java.io.tmpdir")));
             if (!Files.isDirectory(directory) || !Files.isWritable(directory)) {
-                throw new IOException("the temporary directory " + directory + " is missing or read-only" + REMEDY);
+                throw new IOException("the temporary directory " + directory + " is missing or read-only" + ERROR_HINT);
             }
             Path probe = Files.createTempFile(
                     directory,
@@ -29,7 +29,7 @@ final class NativeLibraryDirectory {
             Files.delete(probe);
             if (!isExecutable) {
                 throw new IOException("the temporary directory " + directory
-                        + " is mounted noexec, so native libraries cannot be loaded from it" + REMEDY);
+                        + " is mounted noexec, so native libraries cannot be loaded from it" + ERROR_HINT);
             }
         }
     }

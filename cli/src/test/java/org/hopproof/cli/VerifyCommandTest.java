@@ -130,10 +130,10 @@ class VerifyCommandTest {
     void exitsWithTwoForAMalformedPathAndWithOneForAWrongCredential() throws IOException {
         assertThat(runVerify("3", "0", "1").status()).isEqualTo(2);
         ClientProfile own = ClientProfile.load(profile);
-        Path stolen = directory.resolve("stolen.toml");
+        Path mismatchedProfile = directory.resolve("mismatched.toml");
         new ClientProfile(4, own.streamAddress(), own.httpAddress(), own.hostFingerprint(), own.credential())
-                .save(stolen);
-        CommandOutput output = runCommand("verify", "--profile", stolen, "3");
+                .save(mismatchedProfile);
+        CommandOutput output = runCommand("verify", "--profile", mismatchedProfile, "3");
         assertThat(output.status()).isEqualTo(1);
         assertThat(output.out()).contains("credential is not valid for AS4");
     }

@@ -168,7 +168,7 @@ class PageTest {
         return socket;
     }
 
-    /** Asks {@code target} about strangers until the querier, or all queriers together, reach their limit. */
+    /** Asks {@code target} about non-neighbors until the querier, or all queriers together, reach their limit. */
     private static void probeNetwork(int querier, int target, int firstIndex, int endIndex) throws IOException {
         for (int nonMember : Arrays.copyOfRange(NON_MEMBERS, firstIndex, endIndex)) {
             JsonNode result = new ApiClient(lab.getProfile(querier))

@@ -23,7 +23,7 @@ import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** Publishes a new replica list and waits until the replicas have adopted it. */
+/** Publishes a new replica list and waits until the replicas have applied it. */
 @Command(
         name = "replace",
         description = "Adds and removes replicas, and rewrites the federation file. Start the new replicas first.")
@@ -116,11 +116,11 @@ final class LogReplaceCommand implements Callable<Integer> {
             throws IOException, InterruptedException {
         long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(TIMEOUT_SECONDS);
         while (System.nanoTime() - deadline < 0) {
-            List<ReplicaStatus> adopted = readStatuses(client, replicas).stream()
+            List<ReplicaStatus> reconfigured = readStatuses(client, replicas).stream()
                     .filter(status -> Set.copyOf(status.voters()).equals(Set.copyOf(replicas)))
                     .toList();
-            if (2 * adopted.size() > replicas.size()
-                    && adopted.stream().anyMatch(status -> status.state() == ReplicaStatus.State.LEADER)) {
+            if (2 * reconfigured.size() > replicas.size()
+                    && reconfigured.stream().anyMatch(status -> status.state() == ReplicaStatus.State.LEADER)) {
                 return;
             }
             TimeUnit.MILLISECONDS.sleep(POLL_INTERVAL_MILLIS);

@@ -63,7 +63,7 @@ public final class RestoreCommand implements Callable<Integer> {
             files.openStore().close();
         }
         try (DataDirectoryLock ignored = DataDirectoryLock.acquire(files.getDataDirectory())) {
-            Path replaced = isReplacing ? moveFilesAside(files, backup) : null;
+            Path replaced = isReplacing ? archiveExistingFiles(files, backup) : null;
             addNetworks(files, backup);
             boolean needsMove = !restoreHostKey(files.getHostKeyFile(), backup.hostKey());
             for (Map.Entry<String, Path> file : files.mapSettingFiles().entrySet()) {
@@ -96,7 +96,7 @@ public final class RestoreCommand implements Callable<Integer> {
         }
     }
 
-    private static Path moveFilesAside(NodeFiles files, Backup backup) throws IOException {
+    private static Path archiveExistingFiles(NodeFiles files, Backup backup) throws IOException {
         Path target = Files.createTempDirectory(files.getDataDirectory(), "replaced-");
         NodeStore.moveFiles(files.getDataDirectory(), target);
         if (backup.hostKey() != null && Files.exists(files.getHostKeyFile())) {

@@ -73,7 +73,7 @@ public final class VerifyCommand implements Callable<Integer> {
             names = "--route-server",
             paramLabel = "ASN",
             split = ",",
-            description = "A peer in the file that is a transparent route server, and so need not lead its paths.")
+            description = "A peer in the file that is a transparent route server, and so need not be the first AS.")
     private List<String> routeServerTexts = new ArrayList<>();
 
     @Option(
@@ -156,12 +156,12 @@ public final class VerifyCommand implements Callable<Integer> {
     private void verifyRoutes(RouteSource source) throws IOException {
         try (Writer evidence = openEvidenceFile();
                 VerifyClient client = new VerifyClient()) {
-            RoutePrinter saver = new RoutePrinter(evidence, true);
+            RoutePrinter evidencePrinter = new RoutePrinter(evidence, true);
             try (RoutePipeline pipeline = new RoutePipeline(
                     client,
                     evidenceFile != null,
                     this::formatRoutes,
-                    (routes, text) -> printRoutes(routes, text, saver))) {
+                    (routes, text) -> printRoutes(routes, text, evidencePrinter))) {
                 source.addRoutes(pipeline);
             }
         }
@@ -251,7 +251,7 @@ public final class VerifyCommand implements Callable<Integer> {
     }
 
     /** Runs on the pipeline's output thread. */
-    private void printRoutes(List<Route> routes, String text, RoutePrinter saver) throws IOException {
+    private void printRoutes(List<Route> routes, String text, RoutePrinter evidencePrinter) throws IOException {
         for (Route route : routes) {
             Result result = requireNonNull(route.result);
             verdictCounts[result.verdict.ordinal()]++;
@@ -260,10 +260,10 @@ public final class VerifyCommand implements Callable<Integer> {
                 lastFailure = result;
             }
             if (evidenceFile != null) {
-                saver.saveRoute(route);
+                evidencePrinter.saveRoute(route);
             }
         }
-        saver.flush();
+        evidencePrinter.flush();
         spec.commandLine().getOut().append(text).flush();
         if (System.out.checkError()) {
             throw new IOException("cannot write to standard output");

@@ -65,18 +65,18 @@ class MemberCommandsTest {
     @TempDir
     private Path root;
 
-    private Path home;
+    private Path nodeDirectory;
     private Path backupFile;
 
     @BeforeEach
     void initializeMember() throws IOException {
-        home = root.resolve("member ?#%41");
+        nodeDirectory = root.resolve("member ?#%41");
         backupFile = root.resolve("node.backup");
         HostRecord replica = new HostRecord(new Address("127.0.0.1", 1), new Fingerprint("0".repeat(64)));
         Federation.of(log.getFederation().publicKey(), List.of(replica)).save(root.resolve("federation.toml"));
-        runInit("--as", "AS4200000000", "--directory", home);
+        runInit("--as", "AS4200000000", "--directory", nodeDirectory);
         log.listAsns(64501, 64502);
-        log.admit(List.of(Admission.load(home.resolve("admission.json"))));
+        log.admit(List.of(Admission.load(nodeDirectory.resolve("admission.json"))));
     }
 
     @AfterEach
@@ -136,33 +136,35 @@ class MemberCommandsTest {
                 "--input",
                 backupFile,
                 "--passphrase-file",
-                home.resolve("backup.passphrase"));
+                nodeDirectory.resolve("backup.passphrase"));
         return target;
     }
 
     private void saveBackup() {
-        runCommand(new BackupCommand(), "--config", getConfig(home), "--output", backupFile);
+        runCommand(new BackupCommand(), "--config", getConfig(nodeDirectory), "--output", backupFile);
     }
 
     @Test
     void initCreatesWorkingCredentialsAndKeepsSecretsPrivate() throws IOException {
-        Prover prover = startNode(home);
+        Prover prover = startNode(nodeDirectory);
         assertThat(prover.getStatus().state()).isEqualTo(State.NO_POLICY);
         assertThat(prover.setPolicy(POLICY).join()).isEqualTo(1);
-        String credential = ClientProfile.load(home.resolve("operator.toml")).credential();
+        String credential =
+                ClientProfile.load(nodeDirectory.resolve("operator.toml")).credential();
         assertThat(prover.authenticate(credential)).isEqualTo(Access.OPERATOR);
         assertThat(prover.authenticate(
-                        ClientProfile.load(home.resolve("router.toml")).credential()))
+                        ClientProfile.load(nodeDirectory.resolve("router.toml")).credential()))
                 .isEqualTo(Access.ROUTER);
-        assertThat(Files.readString(home.resolve("data/node.db"), ISO_8859_1)).doesNotContain(credential);
+        assertThat(Files.readString(nodeDirectory.resolve("data/node.db"), ISO_8859_1))
+                .doesNotContain(credential);
         saveBackup();
         for (Path file : List.of(
                 backupFile,
-                home.resolve("router.toml"),
-                home.resolve("operator.toml"),
-                home.resolve("data/host.pem"),
-                home.resolve("data/node.db"),
-                home.resolve("data/node.db-journal"))) {
+                nodeDirectory.resolve("router.toml"),
+                nodeDirectory.resolve("operator.toml"),
+                nodeDirectory.resolve("data/host.pem"),
+                nodeDirectory.resolve("data/node.db"),
+                nodeDirectory.resolve("data/node.db-journal"))) {
             assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
                     .as("%s", file)
                     .isEqualTo("rw-------");
@@ -171,9 +173,10 @@ class MemberCommandsTest {
 
     @Test
     void initOverwritesNothingAndWritesNothingForBadInput() throws IOException {
-        byte[] store = Files.readAllBytes(home.resolve("data/node.db"));
-        assertThatThrownBy(() -> runInit("--as", "1", "--directory", home)).hasMessageContaining("already exists");
-        assertThat(home.resolve("data/node.db")).hasBinaryContent(store);
+        byte[] store = Files.readAllBytes(nodeDirectory.resolve("data/node.db"));
+        assertThatThrownBy(() -> runInit("--as", "1", "--directory", nodeDirectory))
+                .hasMessageContaining("already exists");
+        assertThat(nodeDirectory.resolve("data/node.db")).hasBinaryContent(store);
 
         Path other = root.resolve("other");
         assertThatThrownBy(() -> runInit("--as", "0", "--directory", other)).isInstanceOf(BadInputException.class);
@@ -184,7 +187,7 @@ class MemberCommandsTest {
 
     @Test
     void restoresABackupOfARunningNodeWithItsEpochAndHostKey() throws IOException {
-        startNode(home).setPolicy(POLICY).join();
+        startNode(nodeDirectory).setPolicy(POLICY).join();
         saveBackup();
         stopNodes();
         Prover restored = startNode(restoreOnAnotherMachine());
@@ -193,7 +196,7 @@ class MemberCommandsTest {
         assertThat(log.getDirectory().getHostCount()).isEqualTo(1);
         assertThat(restored.getBudget().createReport().parseStatus()).isEqualTo(BudgetReport.Status.OPEN);
         for (String name : List.of("node.toml", "federation.toml", "router.toml", "operator.toml")) {
-            assertThat(root.resolve("replacement").resolve(name)).hasSameBinaryContentAs(home.resolve(name));
+            assertThat(root.resolve("replacement").resolve(name)).hasSameBinaryContentAs(nodeDirectory.resolve(name));
         }
     }
 
@@ -203,7 +206,7 @@ class MemberCommandsTest {
         runCommand(
                 new BackupCommand(),
                 "--config",
-                getConfig(home),
+                getConfig(nodeDirectory),
                 "--output",
                 backupFile,
                 "--passphrase-file",
@@ -225,10 +228,11 @@ class MemberCommandsTest {
 
     @Test
     void recoversFromABackupThatIsOlderThanARotation() throws IOException {
-        startNode(home).setPolicy(POLICY).join();
+        startNode(nodeDirectory).setPolicy(POLICY).join();
         saveBackup();
-        String revoked = ClientProfile.load(home.resolve("router.toml")).credential();
-        runCommand(new RotateCommand(), "credential", "router", "--config", getConfig(home));
+        String revoked =
+                ClientProfile.load(nodeDirectory.resolve("router.toml")).credential();
+        runCommand(new RotateCommand(), "credential", "router", "--config", getConfig(nodeDirectory));
         stopNodes();
         Path target = restoreOnAnotherMachine();
         Prover restored = startNode(target);
@@ -245,19 +249,19 @@ class MemberCommandsTest {
 
     @Test
     void restoreNeedsAStoppedNodeAndKeepsWhatItReplaces() throws IOException {
-        Prover prover = startNode(home);
+        Prover prover = startNode(nodeDirectory);
         saveBackup();
         assertThatThrownBy(this::saveBackup).hasMessageContaining("already exists");
         prover.setPolicy(POLICY).join();
-        Object[] arguments = {"--config", getConfig(home), "--input", backupFile, "--replace"};
+        Object[] arguments = {"--config", getConfig(nodeDirectory), "--input", backupFile, "--replace"};
         assertThatThrownBy(() -> runCommand(new RestoreCommand(), arguments)).hasMessageContaining("a node is running");
         stopNodes();
         assertThatThrownBy(() -> runCommand(new RestoreCommand(), Arrays.copyOf(arguments, 4)))
                 .hasMessageContaining("give --replace");
 
         runCommand(new RestoreCommand(), arguments);
-        assertThat(startNode(home).getStatus().state()).isEqualTo(State.COMMITMENT_LOST);
-        try (Stream<Path> files = Files.list(home.resolve("data"));
+        assertThat(startNode(nodeDirectory).getStatus().state()).isEqualTo(State.COMMITMENT_LOST);
+        try (Stream<Path> files = Files.list(nodeDirectory.resolve("data"));
                 NodeStore replaced =
                         NodeStore.open(files.filter(file -> file.toString().contains("replaced-"))
                                 .findFirst()
@@ -282,7 +286,7 @@ class MemberCommandsTest {
 
     @Test
     void movesUnderANewHostKeyAndUpdatesTheProfile() throws IOException {
-        startNode(home).setPolicy(POLICY).join();
+        startNode(nodeDirectory).setPolicy(POLICY).join();
         saveBackup();
         Path target = restoreOnAnotherMachine();
         runCommand(new MoveCommand(), "--config", getConfig(target));
@@ -298,26 +302,28 @@ class MemberCommandsTest {
 
     @Test
     void rotatesKeysThroughTheRunningNode() throws IOException {
-        Prover prover = startNode(home);
+        Prover prover = startNode(nodeDirectory);
         prover.setPolicy(POLICY).join();
-        assertThat(runCommand(new RotateCommand(), "keys", "--config", getConfig(home), "--json"))
+        assertThat(runCommand(new RotateCommand(), "keys", "--config", getConfig(nodeDirectory), "--json"))
                 .contains("{\"asn\":4200000000,\"is_finished\":true}");
         assertThat(log.getDirectory().getSigningKey(log.getDirectory().findIndex(ASN)))
-                .isNotEqualTo(Admission.load(home.resolve("admission.json")).signingKey());
+                .isNotEqualTo(
+                        Admission.load(nodeDirectory.resolve("admission.json")).signingKey());
         assertThat(prover.getStatus().epoch()).isEqualTo(2);
     }
 
     @Test
     void rotatesOneCredentialAndKeepsTheOther() throws IOException {
-        String oldCredential = ClientProfile.load(home.resolve("router.toml")).credential();
-        runCommand(new RotateCommand(), "credential", "router", "--config", getConfig(home));
-        Prover prover = startNode(home);
+        String oldCredential =
+                ClientProfile.load(nodeDirectory.resolve("router.toml")).credential();
+        runCommand(new RotateCommand(), "credential", "router", "--config", getConfig(nodeDirectory));
+        Prover prover = startNode(nodeDirectory);
         assertThat(prover.authenticate(oldCredential)).isNull();
         assertThat(prover.authenticate(
-                        ClientProfile.load(home.resolve("router.toml")).credential()))
+                        ClientProfile.load(nodeDirectory.resolve("router.toml")).credential()))
                 .isEqualTo(Access.ROUTER);
-        assertThat(prover.authenticate(
-                        ClientProfile.load(home.resolve("operator.toml")).credential()))
+        assertThat(prover.authenticate(ClientProfile.load(nodeDirectory.resolve("operator.toml"))
+                        .credential()))
                 .isEqualTo(Access.OPERATOR);
     }
 }

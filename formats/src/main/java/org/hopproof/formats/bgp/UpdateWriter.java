@@ -49,7 +49,7 @@ public final class UpdateWriter {
     }
 
     /** Returns whether a prefix fits in a message beside attributes of {@code attributeLength} bytes. */
-    public boolean hasRoomFor(int attributeLength) {
+    public boolean hasCapacityFor(int attributeLength) {
         return MAX_OVERHEAD + attributeLength + MAX_PREFIX_LENGTH <= maxMessageLength;
     }
 
@@ -87,7 +87,7 @@ public final class UpdateWriter {
     }
 
     public void addPrefix(Update route, int pathId) {
-        if (!hasRoomFor(attributes.getLength() + prefixes.getLength())) {
+        if (!hasCapacityFor(attributes.getLength() + prefixes.getLength())) {
             finishMessage();
         }
         if (hasPathIds) {

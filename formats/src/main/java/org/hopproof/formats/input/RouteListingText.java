@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Layout                          Witness of the route     End marker of its path
  * Junos                           [BGP/170], Preference:   the origin code
  * BIRD                            [AS64500i]               that ASN
- * Cisco, EOS, FRR and OpenBGPD    the next hop's line      that line, or a remark after the path
+ * Cisco, EOS, FRR and OpenBGPD    the next hop's line      that line, or an annotation after the path
  * </pre>
  */
 final class RouteListingText {
@@ -34,11 +34,11 @@ final class RouteListingText {
     private static final Pattern PATH_LABEL = Pattern.compile(
             "(?i)(BGP\\.as_path|bgp_path|AS[ _-]?path)(?:\\s*[:=]|\\s(?=\\s*(?:\\d|nil\\b)))\\s*(?:Merged\\[\\d+]:)?(.*)");
 
-    /** Junos uses the label of the path for its parts and for a remark as well. */
+    /** Junos uses the label of the path for its parts and for an annotation as well. */
     private static final Pattern NOT_A_PATH = Pattern.compile("\\s*(?:Recorded|AS[24] PA\\[.*)");
 
     private static final Pattern JUNOS_ORIGIN_CODE = Pattern.compile("(?<![A-Za-z])[IE?](?![A-Za-z])");
-    private static final Pattern REMARK = Pattern.compile("[, ] ?\\(?[A-Za-z]{4}");
+    private static final Pattern ANNOTATION = Pattern.compile("[, ] ?\\(?[A-Za-z]{4}");
 
     private static final Pattern ENTRY_HEADER =
             Pattern.compile("BGP routing table entry (?:for|information of) (?:" + DESTINATION + "\\b)?");
@@ -195,7 +195,7 @@ final class RouteListingText {
         } else {
             needsNextHop = hasEntry
                     && attributeIndentation > 0
-                    && !REMARK.matcher(text).find();
+                    && !ANNOTATION.matcher(text).find();
         }
         return true;
     }
@@ -221,7 +221,7 @@ final class RouteListingText {
             routes.skipped.countItem(RouterOutput.REFUSED_LINES);
         } else {
             openRoute = addPath(content, prefix);
-            needsNextHop = !REMARK.matcher(content).find();
+            needsNextHop = !ANNOTATION.matcher(content).find();
         }
     }
 

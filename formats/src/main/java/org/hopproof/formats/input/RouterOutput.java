@@ -30,7 +30,7 @@ final class RouterOutput {
 
     private static final String PREFIX = RouteTableText.PREFIX;
     private static final Pattern PLAIN_PATH = Pattern.compile("[1-9][\\d ]*");
-    private static final Pattern LONE_PREFIX = Pattern.compile(RouteListingText.DESTINATION);
+    private static final Pattern PREFIX_ONLY_LINE = Pattern.compile(RouteListingText.DESTINATION);
     private static final Pattern TYPED_PREFIX = Pattern.compile("[\"']?" + PREFIX);
 
     /** The prompt of a pager, and the backspaces and spaces that erase it. */
@@ -181,9 +181,9 @@ final class RouterOutput {
 
     private void parseOutputLine(String content, int indentation, boolean isPath) {
         table.finishPrefix();
-        Matcher lonePrefix = LONE_PREFIX.matcher(content);
-        if (lonePrefix.matches() && indentation <= 1) {
-            listing.startEntry(lonePrefix.group(1), 0);
+        Matcher prefixOnlyLine = PREFIX_ONLY_LINE.matcher(content);
+        if (prefixOnlyLine.matches() && indentation <= 1) {
+            listing.startEntry(prefixOnlyLine.group(1), 0);
         } else if (isPath && !table.hasHeader() && !listing.isAttributeIndentation(indentation)) {
             listing.addUnlabeledPath(content);
         } else if ((listing.hasEntry() && indentation > 0)

@@ -8,12 +8,12 @@ import org.hopproof.core.path.Update;
 
 /**
  * The syntax of an AS path, neighbor first: {@code 192.0.2.0/24 AS64502, 1.10 64500 i}. The prefix, the origin code and
- * a router's remarks after the path are optional. Braces hold an AS_SET. Parentheses and brackets before the first ASN
+ * a router's annotations after the path are optional. Braces hold an AS_SET. Parentheses and brackets before the first ASN
  * hold confederation segments, which are dropped, except that brackets around the whole path are a list.
  */
 public final class PathText {
     private static final Pattern LEADING_PREFIX = Pattern.compile("[\"']?([\\p{XDigit}.:]+/\\d+)");
-    private static final Pattern REMARK = Pattern.compile(
+    private static final Pattern ANNOTATION = Pattern.compile(
             "(?i)(?<![a-z])(?:received|aggregat|atomic|originator|looped"
                     + "|validation-state|history|suppressed|stale|removed|imported|or-id|c-lst|cluster list|path (?:sourced|locally)|origin )");
     private static final Pattern ORIGIN_CODE = Pattern.compile("(?i)(?<![^\\d\\s,})\\]])(?:[ie?]|igp|egp|incomplete)$");
@@ -34,7 +34,7 @@ public final class PathText {
     /**
      * Appends the path in {@code text} to {@code update} and sets its prefix, if {@code text} has one.
      *
-     * @throws BadInputException naming the offending value
+     * @throws BadInputException naming the invalid value
      */
     public static void parse(String text, Update update) {
         String path = text.strip();
@@ -46,7 +46,7 @@ public final class PathText {
         if (ORIGIN_ONLY.matcher(path).matches()) {
             throw new BadInputException(describeOriginOnly(path));
         }
-        path = removeRemark(path);
+        path = removeAnnotation(path);
         Matcher originCode = ORIGIN_CODE.matcher(path);
         if (originCode.find()) {
             path = path.substring(0, originCode.start()).strip();
@@ -68,9 +68,9 @@ public final class PathText {
                 + " 'show route all', which has the line BGP.as_path";
     }
 
-    private static String removeRemark(String path) {
-        Matcher remark = REMARK.matcher(path);
-        int end = remark.find() ? remark.start() : 0;
+    private static String removeAnnotation(String path) {
+        Matcher annotation = ANNOTATION.matcher(path);
+        int end = annotation.find() ? annotation.start() : 0;
         if (end == 0) {
             return path;
         }
@@ -82,12 +82,12 @@ public final class PathText {
 
     /** Appends a path that consists only of ASNs and segment delimiters. */
     public static void parseSegments(String path, Update update) {
-        StringBuilder expectedClosers = new StringBuilder();
+        StringBuilder closingDelimiters = new StringBuilder();
         boolean isEveryAsnDecimal = true;
         Matcher tokens = TOKEN.matcher(path);
         while (tokens.find()) {
             String asnText = tokens.group(1);
-            int depth = expectedClosers.length();
+            int depth = closingDelimiters.length();
             if (asnText != null) {
                 if (asnText.endsWith("...") || asnText.endsWith("\u2026")) {
                     throw new BadInputException("the path is truncated at '" + JsonValues.abbreviate(asnText)
@@ -95,17 +95,17 @@ public final class PathText {
                 }
                 int asn = Asn.parse(JsonValues.abbreviate(asnText));
                 isEveryAsnDecimal &= asnText.endsWith(".0");
-                if (depth == 0 || expectedClosers.charAt(0) == '}') {
+                if (depth == 0 || closingDelimiters.charAt(0) == '}') {
                     update.addAsn(asn);
                 }
-            } else if (depth > 0 && tokens.group().charAt(0) == expectedClosers.charAt(depth - 1)) {
-                expectedClosers.setLength(depth - 1);
+            } else if (depth > 0 && tokens.group().charAt(0) == closingDelimiters.charAt(depth - 1)) {
+                closingDelimiters.setLength(depth - 1);
             } else {
-                expectedClosers.append(openSegment(tokens.group(), expectedClosers.toString(), update));
+                closingDelimiters.append(openSegment(tokens.group(), closingDelimiters.toString(), update));
             }
         }
-        if (!expectedClosers.isEmpty()) {
-            throw new BadInputException("the path lacks a closing '" + expectedClosers.charAt(0) + "'");
+        if (!closingDelimiters.isEmpty()) {
+            throw new BadInputException("the path lacks a closing '" + closingDelimiters.charAt(0) + "'");
         }
         if (isEveryAsnDecimal && update.pathLength > 0) {
             throw new BadInputException("'" + JsonValues.abbreviate(path) + "' may be decimal numbers or asdot; write"
@@ -114,9 +114,9 @@ public final class PathText {
     }
 
     /** Returns the delimiter that closes the segment. Only Junos nests them, as {@code ([65001 65002])}. */
-    private static char openSegment(String delimiter, String expectedClosers, Update update) {
+    private static char openSegment(String delimiter, String closingDelimiters, Update update) {
         int index = "{([".indexOf(delimiter);
-        if (index < 0 || !(expectedClosers.isEmpty() || (expectedClosers.equals(")") && delimiter.equals("[")))) {
+        if (index < 0 || !(closingDelimiters.isEmpty() || (closingDelimiters.equals(")") && delimiter.equals("[")))) {
             throw new BadInputException("the path has an unexpected '" + delimiter + "'");
         }
         if (index > 0 && update.pathLength > 0) {

@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class UpdateParserTest {
     @Test
-    void guessesTheFirstPrefixAndNeverThrowsForATruncatedOrDamagedUpdate() {
+    void guessesTheFirstPrefixAndNeverThrowsForATruncatedOrCorruptUpdate() {
         String reach = "900e001a" + "000201" + "10" + "00".repeat(16) + "00" + "2020010db8";
         Map<String, String> bodiesByPrefix =
                 Map.of("192.0.2.0/24", "0002080a" + "000440010100" + "18c00002", "2001:db8::/32", "0000001e" + reach);
@@ -32,9 +32,9 @@ class UpdateParserTest {
             assertThat(PrefixText.format(reader.getRoute())).isEqualTo(prefix);
             Random random = new Random(1);
             for (int round = 0; round < 20_000; round++) {
-                byte[] damaged = body.clone();
-                damaged[random.nextInt(body.length)] = (byte) random.nextInt();
-                reader.readPrefix(new ByteReader().wrap("body", damaged, random.nextInt(body.length + 1)), round % 4);
+                byte[] corrupt = body.clone();
+                corrupt[random.nextInt(body.length)] = (byte) random.nextInt();
+                reader.readPrefix(new ByteReader().wrap("body", corrupt, random.nextInt(body.length + 1)), round % 4);
             }
         });
     }

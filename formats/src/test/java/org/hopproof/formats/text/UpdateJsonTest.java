@@ -66,7 +66,7 @@ class UpdateJsonTest {
             {"as_path": [1                              | invalid JSON: the text is truncated in or after the field
             [1, 2]                                      | expected a JSON object
             """)
-    void namesTheOffendingValue(String line, String expectedMessage) {
+    void namesTheInvalidValue(String line, String expectedMessage) {
         assertThatThrownBy(() -> UpdateJson.parseLine(line))
                 .isInstanceOf(BadInputException.class)
                 .hasMessageContaining(expectedMessage);

@@ -151,8 +151,8 @@ public record HostStatus(
     }
 
     private static <E extends Enum<E>> Map<String, Integer> labelCounts(E[] states, Map<E, Integer> counts) {
-        Map<String, Integer> labelled = new LinkedHashMap<>();
-        Arrays.stream(states).forEach(state -> labelled.put(Labels.format(state), counts.getOrDefault(state, 0)));
-        return labelled;
+        Map<String, Integer> countsByLabel = new LinkedHashMap<>();
+        Arrays.stream(states).forEach(state -> countsByLabel.put(Labels.format(state), counts.getOrDefault(state, 0)));
+        return countsByLabel;
     }
 }

@@ -59,7 +59,11 @@ final class Metrics {
 
     private void addVerifierMetrics(VerifierStatistics verifier) {
         series.addCounter("verdicts", "Results of watched routes, by verdict.", "verdict", verifier.verdicts());
-        series.addCounter("verdict_reasons", "Those that are not valid.", "reason", verifier.reasons());
+        series.addCounter(
+                "verdict_reasons",
+                "Results of watched routes that are not valid, by reason.",
+                "reason",
+                verifier.reasons());
         series.addCounter("lookups", "Results of paths that are not watched.", "verdict", verifier.lookups());
         series.addCounter("proven_leaks", "Watched routes that began to leak.", verifier.provenLeaks());
         series.addCounter("blocked_hops", "Refused questions that could prove a leak.", verifier.blockedHops());
@@ -67,7 +71,7 @@ final class Metrics {
         series.addCounter("verified_answers", "Answers whose proof was accepted.", verifier.verifiedAnswers());
         series.addCounter("failed_questions", "Questions with no answer.", "reason", verifier.failedQuestions());
         series.addCounter("pushed_changes", "Verdict changes sent for watched routes.", verifier.pushedChanges());
-        series.addGauge("watched_routes", "Routes held for routers.", verifier.watchedRoutes());
+        series.addGauge("watched_routes", "Routers' routes that are watched.", verifier.watchedRoutes());
         series.addGauge("watched_route_bytes", "Memory of the watched routes.", verifier.watchedRouteBytes());
         series.addGauge("answer_cache_bytes", "Memory of the answer caches.", verifier.answerCacheBytes());
         series.addGauge("connected_hosts", "Hosts with open connections.", verifier.connectedHosts());
@@ -79,7 +83,7 @@ final class Metrics {
                 .count();
         series.addGauge(
                 "configured_relays", "Relays of this host.", transport.relays().size());
-        series.addGauge("connected_relays", "Those that respond.", connectedCount);
+        series.addGauge("connected_relays", "Relays that respond.", connectedCount);
         series.addGauge("unreachable_members", "Members with no reachable host.", transport.unreachableNetworkCount());
         series.addCounter("rejected_messages", "Forged or repeated messages.", transport.rejectedMessageCount());
     }
@@ -116,7 +120,8 @@ final class Metrics {
                 "Incidents with a leaking route.",
                 leaks.current().openIncidentCount());
         series.addCounter("leak_incidents_started", "New incidents.", leaks.startedIncidentCount());
-        series.addCounter("webhook_failures", "Notifications that were given up.", leaks.failedNotificationCount());
+        series.addCounter(
+                "webhook_failures", "Webhook notifications that failed permanently.", leaks.failedNotificationCount());
     }
 
     private void addAspaMetrics(AspaStatus aspa) {

@@ -31,12 +31,12 @@ final class Quota {
 
         /** Returns false, and keeps the present size, if the quota does not have {@code byteCount} bytes. */
         synchronized boolean tryResize(long byteCount) {
-            int growth = (int) Math.min(Integer.MAX_VALUE, Math.max(0, byteCount - UNCHARGED_BYTES)) - chargedBytes;
-            if (growth > 0 && !bytePermits.tryAcquire(growth)) {
+            int deltaBytes = (int) Math.min(Integer.MAX_VALUE, Math.max(0, byteCount - UNCHARGED_BYTES)) - chargedBytes;
+            if (deltaBytes > 0 && !bytePermits.tryAcquire(deltaBytes)) {
                 return false;
             }
-            bytePermits.release(Math.max(0, -growth));
-            chargedBytes += growth;
+            bytePermits.release(Math.max(0, -deltaBytes));
+            chargedBytes += deltaBytes;
             return true;
         }
 

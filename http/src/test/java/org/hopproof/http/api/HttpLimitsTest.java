@@ -76,7 +76,7 @@ class HttpLimitsTest extends HttpTestBase {
     }
 
     @Test
-    void silentSocketsDoNotLockTheOperatorOutOrEndABatch() throws Exception {
+    void idleSocketsDoNotLockTheOperatorOutOrEndABatch() throws Exception {
         Socket stream = openSocket();
         stream.getOutputStream()
                 .write(

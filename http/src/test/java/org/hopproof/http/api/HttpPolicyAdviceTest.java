@@ -51,9 +51,9 @@ class HttpPolicyAdviceTest extends HttpTestBase {
             session.announce(1, createRoute("192.0.2.0/24", Role.CUSTOMER, "64998"));
             session.announce(2, createRoute("198.51.100.0/24", Role.PROVIDER, "64501,64500"));
         });
-        PolicyChange harmless = new PolicyChange();
-        harmless.add(PolicyList.PEERS, new int[] {64999});
-        assertThat(leaker.sendPolicyChange(harmless, true).path("exposed_route_groups"))
+        PolicyChange peerAddition = new PolicyChange();
+        peerAddition.add(PolicyList.PEERS, new int[] {64999});
+        assertThat(leaker.sendPolicyChange(peerAddition, true).path("exposed_route_groups"))
                 .isEmpty();
 
         PolicyChange change = new PolicyChange();

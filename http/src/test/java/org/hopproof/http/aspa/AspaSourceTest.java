@@ -43,7 +43,7 @@ class AspaSourceTest {
     }
 
     @Test
-    void followsAFileThroughChangesDamageAndRemoval() throws Exception {
+    void followsAFileThroughChangesCorruptionAndRemoval() throws Exception {
         Path file = directory.resolve("rpki.json");
         try (AspaSource source = startSource("rpki.json")) {
             assertThat(source.getStatus().state()).isEqualTo(State.MISSING);

@@ -388,13 +388,13 @@ class LeakTrackerTest {
     }
 
     @Test
-    void runsWithoutADamagedHistoryAndLeavesItUnchanged() throws Exception {
-        Path file = Files.writeString(directory.resolve(IncidentStore.FILE_NAME), "damaged ".repeat(200));
+    void runsWithoutACorruptHistoryAndLeavesItUnchanged() throws Exception {
+        Path file = Files.writeString(directory.resolve(IncidentStore.FILE_NAME), "corrupt ".repeat(200));
         startTracker(false, Long.MAX_VALUE);
         listener.onLeakStart(createLeak(1, 1, formatPrefix(1), 20, 30));
         assertThat(listIncidents()).hasSize(1);
         assertThat(tracker.getStatus().historyError()).contains(IncidentStore.FILE_NAME, "move the file away");
         tracker.close();
-        assertThat(file).hasContent("damaged ".repeat(200));
+        assertThat(file).hasContent("corrupt ".repeat(200));
     }
 }

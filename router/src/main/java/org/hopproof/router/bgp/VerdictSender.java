@@ -47,7 +47,7 @@ final class VerdictSender {
 
     /** Returns false, and writes nothing, if the route exceeds the message length limit. */
     boolean writeAnnouncement(Update route, int pathId, byte[] nextHop, ByteWriter attributes) {
-        if (!writer.hasRoomFor(attributes.getLength())) {
+        if (!writer.hasCapacityFor(attributes.getLength())) {
             return false;
         }
         if (!writer.isAnnouncing(Family.ofIpVersion(route.ipVersion), nextHop, attributes)) {
