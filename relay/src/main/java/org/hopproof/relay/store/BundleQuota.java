@@ -9,10 +9,10 @@ import org.hopproof.relay.bundle.BundleHeader;
  * that does not fit is refused, and never takes another network's memory. Thread-safe.
  */
 final class BundleQuota {
-    /** Bundles above this size share a quarter of the capacity, so that a few members cannot take it from all others. */
+    /** Bundles above this size share half of the capacity, so that a few members cannot take it from all others. */
     static final int LARGE_BYTES = 256 << 10;
 
-    private static final int LARGE_CAPACITY_DIVISOR = 4;
+    private static final int LARGE_CAPACITY_DIVISOR = 2;
 
     /** What a bundle costs at least: its signature check and its announcement count as this many bytes. */
     private static final int TOKEN_BYTES = 64 << 10;
