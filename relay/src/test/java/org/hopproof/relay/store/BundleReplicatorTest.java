@@ -1,0 +1,167 @@
+package org.hopproof.relay.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.hopproof.log.directory.NetworkKeys;
+import org.hopproof.relay.bundle.Bundle;
+import org.hopproof.relay.bundle.BundleFrames;
+import org.hopproof.relay.store.SimulatedRelays.Node;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class BundleReplicatorTest {
+    private static final long CAPACITY_BYTES = 1L << 30;
+
+    private final SimulatedRelays relays = new SimulatedRelays();
+
+    @AfterEach
+    void closeRelays() {
+        relays.close();
+    }
+
+    private void addRelays(int relayCount, int siteCount, long capacityBytes) {
+        for (int index = 0; index < relayCount; index++) {
+            relays.addRelay(index % siteCount, capacityBytes);
+        }
+    }
+
+    private Bundle publishEpoch(Member member, int relayIndex, int epoch, int entryCount) {
+        Bundle bundle = member.createBundle(epoch, entryCount);
+        member.commitEpoch(epoch);
+        relays.advanceMillis(BundleService.TICK_MILLIS);
+        relays.offerBundle(relayIndex, bundle);
+        return bundle;
+    }
+
+    private static boolean hasBundle(Node node, Bundle bundle) {
+        return node.store.findBundles(bundle.getHeader().getProver()).stream()
+                .anyMatch(stored -> stored.getHeader().equals(bundle.getHeader()));
+    }
+
+    private long waitUntilSpread(List<Bundle> bundles) {
+        return bundles.stream()
+                .mapToLong(bundle ->
+                        relays.advanceUntil(() -> relays.nodes.stream().allMatch(node -> hasBundle(node, bundle))))
+                .sum();
+    }
+
+    /** The properties relayCount and networkCount scale it up for journal/bundle-distribution.md. */
+    @Test
+    void fillRunsNearLineRateAndReachesEachSiteAboutOnce() {
+        int relayCount = Integer.getInteger("relayCount", 15);
+        addRelays(relayCount, 5, CAPACITY_BYTES);
+        List<Bundle> bundles = new ArrayList<>();
+        for (int index = 0; index < Integer.getInteger("networkCount", 300); index++) {
+            Member member = relays.addMember(index % relayCount);
+            member.commitEpoch(1);
+            bundles.add(member.createBundle(1, index % 1999 == 1000 ? 8192 : index % 101 == 0 ? 512 : 32));
+        }
+        long startBytes = relays.totalBytes;
+        relays.advanceMillis(BundleService.TICK_MILLIS);
+        bundles.forEach(bundle -> relays.offerBundle((bundle.getHeader().getProver() - 1) % relayCount, bundle));
+        double byteCount = bundles.stream()
+                .mapToLong(bundle -> bundle.getHeader().getBodyLength())
+                .sum();
+        double lineMillis = byteCount * SimulatedRelays.NANOS_PER_BYTE / 1e6;
+        long fillMillis = waitUntilSpread(bundles);
+        double siteCopyCount = relays.distantDataBytes / byteCount / 4;
+        double relayCopyCount = (relays.totalBytes - startBytes) / byteCount / (relayCount - 1);
+        relays.addRelay(0, CAPACITY_BYTES);
+        long joinMillis = waitUntilSpread(bundles);
+        System.out.printf(
+                "RESULT %.0f MB, line rate %.0f ms, fill %d ms, new relay %d ms, copies: %.2f a site, %.2f a relay%n",
+                byteCount / 1e6, lineMillis, fillMillis, joinMillis, siteCopyCount, relayCopyCount);
+
+        assertThat((double) Math.max(fillMillis, joinMillis)).isLessThan(1.5 * lineMillis + 2000);
+        assertThat(siteCopyCount).isLessThan(1.2);
+        assertThat(relayCopyCount).isLessThan(1.2);
+        assertThat(relays.nodes.stream()
+                        .mapToLong(node -> node.counters.hostBytes.sum())
+                        .sum())
+                .isEqualTo((long) byteCount);
+    }
+
+    @Test
+    void relaysThatAlterOrWithholdOnlyDelayABundle() {
+        addRelays(10, 2, CAPACITY_BYTES);
+        Predicate<ByteBuf> isControl = frame -> BundleFrames.getOperation(frame) != BundleFrames.DATA;
+        relays.nodes.get(1).filter = isControl;
+        relays.nodes.get(2).filter = frame -> BundleFrames.getOperation(frame) != BundleFrames.OFFER;
+        relays.nodes.get(3).filter =
+                isControl.or(frame -> frame.setLong(1000, 0).isReadable());
+        for (int count = 0; count < 20; count++) {
+            Bundle bundle = publishEpoch(relays.addMember(0), 0, 1, 128);
+            assertThat(waitUntilSpread(List.of(bundle))).isLessThan(30_000);
+            relays.nodes.forEach(node -> assertThat(node.store
+                            .findBundles(bundle.getHeader().getProver())
+                            .get(0)
+                            .toBytes())
+                    .isEqualTo(bundle.toBytes()));
+        }
+        assertThat(relays.nodes).anyMatch(node -> node.counters.sourceFaults.sum() > 0);
+    }
+
+    @Test
+    void bundleAheadBecomesCurrentAndItsRivalAndPredecessorAreRemoved() {
+        addRelays(4, 2, CAPACITY_BYTES);
+        Member member = relays.addMember(0);
+        Bundle first = publishEpoch(member, 0, 1, 8);
+        waitUntilSpread(List.of(first));
+        Bundle second = member.createBundle(2, 8);
+        for (Bundle ahead : List.of(member.createBundle(2, new byte[32], 8), second)) {
+            relays.offerBundle(0, ahead);
+            waitUntilSpread(List.of(ahead));
+        }
+        member.commitEpoch(2);
+        BundleStore store = relays.nodes.get(3).store;
+        relays.advanceMillis(59_000);
+        assertThat(store.findBundles(1))
+                .extracting(Bundle::getHeader)
+                .containsExactly(second.getHeader(), first.getHeader());
+        relays.advanceMillis(2_000);
+        assertThat(store.quota.getUsedBytes()).isEqualTo(second.getHeader().getBodyLength());
+
+        member.commitEpoch(3);
+        relays.advanceMillis(9_000);
+        assertThat(store.isAwaited(1, 3)).isTrue();
+        relays.advanceMillis(2_000);
+        assertThat(store.isAwaited(1, 3)).isFalse();
+    }
+
+    @Test
+    void bundleWithAnotherKeyOrAnInvalidSignatureIsNotRead() throws Exception {
+        addRelays(1, 1, CAPACITY_BYTES);
+        Member member = relays.addMember(0);
+        member.commitEpoch(1);
+        byte[] altered = member.createBundle(1, 8).toBytes();
+        altered[120] ^= 1;
+        for (Bundle bundle : List.of(
+                new Member(relays.log, 1, NetworkKeys.generate()).createBundle(1, 8), Bundle.fromBytes(altered))) {
+            relays.advanceMillis(1_000);
+            relays.offerBundle(0, bundle);
+        }
+        relays.advanceMillis(1_000);
+        assertThat(relays.nodes.get(0).counters.hostBytes.sum()).isZero();
+        assertThat(relays.nodes.get(0).counters.sourceFaults.sum()).isOne();
+    }
+
+    @Test
+    void memberThatCommitsLargeBundlesInALoopDisplacesAndDelaysNobody() {
+        addRelays(4, 2, 32 << 20);
+        Member flooder = relays.addMember(0);
+        Member other = relays.addMember(0);
+        long idleMillis = waitUntilSpread(List.of(publishEpoch(other, 0, 1, 32)));
+        for (int epoch = 1; epoch <= 30; epoch++) {
+            publishEpoch(flooder, 0, epoch, 8192);
+            relays.advanceMillis(200);
+            assertThat(waitUntilSpread(List.of(publishEpoch(other, 0, epoch + 1, 32))))
+                    .isLessThan(idleMillis + 250);
+        }
+        assertThat(relays.nodes.get(0).counters.refusedBundles.sum()).isPositive();
+        assertThat(relays.nodes.get(0).counters.hostBytes.sum()).isLessThan(80L << 20);
+    }
+}
