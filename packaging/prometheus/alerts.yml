@@ -86,6 +86,28 @@ groups:
           summary: "A router has no session with {{ $labels.instance }}"
           description: This node does not check its routes. "hopproof status" names the router.
 
+      - alert: HopproofEnforcementOverLimit
+        expr: hopproof_routers_over_limit > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A router of {{ $labels.instance }} keeps leaks, because too many prefixes have no other route"
+          description: Run "hopproof enforcement routes". Then exempt the routes that are legitimate, or raise the limit.
+
+      - alert: HopproofMalformedRoutes
+        expr: hopproof_malformed_routes > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The routers of {{ $labels.instance }} have routes with a malformed path, such as an AS_SET"
+          description: They are rejected like leaks. Run "hopproof enforcement routes", and exempt them or filter them on import.
+
+      - alert: HopproofRoutesLackOwnToken
+        expr: hopproof_routes_without_own_token > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Routes reach {{ $labels.instance }} without the network's own link token"
+          description: Load "hopproof tokens export" on the router that "hopproof status" names, and check its import policy.
+
       - alert: HopproofRouterFlapping
         expr: increase(hopproof_router_sessions_lost_total[15m]) > 2
         labels: {severity: warning}

@@ -171,6 +171,48 @@ tests:
               summary: A router has no session with a
               description: This node does not check its routes. "hopproof status" names the router.
 
+  - name: HopproofEnforcementOverLimit
+    interval: 1m
+    input_series:
+      - {series: 'hopproof_routers_over_limit{instance="a"}', values: 1x20}
+      - {series: 'hopproof_routers_over_limit{instance="b"}', values: 0x20}
+    alert_rule_test:
+      - eval_time: 16m
+        alertname: HopproofEnforcementOverLimit
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical}
+            exp_annotations:
+              summary: "A router of a keeps leaks, because too many prefixes have no other route"
+              description: Run "hopproof enforcement routes". Then exempt the routes that are legitimate, or raise the limit.
+
+  - name: HopproofMalformedRoutes
+    interval: 1m
+    input_series:
+      - {series: 'hopproof_malformed_routes{instance="a"}', values: 1x20}
+      - {series: 'hopproof_malformed_routes{instance="b"}', values: 0x20}
+    alert_rule_test:
+      - eval_time: 16m
+        alertname: HopproofMalformedRoutes
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations:
+              summary: "The routers of a have routes with a malformed path, such as an AS_SET"
+              description: They are rejected like leaks. Run "hopproof enforcement routes", and exempt them or filter them on import.
+
+  - name: HopproofRoutesLackOwnToken
+    interval: 1m
+    input_series:
+      - {series: 'hopproof_routes_without_own_token{instance="a"}', values: 1x20}
+      - {series: 'hopproof_routes_without_own_token{instance="b"}', values: 0x20}
+    alert_rule_test:
+      - eval_time: 16m
+        alertname: HopproofRoutesLackOwnToken
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations:
+              summary: "Routes reach a without the network's own link token"
+              description: Load "hopproof tokens export" on the router that "hopproof status" names, and check its import policy.
+
   - name: HopproofRouterFlapping
     interval: 1m
     input_series:

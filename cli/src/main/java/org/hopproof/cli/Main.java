@@ -7,6 +7,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import org.hopproof.cli.operator.BudgetCommand;
+import org.hopproof.cli.operator.EnforcementCommand;
 import org.hopproof.cli.operator.EventsCommand;
 import org.hopproof.cli.operator.IncidentsCommand;
 import org.hopproof.cli.operator.PolicyCommand;
@@ -32,6 +33,7 @@ import picocli.CommandLine.ScopeType;
             BudgetCommand.class,
             TokensCommand.class,
             SealingCommand.class,
+            EnforcementCommand.class,
             StatusCommand.class,
             RoutesCommand.class,
             IncidentsCommand.class,

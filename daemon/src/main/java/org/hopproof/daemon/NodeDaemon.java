@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.hopproof.core.BadInputException;
+import org.hopproof.core.path.Asn;
 import org.hopproof.daemon.stream.StreamServer;
 import org.hopproof.gateway.client.ClientProfile;
 import org.hopproof.http.api.HttpServer;
@@ -31,10 +32,12 @@ import org.hopproof.node.HostSettings;
 import org.hopproof.node.Node;
 import org.hopproof.prover.replication.RejoinFile;
 import org.hopproof.prover.replication.Replicator;
+import org.hopproof.prover.replication.SharedSettings;
 import org.hopproof.prover.store.NodeStore;
 import org.hopproof.prover.store.StoredNetwork;
 import org.hopproof.router.bgp.BgpSettings;
 import org.hopproof.router.bmp.BmpSettings;
+import org.hopproof.router.enforcement.Enforcement;
 import org.hopproof.router.session.RouterListener;
 import org.hopproof.transport.RelaySettings;
 import org.hopproof.verifier.Verifier;
@@ -86,17 +89,22 @@ public final class NodeDaemon implements Closeable {
         if (host.getNodes().size() <= MAX_EARLY_WARM_UP_NETWORK_COUNT) {
             warmUp.start();
         }
+        SharedSettings sharedSettings = new SharedSettings(settings.dataDirectory(), host.getClock());
+        Enforcement enforcement = new Enforcement(sharedSettings, host.getClock());
+        resources.push(enforcement);
         host.getProvers()
                 .startReplication(new Replicator.Settings(
                         identity,
                         environment.interceptor(),
                         config.replicationListen,
-                        config.resolvePath(RejoinFile.FILE_NAME)));
+                        config.resolvePath(RejoinFile.FILE_NAME),
+                        sharedSettings));
         routerServer = new RouterServer(host, LoggerFactory.getLogger(RouterListener.class));
         resources.push(routerServer);
         LeakTracker leaks = LeakTracker.start(config.leaks, host, settings.dataDirectory());
         resources.push(leaks);
-        NodeServices services = new NodeServices(leaks, startAspaSource(config), routerServer::getStatuses);
+        NodeServices services =
+                new NodeServices(leaks, startAspaSource(config), routerServer::getStatuses, enforcement);
         // A small host saves two thread hand-offs for each update by reading the streams on its verifiers' loops.
         Transport streamTransport = host.getTransport();
         if (threadCount >= VERIFIER_LOOPS_PER_STREAM_LOOP) {
@@ -113,7 +121,7 @@ public final class NodeDaemon implements Closeable {
             httpServer.monitorTransport(routerServer.getTransport());
         }
         for (BgpSettings bgp : config.bgp) {
-            routerServer.listen(bgp);
+            routerServer.listen(bgp, router -> enforcement.addRouter(Asn.fromLong(bgp.asn()), router));
         }
         for (BmpSettings bmp : config.bmp) {
             routerServer.listen(bmp);

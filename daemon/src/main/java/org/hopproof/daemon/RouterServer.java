@@ -3,6 +3,7 @@ package org.hopproof.daemon;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
 import org.hopproof.net.Transport;
@@ -12,6 +13,7 @@ import org.hopproof.router.bgp.BgpSettings;
 import org.hopproof.router.bgp.BgpSpeaker;
 import org.hopproof.router.bmp.BmpListener;
 import org.hopproof.router.bmp.BmpSettings;
+import org.hopproof.router.enforcement.EnforcedRouter;
 import org.hopproof.router.session.RouterContext;
 import org.hopproof.router.session.RouterListener;
 import org.hopproof.router.session.RouterMemory;
@@ -34,8 +36,8 @@ final class RouterServer implements AutoCloseable {
         this.log = log;
     }
 
-    RouterListener listen(BgpSettings settings) throws IOException {
-        return addListener(BgpSpeaker.start(settings, createContext(getNode("bgp", settings.asn()))));
+    RouterListener listen(BgpSettings settings, Consumer<EnforcedRouter> routerRegistry) throws IOException {
+        return addListener(BgpSpeaker.start(settings, createContext(getNode("bgp", settings.asn())), routerRegistry));
     }
 
     RouterListener listen(BmpSettings settings) throws IOException {

@@ -71,8 +71,11 @@ final class RouterWarmUp implements AutoCloseable {
     void sendTables(Tables tables) throws IOException {
         if (tables.bgp().isReadable()) {
             BgpSettings settings = BgpSettings.of(ASN, ANY_PORT, ROUTERS);
-            sendStream(server.listen(settings), encodeSessionStart(Family.ALL_MASK, Family.ALL_MASK), tables.bgp());
-            RouterListener strictListener = server.listen(settings);
+            sendStream(
+                    server.listen(settings, router -> {}),
+                    encodeSessionStart(Family.ALL_MASK, Family.ALL_MASK),
+                    tables.bgp());
+            RouterListener strictListener = server.listen(settings, router -> {});
             sendStream(strictListener, encodeSessionStart(0, Family.ALL_MASK), Unpooled.EMPTY_BUFFER);
             sendStream(strictListener, encodeSessionStart(Family.ALL_MASK, 0), tables.bgp());
         }

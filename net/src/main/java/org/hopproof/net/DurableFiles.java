@@ -11,16 +11,27 @@ import java.util.Objects;
 
 /** File replacement that survives power loss: a reader sees the old content or the new, never a mix. */
 public final class DurableFiles {
+    /** Changes the attributes of a replacement before it takes the file's name. */
+    @FunctionalInterface
+    public interface AttributeSetter {
+        void setAttributes(Path replacement) throws IOException;
+    }
+
     private DurableFiles() {}
 
     /** Replaces {@code file} with mode 0600. */
     public static void writeSecret(Path file, byte[] content) throws IOException {
-        replaceFile(file, content, "rw-------");
+        writeSecret(file, content, replacement -> {});
+    }
+
+    /** Replaces {@code file} with one that has mode 0600 until {@code setter} has run. */
+    public static void writeSecret(Path file, byte[] content, AttributeSetter setter) throws IOException {
+        replaceFile(file, content, "rw-------", setter);
     }
 
     /** Replaces {@code file} with mode 0644. */
     public static void writePublic(Path file, byte[] content) throws IOException {
-        replaceFile(file, content, "rw-r--r--");
+        replaceFile(file, content, "rw-r--r--", replacement -> {});
     }
 
     /** Creates {@code directory} and its missing parents with mode 0700. */
@@ -36,7 +47,7 @@ public final class DurableFiles {
         }
     }
 
-    private static void replaceFile(Path file, byte[] content, String mode) throws IOException {
+    private static void replaceFile(Path file, byte[] content, String mode, AttributeSetter setter) throws IOException {
         Path directory = Objects.requireNonNull(file.toAbsolutePath().getParent());
         Path temporary = Files.createTempFile(
                 directory,
@@ -45,6 +56,7 @@ public final class DurableFiles {
                 PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(mode)));
         try {
             Files.write(temporary, content);
+            setter.setAttributes(temporary);
             syncPath(temporary);
             Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
         } finally {

@@ -30,6 +30,7 @@ import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.net.Address;
+import org.hopproof.net.Clock;
 import org.hopproof.net.FileTrees;
 import org.hopproof.net.Identity;
 import org.hopproof.net.Transport;
@@ -39,6 +40,7 @@ import org.hopproof.prover.budget.BudgetReport;
 import org.hopproof.prover.budget.BudgetSettings;
 import org.hopproof.prover.replication.RejoinFile;
 import org.hopproof.prover.replication.Replicator;
+import org.hopproof.prover.replication.SharedSettings;
 import org.hopproof.prover.store.Access;
 import org.hopproof.prover.store.NodeStore;
 import org.hopproof.prover.store.SecretsRequest;
@@ -83,7 +85,8 @@ class StandbyTest extends ProverTestBase {
                     }
                 },
                 null,
-                Path.of(host.dataDirectory + "-" + RejoinFile.FILE_NAME));
+                Path.of(host.dataDirectory + "-" + RejoinFile.FILE_NAME),
+                new SharedSettings(host.dataDirectory, Clock.SYSTEM));
     }
 
     private TestHost addStandby() throws IOException {

@@ -6,13 +6,13 @@ import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.Map;
-import java.util.regex.Pattern;
 import org.hopproof.cli.TargetOptions;
 import org.hopproof.core.BadInputException;
 import org.hopproof.http.api.ApiClient;
-import org.hopproof.net.DurableFiles;
 import org.hopproof.net.Json;
 import org.hopproof.prover.budget.Budget;
 import org.hopproof.prover.budget.LinkTokenList;
@@ -27,8 +27,6 @@ import picocli.CommandLine.Spec;
 /** The {@code tokens} commands. */
 @Command(name = "tokens", description = "Exports or rotates the link tokens that a network's routers attach to routes.")
 public final class TokensCommand {
-    private static final Pattern DURATION_SYNTAX = Pattern.compile("0|\\d{1,9}[smhd]");
-
     @Spec
     private CommandSpec spec;
 
@@ -45,7 +43,10 @@ public final class TokensCommand {
         @Option(names = "--json", description = "The same as --format json.")
         private boolean isJson;
 
-        @Option(names = "--output", paramLabel = "FILE", description = "Replaces FILE atomically, with mode 0600.")
+        @Option(
+                names = "--output",
+                paramLabel = "FILE",
+                description = "Replaces FILE atomically. It keeps its owner and group, and nobody else can read it.")
         private @Nullable Path outputFile;
     }
 
@@ -76,10 +77,12 @@ public final class TokensCommand {
             spec.commandLine().getOut().print(text);
             spec.commandLine().getOut().flush();
         } else {
-            DurableFiles.writeSecret(file, text.getBytes(StandardCharsets.US_ASCII));
+            PosixFileAttributes written = TokenFile.writeTokens(file, text.getBytes(StandardCharsets.US_ASCII));
             spec.commandLine()
                     .getErr()
-                    .println("Wrote the tokens of " + tokens.links().size() + " links to " + file);
+                    .println("Wrote the tokens of " + tokens.links().size() + " links to " + file + " ("
+                            + written.owner().getName() + ":" + written.group().getName() + " "
+                            + PosixFilePermissions.toString(written.permissions()) + ")");
         }
     }
 
@@ -115,9 +118,10 @@ public final class TokensCommand {
     }
 
     private static Duration parseOverlap(String text) {
-        if (!DURATION_SYNTAX.matcher(text).matches()) {
+        Duration overlap = Durations.parseDuration(text);
+        if (overlap == null) {
             throw new BadInputException("--overlap '" + text + "' is not a duration such as 90s, 15m, 36h, 7d or 0");
         }
-        return text.equals("0") ? Duration.ZERO : Duration.parse((text.endsWith("d") ? "P" : "PT") + text);
+        return overlap;
     }
 }

@@ -17,6 +17,7 @@ public final class OpenMessage {
     private static final int RESTART_STATE_FLAG = 0x8000;
     private static final int FOUR_BYTE_ASN = 65;
     private static final int ADD_PATH = 69;
+    private static final int ENHANCED_ROUTE_REFRESH = 70;
     private static final int ADD_PATH_RECEIVE = 1;
     private static final int ADD_PATH_SEND = 2;
 
@@ -32,6 +33,9 @@ public final class OpenMessage {
 
     /** Whether the sender marks the end of its first table (RFC 4724). Written without families, so no route is retained. */
     public boolean sendsEndOfRib;
+
+    /** Whether the sender marks the end of a table that it sends again on request (RFC 7313). */
+    public boolean hasEnhancedRouteRefresh;
 
     /** Whether the sender has restarted, and may send no route until it has received End-of-RIB. Only parsed. */
     public boolean isRestarting;
@@ -97,6 +101,7 @@ public final class OpenMessage {
                 }
             }
             case EXTENDED_MESSAGE -> hasExtendedMessages = true;
+            case ENHANCED_ROUTE_REFRESH -> hasEnhancedRouteRefresh = true;
             case ROLE -> role = PeeringRoles.decodeRole(value.readUnsignedByte());
             case GRACEFUL_RESTART -> {
                 sendsEndOfRib = true;
@@ -152,6 +157,9 @@ public final class OpenMessage {
             }
         }
         output.writeByte(ROUTE_REFRESH).writeByte(0);
+        if (hasEnhancedRouteRefresh) {
+            output.writeByte(ENHANCED_ROUTE_REFRESH).writeByte(0);
+        }
         if (hasExtendedNextHops) {
             output.writeByte(EXTENDED_NEXT_HOP).writeByte(6).writeShort(Family.IPV4.afi);
             output.writeShort(Family.UNICAST_SAFI).writeShort(Family.IPV6.afi);

@@ -44,6 +44,7 @@ public final class HttpServer implements AutoCloseable {
         new StatusEndpoints(host, services, eventLoops, security.isTlsOnly()).addTo(dispatcher);
         BudgetEndpoints.createEndpoints().forEach(dispatcher::addEndpoint);
         CommitmentEndpoints.createEndpoints().forEach(dispatcher::addEndpoint);
+        new EnforcementEndpoints(host, services.enforcement()).createEndpoints().forEach(dispatcher::addEndpoint);
         new PolicyEndpoints(services).createEndpoints().forEach(dispatcher::addEndpoint);
         addResource("/", "index.html", "text/html");
         addResource("/page.css", "page.css", "text/css");

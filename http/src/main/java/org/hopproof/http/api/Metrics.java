@@ -23,13 +23,14 @@ final class Metrics {
 
     private Metrics() {}
 
-    static ApiResponse formatResponse(HostStatus status) throws IOException {
+    static ApiResponse formatResponse(HostStatus status, EnforcementHealth enforcement) throws IOException {
         Metrics metrics = new Metrics();
         metrics.addHostMetrics(status);
         metrics.addVerifierMetrics(status.statistics().verifier());
         metrics.addTransportMetrics(status.transport());
         metrics.addReplicationMetrics(status.replication());
         metrics.addRouterMetrics(status.routers());
+        enforcement.addMetrics(metrics.series);
         metrics.addLeakMetrics(status.leaks());
         metrics.addAspaMetrics(status.aspa());
         ByteArrayOutputStream body = new ByteArrayOutputStream();

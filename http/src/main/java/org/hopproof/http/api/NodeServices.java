@@ -5,10 +5,12 @@ import java.util.function.Supplier;
 import org.hopproof.core.path.Asn;
 import org.hopproof.http.aspa.AspaStatus;
 import org.hopproof.http.leak.LeakTracker;
+import org.hopproof.router.enforcement.Enforcement;
 import org.hopproof.router.session.RouterStatus;
 
 /** The parts of a daemon, besides its host, that the HTTP API reports on. The suppliers are thread-safe. */
-public record NodeServices(LeakTracker leaks, Supplier<AspaStatus> aspa, Supplier<List<RouterStatus>> routers) {
+public record NodeServices(
+        LeakTracker leaks, Supplier<AspaStatus> aspa, Supplier<List<RouterStatus>> routers, Enforcement enforcement) {
     List<RouterStatus> getRouters(int asn) {
         return routers.get().stream()
                 .filter(router -> router.asn() == Asn.toLong(asn))

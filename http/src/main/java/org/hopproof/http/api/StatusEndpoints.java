@@ -32,7 +32,11 @@ record StatusEndpoints(Host host, NodeServices services, EventLoopMonitor eventL
         dispatcher.addHostPath("/status", Access.ROUTER, request -> getHostStatus());
         dispatcher.addHostPath("/status/questions", Access.OPERATOR, request -> countQuestions());
         dispatcher.addHostPath(
-                Dispatcher.METRICS_PATH, Access.ROUTER, request -> Metrics.formatResponse(getHostStatus()));
+                Dispatcher.METRICS_PATH,
+                Access.ROUTER,
+                request -> Metrics.formatResponse(
+                        getHostStatus(),
+                        new EnforcementHealth(services.enforcement().getRouterStatuses())));
         dispatcher.addEndpoint(new Endpoint(HttpMethod.GET, "status", Access.ROUTER, this::getNetworkStatus));
         dispatcher.addEndpoint(new Endpoint(
                 HttpMethod.GET, "metrics-credential", Access.ROUTER, StatusEndpoints::getMetricsCredential));
@@ -91,6 +95,10 @@ record StatusEndpoints(Host host, NodeServices services, EventLoopMonitor eventL
                 .filter(router -> router.firstAsMismatchCount() > 0)
                 .forEach(router -> warnings.add(router.firstAsMismatchCount() + " updates from the router at "
                         + router.address() + " got no verdict, because their first AS is not the peer; see the log"));
+        EnforcementEndpoints enforcement = new EnforcementEndpoints(host, services.enforcement());
+        int ownAsn = request.getNode().getAsn();
+        warnings.addAll(new EnforcementHealth(enforcement.getRouterStatuses(ownAsn))
+                .findWarnings(enforcement.findUnconfirmedPartners(ownAsn)));
         List<Long> unlisted =
                 RouterSummary.findUnlistedNeighbors(request.getNode().getProver(), routers);
         if (!unlisted.isEmpty()

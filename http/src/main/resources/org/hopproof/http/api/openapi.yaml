@@ -311,6 +311,72 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/LinkTokens"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/networks/{asn}/enforcement:
+    parameters: [$ref: "#/components/parameters/Asn"]
+    get:
+      operationId: getEnforcement
+      summary: The mode, the limit, the exemptions and the counts of each BGP router
+      responses:
+        "200": {$ref: "#/components/responses/Enforcement"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/networks/{asn}/enforcement/routes:
+    parameters: [$ref: "#/components/parameters/Asn"]
+    get:
+      operationId: listRejectedRoutes
+      summary: The routes that are rejected, would be, or are exempt
+      parameters:
+        - $ref: "#/components/parameters/Cursor"
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 5000, default: 100}}
+      responses:
+        "200": {$ref: "#/components/responses/RejectedRoutes"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/networks/{asn}/enforcement/mode:
+    parameters: [$ref: "#/components/parameters/Asn"]
+    put:
+      operationId: setEnforcementMode
+      summary: Sets the mode of one router or of all (operator)
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ModeChange"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Enforcement"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/networks/{asn}/enforcement/limit:
+    parameters: [$ref: "#/components/parameters/Asn"]
+    put:
+      operationId: setUnroutedPrefixLimit
+      summary: Sets how many prefixes of a router may be left without a route (operator)
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/LimitChange"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Enforcement"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: resetUnroutedPrefixLimit
+      summary: Restores the default limit (operator)
+      responses:
+        "200": {$ref: "#/components/responses/Enforcement"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/networks/{asn}/enforcement/exemptions:
+    parameters: [$ref: "#/components/parameters/Asn"]
+    post:
+      operationId: addExemption
+      summary: Adds an exemption, or replaces one with the same conditions (operator)
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Exemption"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Enforcement"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: removeExemption
+      summary: Removes an exemption (operator)
+      parameters:
+        - {name: id, in: query, required: true, schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Enforcement"}
+        default: {$ref: "#/components/responses/Error"}
 components:
   securitySchemes:
     credential:
@@ -361,7 +427,76 @@ components:
     LinkTokens:
       description: The tokens. The response to a rotation omits links.
       content: {application/json: {schema: {$ref: "#/components/schemas/LinkTokens"}}}
+    Enforcement:
+      description: The settings, and the BGP routers of this host
+      content: {application/json: {schema: {$ref: "#/components/schemas/Enforcement"}}}
+    RejectedRoutes:
+      description: A page with the routes of one router
+      content: {application/json: {schema: {$ref: "#/components/schemas/RejectedRoutes"}}}
   schemas:
+    Mode: {type: string, enum: [enforce, report_only]}
+    ModeChange:
+      type: object
+      required: [mode]
+      properties:
+        mode: {$ref: "#/components/schemas/Mode"}
+        router: {type: string}
+    LimitChange:
+      type: object
+      required: [max_unrouted_prefixes]
+      properties:
+        max_unrouted_prefixes: {type: integer, minimum: 0}
+    Exemption:
+      type: object
+      required: [comment]
+      properties:
+        id: {type: string, readOnly: true}
+        prefix: {type: string, nullable: true}
+        max_length: {type: integer, nullable: true}
+        origin: {type: integer, nullable: true}
+        neighbor: {type: integer, nullable: true}
+        leaker: {type: integer, nullable: true}
+        comment: {type: string, maxLength: 500}
+        expires: {type: string, format: date-time, nullable: true}
+    Enforcement:
+      type: object
+      properties:
+        asn: {$ref: "#/components/schemas/Asn"}
+        mode: {$ref: "#/components/schemas/Mode"}
+        router_modes: {type: object, additionalProperties: {$ref: "#/components/schemas/Mode"}}
+        max_unrouted_prefixes: {type: integer}
+        exemptions: {type: array, items: {$ref: "#/components/schemas/Exemption"}}
+        replicated: {type: boolean}
+        routers: {type: array, items: {$ref: "#/components/schemas/RouterEnforcement"}}
+    RouterEnforcement:
+      type: object
+      properties:
+        address: {type: string}
+        mode: {$ref: "#/components/schemas/Mode"}
+        leak_count: {type: integer}
+        malformed_count: {type: integer}
+        exempt_count: {type: integer}
+        unrouted_prefix_count: {type: integer}
+        is_over_limit: {type: boolean}
+        missing_token_count: {type: integer}
+        cluster_id: {type: string, nullable: true}
+    RejectedRoutes:
+      type: object
+      properties:
+        routes: {type: array, items: {$ref: "#/components/schemas/RejectedRoute"}}
+        next_cursor: {type: string, nullable: true}
+    RejectedRoute:
+      type: object
+      properties:
+        router: {type: string}
+        prefix: {type: string}
+        as_path: {type: array, items: {$ref: "#/components/schemas/Asn"}}
+        neighbor: {type: integer}
+        cause: {type: string, enum: [leak, as_set, malformed_path]}
+        leaker: {type: integer, nullable: true}
+        action: {type: string, enum: [rejected, would_reject, exempt, over_limit]}
+        exemption: {type: string, nullable: true}
+        is_unrouted: {type: boolean}
     Asn: {type: integer, format: int64, minimum: 0, maximum: 4294967295}
     Asns: {type: array, items: {$ref: "#/components/schemas/Asn"}}
     Counts: {type: object, additionalProperties: {type: integer, format: int64}}

@@ -37,8 +37,10 @@ import org.hopproof.net.WallClock;
 import org.hopproof.node.Host;
 import org.hopproof.node.HostSettings;
 import org.hopproof.prover.budget.BudgetSettings;
+import org.hopproof.prover.replication.SharedSettings;
 import org.hopproof.prover.store.Provisioning;
 import org.hopproof.prover.store.Provisioning.ProvisionedNetwork;
+import org.hopproof.router.enforcement.Enforcement;
 import org.hopproof.transport.RelaySettings;
 import org.hopproof.verifier.Verifier;
 import org.hopproof.verifier.VerifierSession;
@@ -67,6 +69,7 @@ final class HttpFixture implements AutoCloseable {
     Host host;
     HttpServer server;
     private LeakTracker leaks;
+    Enforcement enforcement;
     private final Identity identity = Identity.generate();
     private final Path directory;
     private final List<ProvisionedNetwork> networks;
@@ -98,12 +101,13 @@ final class HttpFixture implements AutoCloseable {
                 new HostSettings(directory, identity, RelaySettings.LOOPBACK, 1, OPEN_PEERINGS),
                 log,
                 new Environment(clock, Transport.Interceptor.NONE));
+        enforcement = new Enforcement(new SharedSettings(directory, clock), clock);
         leaks = LeakTracker.start(LeakSettings.DEFAULT, host, directory);
         server = startServer(HttpSettings.of(FREE_PORT));
     }
 
     HttpServer startServer(HttpSettings settings) throws IOException {
-        return HttpServer.start(settings, host, new NodeServices(leaks, () -> AspaStatus.OFF, List::of));
+        return HttpServer.start(settings, host, new NodeServices(leaks, () -> AspaStatus.OFF, List::of, enforcement));
     }
 
     /** Opens a router's session with the node of {@code asn}, and returns what runs calls on it and waits for them. */
@@ -196,6 +200,7 @@ final class HttpFixture implements AutoCloseable {
     public void close() throws IOException {
         server.close();
         leaks.close();
+        enforcement.close();
         host.close();
     }
 }

@@ -31,5 +31,7 @@ public enum Method {
     /** For clients. A height; the response is the replica's state digest at that height, which must be recent. */
     READ_DIGEST,
     /** From a standby to its network's committer. A change of customers; the response is whether it was saved. */
-    CHANGE_CUSTOMERS
+    CHANGE_CUSTOMERS,
+    /** Between the hosts of one network. Their shared settings; the response is empty. */
+    MERGE_SETTINGS
 }

@@ -27,6 +27,9 @@ public final class Partner {
 
     final Set<Integer> sharedAsns = ConcurrentHashMap.newKeySet();
 
+    /** The revision of each network's {@link SharedSettings} that the host has saved. */
+    final Map<Integer, Long> settingsRevisions = new ConcurrentHashMap<>();
+
     private final HostRecord host;
     private final Runnable changeListener;
     private final AtomicLong changeCount = new AtomicLong();
@@ -75,6 +78,7 @@ public final class Partner {
 
     void removeNetwork(int asn) {
         sharedAsns.remove(asn);
+        settingsRevisions.remove(asn);
         unconfirmed.remove(asn);
     }
 

@@ -27,6 +27,7 @@ final class PartnerLink implements AutoCloseable {
     private static final int MAX_BATCH_SIZE = 1024;
     private static final long NOT_SENT = -1;
 
+    final SettingsLink settings;
     private final Partner partner;
     private final RpcClient client;
     private final Replicator.Local local;
@@ -43,6 +44,7 @@ final class PartnerLink implements AutoCloseable {
         this.local = local;
         this.thread = thread;
         this.idleListener = idleListener;
+        settings = new SettingsLink(partner, client, thread);
     }
 
     /** A partner that has restarted may have an old disk, so it gets everything again. */
@@ -51,6 +53,7 @@ final class PartnerLink implements AutoCloseable {
         if (partnerProcessId != null && partnerProcessId != processId) {
             partner.sharedAsns.forEach(partner::markChanged);
             sentLedgerVersion = NOT_SENT;
+            settings.handleRestart();
         }
         if (partnerProcessId == null || partnerProcessId != processId) {
             nextHeartbeatNanos = System.nanoTime();

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -59,7 +60,8 @@ public final class Replicator implements AutoCloseable {
             Identity identity,
             Transport.Interceptor interceptor,
             @Nullable Address listenAddress,
-            Path rejoinFile) {}
+            Path rejoinFile,
+            SharedSettings sharedSettings) {}
 
     /** The networks of this host. All methods are thread-safe and do not block. */
     public interface Local {
@@ -140,6 +142,9 @@ public final class Replicator implements AutoCloseable {
                 return isRemoved;
             });
             partners.forEach(partner -> getLink(partner).callIfDue(processId, this::getHeight, budgets));
+            for (Partner partner : partners) {
+                getLink(partner).settings.callIfDue(settings.sharedSettings());
+            }
             updateRejoinFile(partners);
             updateListener();
             lastFailure = "";
@@ -244,6 +249,7 @@ public final class Replicator implements AutoCloseable {
                 case READ_NETWORKS ->
                     CompletableFuture.supplyAsync(() -> encodeSharedNetworks(client, payload.length == 0), thread);
                 case CHANGE_CUSTOMERS -> applyChange(client, Binary.decode(payload, CustomerChange::readFrom));
+                case MERGE_SETTINGS -> CompletableFuture.supplyAsync(() -> mergeSettings(client, payload), thread);
                 default -> throw new RpcException(RpcException.Code.MALFORMED, method + " is not a method of a host");
             };
             return response.thenApply(Unpooled::wrappedBuffer);
@@ -251,6 +257,16 @@ public final class Replicator implements AutoCloseable {
 
         @Override
         public void closeSession() {}
+    }
+
+    private byte[] mergeSettings(Fingerprint client, byte[] message) {
+        Partner partner = table.findPartner(client);
+        try {
+            settings.sharedSettings().mergeMessage(message, partner == null ? Set.of() : partner.sharedAsns);
+            return new byte[0];
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private CompletableFuture<byte[]> applyChange(Fingerprint client, CustomerChange change) throws RpcException {

@@ -11,13 +11,14 @@ import java.util.Map;
 /**
  * Chooses the routes to return for a prefix with a rejected route. The router selects among them itself, but sees all
  * as iBGP routes from one peer. So the steps of RFC 4271, section 9.1.2.2, that depend on a route's session are taken
- * here: eBGP before iBGP, and the last tie-break.
+ * here: eBGP before iBGP, the last tie-break, and no multipath over a peer's own session and a route server's.
  */
 final class Alternatives {
     /** A route that is not rejected. {@code index} identifies it to the caller. */
     record Alternative(
             int index,
             boolean isInternal,
+            boolean isFromRouteServer,
             long localPreference,
             int pathLength,
             int origin,
@@ -51,6 +52,11 @@ final class Alternatives {
             selected.removeIf(Alternative::isInternal);
         }
         selected.sort(Comparator.comparing(Alternative::nextHop, Arrays::compareUnsigned));
+        Alternative first = Collections.min(selected, BEST_FIRST);
+        selected.removeIf(route -> !route.isInternal
+                && BEST_FIRST.compare(route, first) == 0
+                && route.firstAsn == first.firstAsn
+                && route.isFromRouteServer != first.isFromRouteServer);
         return selected;
     }
 }

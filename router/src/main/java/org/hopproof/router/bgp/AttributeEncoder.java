@@ -1,10 +1,12 @@
 package org.hopproof.router.bgp;
 
+import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.formats.bgp.AttributeType;
 import org.hopproof.formats.bgp.ByteReader;
 import org.hopproof.formats.bgp.ByteWriter;
 import org.hopproof.formats.bgp.PathAttributes;
+import org.hopproof.formats.bgp.PeeringRoles;
 import org.hopproof.formats.bgp.UpdateParser;
 import org.hopproof.formats.bgp.UpdateWriter;
 import org.hopproof.router.bgp.Alternatives.Alternative;
@@ -32,6 +34,7 @@ final class AttributeEncoder {
     private final ByteReader communities = new ByteReader();
     private final ByteWriter output = new ByteWriter();
     private @Nullable ReceivedAttributes parsed;
+    private int routerClusterId;
 
     /** The cluster id differs for each router, so that a route that one router relays to another is verified. */
     AttributeEncoder(int asn, int routerId) {
@@ -50,6 +53,34 @@ final class AttributeEncoder {
         return false;
     }
 
+    /** Returns the cluster id with which the router last reflected a route to the node, or 0. */
+    int getRouterClusterId() {
+        return routerClusterId;
+    }
+
+    /** Returns a hash of the AS path that is the same on every node and in every version. */
+    int hashPath(ReceivedAttributes received) {
+        parseAttributes(received);
+        Update route = parser.getRoute();
+        int hash = 0;
+        for (int position = 0; position < route.pathLength; position++) {
+            hash = (Integer.rotateLeft(hash, 15) ^ route.path[position]) * 0x9E3779B1;
+        }
+        return hash;
+    }
+
+    boolean isExternalRoute(ReceivedAttributes received) {
+        return !isReflected(parseAttributes(received));
+    }
+
+    /** Returns the path, the role and the neighbor as they were verified, in an object that the next call reuses. */
+    Update readVerifiedRoute(ReceivedAttributes received) {
+        parseAttributes(received);
+        parsed = null;
+        RouterCommunities.readNeighbor(parser.getRoute(), asn);
+        return parser.getRoute();
+    }
+
     /** Returns null for a route that has no usable next hop. */
     @Nullable
     Alternative createAlternative(int index, ReceivedAttributes received, NextHops nextHops) {
@@ -66,6 +97,8 @@ final class AttributeEncoder {
         return new Alternative(
                 index,
                 isReflected(attributes),
+                PeeringRoles.decodeRole((int) RouterCommunities.findValue(route, asn, RouterCommunities.ROLE_FUNCTION))
+                        == Role.ROUTE_SERVER,
                 readUnsignedInt(attributes, AttributeType.LOCAL_PREF, DEFAULT_LOCAL_PREF),
                 route.pathLength,
                 attributes.getValue(AttributeType.ORIGIN, value).readUnsignedByte(),
@@ -83,7 +116,7 @@ final class AttributeEncoder {
         attributes.getValue(AttributeType.CLUSTER_LIST, clusterList);
         if (clusterList.hasRemaining()) {
             // The router put its own cluster id first, and would drop a route that has it.
-            clusterList.skip(Integer.BYTES);
+            routerClusterId = clusterList.readInt();
         }
         UpdateWriter.writeAttributeHeader(
                 output, AttributeType.CLUSTER_LIST, Integer.BYTES + clusterList.getRemaining());
@@ -123,17 +156,18 @@ final class AttributeEncoder {
     }
 
     /**
-     * Returns the attributes of a rejection in the reused buffer. They hold nothing that the neighbor chose, so no
+     * Returns the attributes of a rejection in the reused buffer. They copy nothing that the neighbor chose, so no
      * route can be built whose rejection is too long or is dropped, and no export policy can announce them.
      */
-    ByteWriter encodeRejection(int code) {
+    ByteWriter encodeRejection(int code, int pathHash) {
         UpdateWriter.writeAttributeHeader(output.clear(), AttributeType.ORIGIN, 1);
         output.writeByte(0);
         UpdateWriter.writeAttributeHeader(output, AttributeType.AS_PATH, 0);
         writeIntAttribute(AttributeType.LOCAL_PREF, 0);
         writeIntAttribute(AttributeType.COMMUNITIES, NO_ADVERTISE);
         writeIntAttribute(AttributeType.CLUSTER_LIST, clusterId);
-        UpdateWriter.writeAttributeHeader(output, AttributeType.LARGE_COMMUNITY, 12);
+        UpdateWriter.writeAttributeHeader(output, AttributeType.LARGE_COMMUNITY, 2 * 12);
+        output.writeInt(asn).writeInt(RouterCommunities.REJECTED_PATH_FUNCTION).writeInt(pathHash);
         return output.writeInt(asn).writeInt(RouterCommunities.VERDICT_FUNCTION).writeInt(code);
     }
 
@@ -146,7 +180,7 @@ final class AttributeEncoder {
     }
 
     /** The node is a route reflector client, so the router adds ORIGINATOR_ID to the routes that it learned over iBGP. */
-    private static boolean isReflected(PathAttributes attributes) {
+    static boolean isReflected(PathAttributes attributes) {
         return attributes.contains(AttributeType.ORIGINATOR_ID);
     }
 

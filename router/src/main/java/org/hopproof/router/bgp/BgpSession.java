@@ -39,6 +39,11 @@ final class BgpSession extends RouterConnection {
     /** MP_UNREACH_NLRI with a family and no prefix. */
     private static final int END_OF_RIB_ATTRIBUTE_LENGTH = 3;
 
+    /** The subtypes of ROUTE-REFRESH (RFC 7313). */
+    private static final int REFRESH_REQUEST = 0;
+
+    private static final int END_OF_REFRESH = 2;
+
     /** 192.0.0.8, the dummy address of RFC 7600, which no router has as its own identifier. */
     private static final int ROUTER_ID = 0xC0000008;
 
@@ -67,6 +72,9 @@ final class BgpSession extends RouterConnection {
     private UpdateEncoding encoding = new UpdateEncoding(true, 0, true);
     private @Nullable CandidateRoutes routes;
 
+    /** Whether the end of the router's first table must be found with a route refresh that has not been requested yet. */
+    private boolean needsRefresh;
+
     BgpSession(BgpSettings settings, ConfiguredRouter configuredRouter, RouterState router) {
         super(configuredRouter, MessageHeader.LENGTH);
         address = configuredRouter.getAddress();
@@ -80,6 +88,7 @@ final class BgpSession extends RouterConnection {
         ownOpen.hasExtendedMessages = true;
         ownOpen.hasExtendedNextHops = true;
         ownOpen.sendsEndOfRib = true;
+        ownOpen.hasEnhancedRouteRefresh = true;
         ownOpen.families = Family.ALL_MASK;
         ownOpen.addPathSendFamilies = Family.ALL_MASK;
         ownOpen.addPathReceiveFamilies = Family.ALL_MASK;
@@ -165,7 +174,7 @@ final class BgpSession extends RouterConnection {
         } else if (type == MessageHeader.OPEN && state == State.OPEN_SENT) {
             handleOpen();
         } else if (type == MessageHeader.ROUTE_REFRESH && state == State.ESTABLISHED) {
-            router.resendRoutes();
+            handleRouteRefresh();
         } else if (type == MessageHeader.NOTIFICATION) {
             endSession(
                     "the router sent error code " + body.readUnsignedByte() + ", subcode " + body.readUnsignedByte(),
@@ -237,8 +246,9 @@ final class BgpSession extends RouterConnection {
         markEstablished("established; sends candidate routes: " + sendsCandidates() + ", receives verdicts: "
                 + receivesVerdicts());
         if (sendsCandidates()) {
-            routes = new CandidateRoutes(
-                    asn, routerOpen.routerId, routerOpen.sendsEndOfRib ? routerOpen.families : 0, this);
+            needsRefresh = !routerOpen.sendsEndOfRib && routerOpen.hasEnhancedRouteRefresh && receivesVerdicts();
+            int awaitedFamilies = routerOpen.sendsEndOfRib || needsRefresh ? routerOpen.families : 0;
+            routes = new CandidateRoutes(asn, routerOpen.routerId, awaitedFamilies, this, router);
             router.setCandidateSession(this, routes);
         }
         if (receivesVerdicts()) {
@@ -269,6 +279,37 @@ final class BgpSession extends RouterConnection {
             routes.returnedRoutes.onEndOfRib(completeFamily);
         }
         routes.applyUpdate(parser);
+        if (needsRefresh) {
+            requestRefresh();
+        }
+    }
+
+    /**
+     * A router without graceful restart sends no End-of-RIB, but marks the end of a refresh. The request follows its first
+     * UPDATE, because BIRD ignores one that arrives before it has begun to send.
+     */
+    private void requestRefresh() {
+        needsRefresh = false;
+        ByteWriter message = new ByteWriter();
+        for (Family family : Family.values()) {
+            if (family.isIn(routerOpen.families)) {
+                int startIndex = MessageHeader.startMessage(message, MessageHeader.ROUTE_REFRESH);
+                message.writeShort(family.afi).writeByte(REFRESH_REQUEST).writeByte(Family.UNICAST_SAFI);
+                MessageHeader.finishMessage(message, startIndex);
+            }
+        }
+        getChannel().writeAndFlush(message.copyToBuffer());
+    }
+
+    private void handleRouteRefresh() {
+        int afi = body.readUnsignedShort();
+        int subtype = body.readUnsignedByte();
+        Family family = Family.find(afi, body.readUnsignedByte());
+        if (subtype == REFRESH_REQUEST) {
+            router.resendRoutes();
+        } else if (subtype == END_OF_REFRESH && family != null && routes != null) {
+            routes.returnedRoutes.onEndOfRib(family);
+        }
     }
 
     /** Returns the family whose End-of-RIB marker (RFC 4724) the parsed UPDATE is, or null. */

@@ -1,9 +1,14 @@
 package org.hopproof.router.bgp;
 
+import io.netty.util.NetUtil;
 import java.io.IOException;
-import java.util.HashMap;
+import java.net.InetAddress;
+import java.util.LinkedHashMap;
 import java.util.Map;
-import org.hopproof.router.session.ConfiguredRouter;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.hopproof.router.enforcement.EnforcedRouter;
+import org.hopproof.router.enforcement.EnforcementRules;
 import org.hopproof.router.session.RouterContext;
 import org.hopproof.router.session.RouterListener;
 
@@ -14,14 +19,26 @@ import org.hopproof.router.session.RouterListener;
 public final class BgpSpeaker {
     private BgpSpeaker() {}
 
+    /** Starts a listener whose routers keep the default rules. */
     public static RouterListener start(BgpSettings settings, RouterContext context) throws IOException {
-        Map<ConfiguredRouter, RouterState> states = new HashMap<>();
+        return start(settings, context, router -> {});
+    }
+
+    /** {@code routerRegistry} gets each configured router before any can connect, and may apply rules to it. */
+    public static RouterListener start(
+            BgpSettings settings, RouterContext context, Consumer<EnforcedRouter> routerRegistry) throws IOException {
+        Map<InetAddress, RouterState> states = new LinkedHashMap<>();
+        for (String router : settings.routers()) {
+            InetAddress address = NetUtil.createInetAddressFromIpAddressString(router);
+            states.put(
+                    address, new RouterState(address, EnforcementRules.DEFAULT, context.eventLoop(), states.values()));
+        }
+        states.values().forEach(routerRegistry);
         return RouterListener.start(
                 "BGP",
                 settings,
                 BgpSettings.DEFAULT_LISTEN,
                 context,
-                router ->
-                        new BgpSession(settings, router, states.computeIfAbsent(router, ignored -> new RouterState())));
+                router -> new BgpSession(settings, router, Objects.requireNonNull(states.get(router.getAddress()))));
     }
 }

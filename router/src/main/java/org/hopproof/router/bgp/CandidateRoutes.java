@@ -1,10 +1,20 @@
 package org.hopproof.router.bgp;
 
+import io.netty.util.NetUtil;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.IntPredicate;
+import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.formats.bgp.ByteReader;
 import org.hopproof.formats.bgp.ByteWriter;
 import org.hopproof.formats.bgp.UpdateParser;
+import org.hopproof.router.enforcement.Exemption;
+import org.hopproof.router.enforcement.Mode;
+import org.hopproof.router.enforcement.RejectedRoute;
+import org.hopproof.router.enforcement.RouterEnforcement;
 import org.hopproof.router.session.PagedArray;
 import org.hopproof.router.session.PrefixIndex;
 import org.hopproof.router.session.RouteStore;
@@ -15,15 +25,25 @@ import org.jspecify.annotations.Nullable;
 /**
  * The routes that one router has sent, each with its attributes and its verdict. {@link ReturnedRoutes} hears of every
  * change. A route that is replaced keeps its verdict until the new one arrives, so that a changing leak stays rejected.
+ * The router also relays the rejections of its other nodes, which are kept beside the routes of their prefix.
  *
  * <p>Runs on the connection's event loop only.
  */
 final class CandidateRoutes {
     static final byte NO_VERDICT = 0;
 
-    /** The arrays of this class and of {@link ReturnedRoutes}, and the latter's queue. */
-    private static final int BYTES_PER_ROUTE = 24;
+    /** In place of a verdict: the entry is no route, but a node's rejection that the router has relayed. */
+    private static final byte RELAYED_REJECTION = 7;
 
+    /** Added to the code of a rejected route that an exemption keeps in use. */
+    private static final byte EXEMPT = 8;
+
+    private static final byte[] NO_BYTES = {};
+
+    /** The arrays of this class and of {@link ReturnedRoutes}, and the latter's queue. */
+    private static final int BYTES_PER_ROUTE = 28;
+
+    final RouterState router;
     final RouteStore store;
     final PrefixIndex prefixes;
     final AttributeEncoder encoder;
@@ -41,12 +61,21 @@ final class CandidateRoutes {
 
     private byte[] verdictCodes = {};
 
+    /** The leaker of a leak, or 0 if it has several; the path hash of a relayed rejection. */
+    private int[] details = {};
+
+    /** The routes with each of the codes that {@link RouteVerdict#isRejected} accepts, with and without {@link #EXEMPT}. */
+    private final int[] rejectedCounts = new int[2 * EXEMPT];
+
+    private int missingTokenCount;
+
     /** Keeps the compiler from dropping the loads. */
     @SuppressWarnings("UnusedVariable")
     private int prefetchedSum;
 
-    /** {@code awaitedFamilies} is the set of families for which the router will send End-of-RIB. */
-    CandidateRoutes(int asn, int routerId, int awaitedFamilies, RouterConnection connection) {
+    /** {@code awaitedFamilies} is the set of families for which the router will mark the end of its table. */
+    CandidateRoutes(int asn, int routerId, int awaitedFamilies, RouterConnection connection, RouterState router) {
+        this.router = router;
         this.asn = asn;
         this.connection = connection;
         encoder = new AttributeEncoder(asn, routerId);
@@ -65,15 +94,47 @@ final class CandidateRoutes {
     }
 
     byte getVerdictCode(int index) {
-        return verdictCodes[index];
+        return (byte) (verdictCodes[index] & ~EXEMPT);
     }
 
+    /** Returns whether the verdict rejects the route and no exemption covers it. */
     boolean isRejected(int index) {
         return RouteVerdict.isRejected(verdictCodes[index]);
     }
 
+    /** Returns whether {@code index} has a route that is neither withdrawn nor rejected. */
+    boolean isAccepted(int index) {
+        return attributes.get(index) != null && !isRelayedRejection(index) && !isRejected(index);
+    }
+
+    boolean isRelayedRejection(int index) {
+        return verdictCodes[index] == RELAYED_REJECTION;
+    }
+
+    /** Returns the hash of a route's AS path, or of the path that a relayed rejection is about. */
+    int getPathHash(int index) {
+        return isRelayedRejection(index)
+                ? details[index]
+                : encoder.hashPath(Objects.requireNonNull(attributes.get(index)));
+    }
+
+    /** Returns whether {@code prefix} has an accepted eBGP route with a verdict, whose path hash passes the filter. */
+    boolean hasAcceptedExternalRoute(Update prefix, IntPredicate pathHashFilter) {
+        int firstIndex = prefixes.findPrefix(prefix);
+        for (int index = firstIndex; index != PrefixIndex.ABSENT; ) {
+            if (isAccepted(index)
+                    && !store.isPending(index)
+                    && encoder.isExternalRoute(Objects.requireNonNull(attributes.get(index)))
+                    && pathHashFilter.test(getPathHash(index))) {
+                return true;
+            }
+            index = prefixes.getNextIndex(index) == firstIndex ? PrefixIndex.ABSENT : prefixes.getNextIndex(index);
+        }
+        return false;
+    }
+
     /**
-     * Applies a parsed UPDATE. A route with malformed attributes, or one that a node returned,
+     * Applies a parsed UPDATE. A route with malformed attributes, or a copy that a node returned,
      * replaces a route as a withdrawal does.
      */
     void applyUpdate(UpdateParser parser) {
@@ -82,22 +143,40 @@ final class CandidateRoutes {
             withdrawRoute(route, parser.getPathId());
         }
         boolean isCandidate = parser.getAttributeError() == null && !encoder.isReturnedRoute(parser.getAttributes());
-        RouterCommunities.readNeighbor(route, asn);
+        boolean lacksImportToken = !RouterCommunities.readNeighbor(route, asn)
+                && route.pathLength > 0
+                && route.role != Role.ROUTE_SERVER
+                && !AttributeEncoder.isReflected(parser.getAttributes());
         ReceivedAttributes shared = null;
         boolean isSharedMultiprotocol = false;
         while (parser.nextAnnouncement()) {
             if (!isCandidate) {
-                withdrawRoute(route, parser.getPathId());
+                applyUnverifiedRoute(parser);
                 continue;
             }
             if (shared == null || isSharedMultiprotocol != parser.isMultiprotocol()) {
                 shared = new ReceivedAttributes(
                         copyNextHop(parser),
-                        shared == null ? encoder.encodeStoredForm(parser.getAttributes(), route) : shared.encoded);
+                        shared == null ? encoder.encodeStoredForm(parser.getAttributes(), route) : shared.encoded,
+                        lacksImportToken);
                 isSharedMultiprotocol = parser.isMultiprotocol();
             }
             announceRoute(route, parser.getPathId(), shared);
         }
+    }
+
+    private void applyUnverifiedRoute(UpdateParser parser) {
+        Update route = parser.getRoute();
+        long pathHash = RouterCommunities.findValue(route, asn, RouterCommunities.REJECTED_PATH_FUNCTION);
+        if (parser.getAttributeError() != null || route.pathLength > 0 || pathHash == RouterCommunities.NO_VALUE) {
+            withdrawRoute(route, parser.getPathId());
+            return;
+        }
+        int index = addRoute(route, parser.getPathId(), new ReceivedAttributes(NO_BYTES, NO_BYTES, false));
+        store.unwatchRoute(index);
+        setVerdictCode(index, RELAYED_REJECTION);
+        details[index] = (int) pathHash;
+        returnedRoutes.onRouteChange(index);
     }
 
     private byte[] copyNextHop(UpdateParser parser) {
@@ -109,21 +188,29 @@ final class CandidateRoutes {
         return lastNextHops[slot];
     }
 
-    private void announceRoute(Update route, int pathId, ReceivedAttributes received) {
+    private int addRoute(Update route, int pathId, ReceivedAttributes received) {
         int index = store.addRoute(route, pathId);
         if (index == verdictCodes.length) {
             int capacity = prefixes.getCapacity();
             connection.addMemoryUsage((long) (capacity - index) * BYTES_PER_ROUTE);
             verdictCodes = Arrays.copyOf(verdictCodes, capacity);
+            details = Arrays.copyOf(details, capacity);
             returnedRoutes.setCapacity(capacity);
         }
         setAttributes(index, received);
+        return index;
+    }
+
+    private void announceRoute(Update route, int pathId, ReceivedAttributes received) {
+        int index = addRoute(route, pathId, received);
+        if (route.pathLength == 0 || isRelayedRejection(index)) {
+            setVerdictCode(index, NO_VERDICT);
+        }
         if (route.pathLength > 0) {
             store.watchRoute(index, route);
         } else {
             // An internal route has no hop to verify, but may be the alternative to a leak.
             store.unwatchRoute(index);
-            verdictCodes[index] = NO_VERDICT;
         }
         returnedRoutes.onRouteChange(index);
     }
@@ -132,7 +219,7 @@ final class CandidateRoutes {
         int index = prefixes.findRoute(route, pathId);
         if (index != PrefixIndex.ABSENT && attributes.get(index) != null) {
             setAttributes(index, null);
-            verdictCodes[index] = NO_VERDICT;
+            setVerdictCode(index, NO_VERDICT);
             store.unwatchRoute(index);
             if (!returnedRoutes.onRouteChange(index)) {
                 store.removeRoute(index);
@@ -148,6 +235,8 @@ final class CandidateRoutes {
         if (replaced != null && --replaced.routeCount == 0) {
             connection.addMemoryUsage(-replaced.getByteCount());
         }
+        missingTokenCount += (received != null && received.lacksImportToken ? 1 : 0)
+                - (replaced != null && replaced.lacksImportToken ? 1 : 0);
         attributes.set(index, received);
     }
 
@@ -155,16 +244,87 @@ final class CandidateRoutes {
     void prefetchRoute(int index) {
         ReceivedAttributes received = attributes.get(index);
         int sum = prefixes.getPathId(index);
-        if (received != null) {
+        if (received != null && received.encoded.length > 0) {
             int last = received.encoded.length - 1;
             sum += received.encoded[last / 3] + received.encoded[2 * last / 3] + received.encoded[last];
         }
         prefetchedSum = sum;
     }
 
-    private void handleVerdict(int index, byte code) {
+    private void handleVerdict(int index, byte code, int leaker) {
         boolean wasRejected = isRejected(index);
-        verdictCodes[index] = code;
+        if (RouteVerdict.isRejected(code)) {
+            details[index] = leaker;
+            setVerdictCode(index, findExemption(index) == null ? code : code | EXEMPT);
+        } else {
+            setVerdictCode(index, code);
+        }
         returnedRoutes.onVerdict(index, wasRejected);
+    }
+
+    private void setVerdictCode(int index, int code) {
+        if (RouteVerdict.isRejected(getVerdictCode(index))) {
+            rejectedCounts[verdictCodes[index]]--;
+        }
+        verdictCodes[index] = (byte) code;
+        if (RouteVerdict.isRejected(getVerdictCode(index))) {
+            rejectedCounts[code]++;
+        }
+    }
+
+    private @Nullable Exemption findExemption(int index) {
+        return router.getRules().hasExemptions()
+                ? router.getRules().findExemption(readVerifiedRoute(index), details[index])
+                : null;
+    }
+
+    private Update readVerifiedRoute(int index) {
+        Update route = encoder.readVerifiedRoute(Objects.requireNonNull(attributes.get(index)));
+        prefixes.readPrefix(index, route);
+        return route;
+    }
+
+    /** Evaluates every route with a rejecting verdict again, after the router's rules have changed. */
+    void applyRules() {
+        returnedRoutes.resetLimit();
+        for (int index = 0; index < verdictCodes.length; index++) {
+            if (RouteVerdict.isRejected(getVerdictCode(index))) {
+                handleVerdict(index, getVerdictCode(index), details[index]);
+            }
+        }
+    }
+
+    /** Returns up to {@code limit} routes with a rejecting verdict, from {@code firstIndex} on. */
+    List<RejectedRoute> listRejectedRoutes(String address, int firstIndex, int limit) {
+        List<RejectedRoute> listed = new ArrayList<>();
+        for (int index = firstIndex; index < verdictCodes.length && listed.size() < limit; index++) {
+            if (RouteVerdict.isRejected(getVerdictCode(index))) {
+                Exemption exemption = isRejected(index) ? null : findExemption(index);
+                listed.add(RejectedRoute.create(
+                        address,
+                        index,
+                        readVerifiedRoute(index),
+                        getVerdictCode(index) == RouteVerdict.LEAK,
+                        details[index],
+                        returnedRoutes.findAction(index),
+                        exemption,
+                        returnedRoutes.isUnrouted(index)));
+            }
+        }
+        return listed;
+    }
+
+    RouterEnforcement createStatus(String address, Mode mode) {
+        int clusterId = encoder.getRouterClusterId();
+        return new RouterEnforcement(
+                address,
+                mode,
+                rejectedCounts[RouteVerdict.LEAK],
+                rejectedCounts[RouteVerdict.MALFORMED],
+                rejectedCounts[RouteVerdict.LEAK | EXEMPT] + rejectedCounts[RouteVerdict.MALFORMED | EXEMPT],
+                returnedRoutes.limit.getPrefixCount(),
+                returnedRoutes.limit.isExceeded(),
+                missingTokenCount,
+                clusterId == 0 ? null : NetUtil.intToIpAddress(clusterId));
     }
 }

@@ -8,10 +8,14 @@ final class ReceivedAttributes {
     final byte[] nextHop;
     final byte[] encoded;
 
+    /** Whether the routes came from a neighbor of this router, and lack the link token of the router's import policy. */
+    final boolean lacksImportToken;
+
     /** The routes that refer to this object, so that its memory is counted once. */
     int routeCount;
 
-    ReceivedAttributes(byte[] nextHop, byte[] encoded) {
+    ReceivedAttributes(byte[] nextHop, byte[] encoded, boolean lacksImportToken) {
+        this.lacksImportToken = lacksImportToken;
         this.nextHop = nextHop;
         this.encoded = encoded;
     }

@@ -1,15 +1,20 @@
 package org.hopproof.router.bgp;
 
+import static org.hopproof.router.session.PrefixIndex.ABSENT;
+
 import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.IntPredicate;
 import org.hopproof.core.path.Update;
 import org.hopproof.formats.bgp.ByteWriter;
 import org.hopproof.formats.bgp.Family;
 import org.hopproof.formats.text.PrefixText;
 import org.hopproof.router.bgp.Alternatives.Alternative;
+import org.hopproof.router.enforcement.RejectedRoute.Action;
 import org.hopproof.router.session.RouteVerdict;
 import org.hopproof.router.session.RouterConnection;
 import org.jspecify.annotations.Nullable;
@@ -25,8 +30,8 @@ import org.jspecify.annotations.Nullable;
 final class ReturnedRoutes {
     private static final int NOT_RETURNED = 0;
 
-    /** The router holds a copy whose attributes have since been replaced. */
-    private static final int OUTDATED = -1;
+    /** Added to the state of a returned route that has since been replaced or withdrawn. */
+    private static final int OUTDATED = Integer.MIN_VALUE;
 
     private static final byte QUEUED = 1;
 
@@ -36,6 +41,12 @@ final class ReturnedRoutes {
     /** The route is among the alternatives of the prefix that is being sent. */
     private static final byte SELECTED = 4;
 
+    /** On one rejected route of each prefix that {@link #limit} counts. */
+    private static final byte UNROUTED = 8;
+
+    final UnroutedPrefixLimit limit;
+    private final DeferredPrefixes deferredPrefixes;
+    private final IntArrayList foreignPathHashes = new IntArrayList();
     private final CandidateRoutes routes;
     private final RouterConnection connection;
     private final IntArrayFIFOQueue sendQueue = new IntArrayFIFOQueue();
@@ -45,7 +56,7 @@ final class ReturnedRoutes {
     private boolean isSending;
     private byte[] flags = {};
 
-    /** The verdict code that the router holds, below the rank of an external alternative. */
+    /** The code that the router holds, below the rank of an external alternative or the path hash of an internal one. */
     private int[] returnedStates = {};
 
     /** Sets of families: those whose first table is still arriving, is complete, and has been answered in full. */
@@ -58,6 +69,8 @@ final class ReturnedRoutes {
         this.routes = routes;
         this.awaitedFamilies = awaitedFamilies;
         this.connection = connection;
+        limit = new UnroutedPrefixLimit(routes.router.getRules().getMaxUnroutedPrefixes());
+        deferredPrefixes = new DeferredPrefixes(connection.getChannel().eventLoop(), this::onDeferralTimeout);
     }
 
     void setCapacity(int capacity) {
@@ -68,9 +81,13 @@ final class ReturnedRoutes {
     /** Handles an announcement or a withdrawal, and returns whether the route is queued. */
     boolean onRouteChange(int index) {
         if (returnedStates[index] != NOT_RETURNED) {
-            returnedStates[index] = OUTDATED;
+            returnedStates[index] |= OUTDATED;
             enqueueRoute(index);
-        } else if (sender != null && (sender.isStrict ? hasVerdict(index) : hasRejectedSibling(index))) {
+        } else if (sender != null
+                && ((flags[index] & UNROUTED) != 0
+                        || deferredPrefixes.containsRoute(index)
+                        || hasRejectedSibling(index)
+                        || (sender.isStrict && hasVerdict(index)))) {
             enqueueRoute(index);
         }
         return (flags[index] & QUEUED) != 0;
@@ -81,6 +98,41 @@ final class ReturnedRoutes {
             routes.prefetchRoute(index);
             enqueueRoute(index);
         }
+    }
+
+    private void onDeferralTimeout(IntArrayList indices) {
+        if (sender != null) {
+            indices.forEach((int index) -> enqueueRoute(index));
+            routes.router.sendQueuedRoutes();
+        }
+    }
+
+    /** Takes the limit from the router's rules. The caller then queues every rejected route. */
+    void resetLimit() {
+        limit.setMaxPrefixCount(routes.router.getRules().getMaxUnroutedPrefixes());
+    }
+
+    /** Returns what is done with a route that has a rejecting verdict. */
+    Action findAction(int index) {
+        if (!routes.isRejected(index)) {
+            return Action.EXEMPT;
+        }
+        if (limit.isExceeded() && isUnrouted(index)) {
+            return Action.OVER_LIMIT;
+        }
+        return routes.router.isReportOnly() ? Action.WOULD_REJECT : Action.REJECTED;
+    }
+
+    /** Returns whether its rejections leave the prefix of {@code firstIndex} without a route. */
+    boolean isUnrouted(int firstIndex) {
+        int index = firstIndex;
+        while ((flags[index] & UNROUTED) == 0) {
+            index = routes.prefixes.getNextIndex(index);
+            if (index == firstIndex) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** A rejection that is sent before the prefix's other routes have arrived would leave it without a route. */
@@ -94,10 +146,17 @@ final class ReturnedRoutes {
 
     /** Switches to a session that holds no routes yet, or to none. */
     void setSender(@Nullable VerdictSender newSender) {
-        Arrays.fill(returnedStates, NOT_RETURNED);
-        while (!sendQueue.isEmpty()) {
-            releaseRoute(sendQueue.dequeueInt());
+        for (int index = 0; index < returnedStates.length; index++) {
+            boolean isRetained = returnedStates[index] != NOT_RETURNED || (flags[index] & QUEUED) != 0;
+            returnedStates[index] = NOT_RETURNED;
+            flags[index] = 0;
+            if (isRetained) {
+                releaseRoute(index);
+            }
         }
+        sendQueue.clear();
+        deferredPrefixes.clear();
+        limit.clear();
         sender = newSender;
         answeredFamilies = 0;
         enqueueAllRoutes();
@@ -115,6 +174,7 @@ final class ReturnedRoutes {
 
     void close() {
         sender = null;
+        deferredPrefixes.clear();
     }
 
     private boolean hasVerdict(int index) {
@@ -122,14 +182,20 @@ final class ReturnedRoutes {
     }
 
     private boolean hasRejectedSibling(int firstIndex) {
+        return findRejectedSibling(firstIndex) != ABSENT;
+    }
+
+    /** Returns the lowest index of the prefix's rejected routes, or {@code ABSENT}. */
+    private int findRejectedSibling(int firstIndex) {
+        int rejectedIndex = ABSENT;
         int index = firstIndex;
-        while (!routes.isRejected(index)) {
-            index = routes.prefixes.getNextIndex(index);
-            if (index == firstIndex) {
-                return false;
+        do {
+            if (routes.isRejected(index) && Integer.compareUnsigned(index, rejectedIndex) < 0) {
+                rejectedIndex = index;
             }
-        }
-        return true;
+            index = routes.prefixes.getNextIndex(index);
+        } while (index != firstIndex);
+        return rejectedIndex;
     }
 
     private void enqueueAllRoutes() {
@@ -144,12 +210,14 @@ final class ReturnedRoutes {
         if ((flags[index] & QUEUED) == 0) {
             sendQueue.enqueue(index);
         }
-        flags[index] = QUEUED | DIRTY;
+        flags[index] |= QUEUED | DIRTY;
     }
 
+    /** A withdrawn route keeps its index while the router holds a returned route with its path identifier. */
     private void releaseRoute(int index) {
-        flags[index] = 0;
-        if (routes.getAttributes(index) == null) {
+        flags[index] &= UNROUTED;
+        if (routes.getAttributes(index) == null && returnedStates[index] == NOT_RETURNED) {
+            deferredPrefixes.removeRoute(index);
             routes.store.removeRoute(index);
         }
     }
@@ -168,6 +236,9 @@ final class ReturnedRoutes {
                     sendChanges(index, target);
                 }
                 releaseRoute(index);
+                if (limit.updateState()) {
+                    onLimitChange();
+                }
             }
             if (sendQueue.isEmpty() && isEndOfRibDue()) {
                 target.writeEndOfRib(completeFamilies & ~answeredFamilies);
@@ -176,6 +247,19 @@ final class ReturnedRoutes {
             target.flush();
         }
         isSending = false;
+    }
+
+    private void onLimitChange() {
+        if (limit.isExceeded()) {
+            connection.logWarning("rejections would leave more than max_unrouted_prefixes = "
+                    + routes.router.getRules().getMaxUnroutedPrefixes()
+                    + " prefixes without a route; their routes stay in use");
+        }
+        for (int index = 0; index < flags.length; index++) {
+            if ((flags[index] & UNROUTED) != 0) {
+                enqueueRoute(index);
+            }
+        }
     }
 
     private boolean isEndOfRibDue() {
@@ -187,50 +271,171 @@ final class ReturnedRoutes {
         Family family = Family.ofIpVersion(prefix.ipVersion);
         if (!target.acceptsFamily(family)) {
             logUnreturnedRoute("the router did not negotiate ADD-PATH receive for its family");
-        } else if (target.isStrict) {
-            sendVerdict(index, target);
-        } else if (!family.isIn(awaitedFamilies)) {
+        } else if (target.isStrict && (flags[index] & UNROUTED) == 0 && !hasRejectedSibling(index)) {
+            sendVerdict(index, true, target);
+        } else if (target.isStrict || !family.isIn(awaitedFamilies)) {
             sendPrefix(index, target);
         }
     }
 
-    private void sendVerdict(int index, VerdictSender target) {
-        ReceivedAttributes received = routes.getAttributes(index);
+    /** A route that stays in use despite a rejecting verdict is returned as undecided. */
+    private void sendVerdict(int index, boolean isEnforced, VerdictSender target) {
         if (routes.store.isPending(index)) {
             return;
         }
-        if (received == null || routes.getVerdictCode(index) == CandidateRoutes.NO_VERDICT) {
+        int code = routes.getVerdictCode(index);
+        if (code == CandidateRoutes.NO_VERDICT || routes.isRelayedRejection(index)) {
             sendWithdrawal(index, target);
-        } else if (routes.isRejected(index)) {
-            sendRejection(index, received, target);
+        } else if (isEnforced && routes.isRejected(index)) {
+            sendRejection(index, target);
         } else {
-            sendCopy(index, received.nextHop, routes.getVerdictCode(index), 0, target);
+            int state = RouteVerdict.isRejected(code) ? RouteVerdict.UNKNOWN : code;
+            sendCopy(index, getAttributes(index).nextHop, state, target);
         }
     }
 
-    /** The order of the messages ensures that the router selects neither a leak nor, with an alternative, a rejection. */
+    /** Decides whether the rejections of a prefix take effect, and sends the result. */
     private void sendPrefix(int firstIndex, VerdictSender target) {
-        siblings.clear();
-        int nextIndex = firstIndex;
-        do {
-            siblings.add(nextIndex);
-            flags[nextIndex] &= ~DIRTY;
-            nextIndex = routes.prefixes.getNextIndex(nextIndex);
-        } while (nextIndex != firstIndex);
-        if (hasRejectedSibling(firstIndex)) {
-            sendAlternatives(target);
+        boolean wasUnrouted = loadSiblings(firstIndex);
+        int rejectedIndex = findRejectedSibling(firstIndex);
+        boolean isEnforced = rejectedIndex != ABSENT && !routes.router.isReportOnly();
+        List<Alternative> alternatives = List.of();
+        if (rejectedIndex != ABSENT) {
+            alternatives = target.isStrict ? List.of() : findAlternatives(target);
+            if (target.isStrict ? !hasAcceptedSibling() : alternatives.isEmpty()) {
+                if (isEnforced && !target.isStrict && !wasUnrouted && deferPrefix(rejectedIndex)) {
+                    return;
+                }
+                flags[rejectedIndex] |= UNROUTED;
+                isEnforced &= limit.addPrefix();
+            }
+        }
+        if (target.isStrict) {
+            for (int position = 0; position < siblings.size(); position++) {
+                sendVerdict(siblings.getInt(position), isEnforced, target);
+            }
+        } else {
+            if (isEnforced) {
+                sendSelectedRoutes(alternatives, target);
+            }
+            withdrawOtherRoutes(target);
         }
         for (int position = 0; position < siblings.size(); position++) {
             int index = siblings.getInt(position);
-            ReceivedAttributes received = routes.getAttributes(index);
-            if (received != null && routes.isRejected(index)) {
-                sendRejection(index, received, target);
+            deferredPrefixes.removeRoute(index);
+            if ((flags[index] & QUEUED) == 0) {
+                releaseRoute(index);
+            }
+        }
+    }
+
+    /** Fills {@link #siblings}, and takes the prefix out of the limit's count. Returns whether it was counted. */
+    private boolean loadSiblings(int firstIndex) {
+        boolean wasUnrouted = false;
+        siblings.clear();
+        int index = firstIndex;
+        do {
+            siblings.add(index);
+            wasUnrouted |= (flags[index] & UNROUTED) != 0;
+            flags[index] &= ~(DIRTY | UNROUTED);
+            index = routes.prefixes.getNextIndex(index);
+        } while (index != firstIndex);
+        if (wasUnrouted) {
+            limit.removePrefix();
+        }
+        return wasUnrouted;
+    }
+
+    private boolean hasAcceptedSibling() {
+        return siblings.intStream().anyMatch(routes::isAccepted);
+    }
+
+    /**
+     * Returns whether the loaded prefix stays as it is for now, because another router has a route that iBGP is about to
+     * deliver. A copy outlasts its original only if it stands for that very route.
+     */
+    private boolean deferPrefix(int rejectedIndex) {
+        IntPredicate pathHashFilter = pathHash -> true;
+        for (int position = 0; position < siblings.size(); position++) {
+            int state = returnedStates[siblings.getInt(position)] & ~OUTDATED;
+            if ((byte) state == RouterCommunities.EXTERNAL_ALTERNATIVE) {
+                return false;
+            }
+            if ((byte) state == RouterCommunities.INTERNAL_ALTERNATIVE) {
+                pathHashFilter = pathHashFilter.and(pathHash -> encodeInternalState(pathHash) == state);
+            }
+        }
+        return routes.router.hasRouteAtOtherRouter(prefix, pathHashFilter)
+                && deferredPrefixes.deferRoute(rejectedIndex);
+    }
+
+    private static int encodeInternalState(int pathHash) {
+        return (pathHash & ~OUTDATED & ~0xFF) | RouterCommunities.INTERNAL_ALTERNATIVE;
+    }
+
+    private List<Alternative> findAlternatives(VerdictSender target) {
+        loadForeignRejections();
+        List<Alternative> alternatives = new ArrayList<>();
+        for (int position = 0; position < siblings.size(); position++) {
+            int index = siblings.getInt(position);
+            if (routes.isAccepted(index)
+                    && (foreignPathHashes.isEmpty() || !foreignPathHashes.contains(routes.getPathHash(index)))) {
+                Alternative alternative =
+                        routes.encoder.createAlternative(index, getAttributes(index), target.nextHops);
+                if (alternative != null) {
+                    alternatives.add(alternative);
+                } else {
+                    logUnreturnedRoute("iBGP cannot carry its next hop; give the neighbor a next hop alias");
+                }
+            }
+        }
+        return Alternatives.selectRoutes(alternatives);
+    }
+
+    /**
+     * Finds the paths that only another node rejects, whose copies would outrank its rejections. A hash that matches a
+     * route rejected here is dropped, so a leak that is built to collide with a valid route does not hide it.
+     */
+    private void loadForeignRejections() {
+        foreignPathHashes.clear();
+        for (int position = 0; position < siblings.size(); position++) {
+            if (routes.isRelayedRejection(siblings.getInt(position))) {
+                foreignPathHashes.add(routes.getPathHash(siblings.getInt(position)));
+            }
+        }
+        for (int position = 0; position < siblings.size() && !foreignPathHashes.isEmpty(); position++) {
+            if (routes.isRejected(siblings.getInt(position))) {
+                int pathHash = routes.getPathHash(siblings.getInt(position));
+                foreignPathHashes.removeIf((int foreignHash) -> foreignHash == pathHash);
+            }
+        }
+    }
+
+    /** The alternatives go first, so that the router does not select a rejection in between. */
+    private void sendSelectedRoutes(List<Alternative> alternatives, VerdictSender target) {
+        int rank = 0;
+        for (Alternative alternative : alternatives) {
+            int index = alternative.index();
+            int state = alternative.isInternal()
+                    ? encodeInternalState(routes.getPathHash(index))
+                    : ++rank << Byte.SIZE | RouterCommunities.EXTERNAL_ALTERNATIVE;
+            sendCopy(index, alternative.nextHop(), state, target);
+            flags[index] |= SELECTED;
+        }
+        for (int position = 0; position < siblings.size(); position++) {
+            int index = siblings.getInt(position);
+            if (routes.isRejected(index)) {
+                sendRejection(index, target);
                 flags[index] |= SELECTED;
             }
         }
+    }
+
+    /** The rejections go first, for the same reason. */
+    private void withdrawOtherRoutes(VerdictSender target) {
         for (int position = 0; position < siblings.size(); position++) {
             int index = siblings.getInt(position);
-            if ((flags[index] & SELECTED) == 0 && !isCopyState(returnedStates[index])) {
+            if ((flags[index] & SELECTED) == 0 && RouteVerdict.isRejected((byte) returnedStates[index])) {
                 sendWithdrawal(index, target);
             }
         }
@@ -243,43 +448,17 @@ final class ReturnedRoutes {
         }
     }
 
-    private static boolean isCopyState(int state) {
-        return state != OUTDATED && !RouteVerdict.isRejected(state);
+    private ReceivedAttributes getAttributes(int index) {
+        return Objects.requireNonNull(routes.getAttributes(index));
     }
 
-    private void sendAlternatives(VerdictSender target) {
-        List<Alternative> alternatives = new ArrayList<>();
-        for (int position = 0; position < siblings.size(); position++) {
-            int index = siblings.getInt(position);
-            ReceivedAttributes received = routes.getAttributes(index);
-            if (received != null && !routes.isRejected(index)) {
-                Alternative alternative = routes.encoder.createAlternative(index, received, target.nextHops);
-                if (alternative != null) {
-                    alternatives.add(alternative);
-                } else {
-                    logUnreturnedRoute("iBGP cannot carry its next hop; give the neighbor a next hop alias");
-                }
-            }
-        }
-        int rank = 0;
-        for (Alternative alternative : Alternatives.selectRoutes(alternatives)) {
-            int index = alternative.index();
-            if (alternative.isInternal()) {
-                sendCopy(index, alternative.nextHop(), RouterCommunities.INTERNAL_ALTERNATIVE, 0, target);
-            } else {
-                sendCopy(index, alternative.nextHop(), RouterCommunities.EXTERNAL_ALTERNATIVE, ++rank, target);
-            }
-            flags[index] |= SELECTED;
-        }
-    }
-
-    private void sendCopy(int index, byte[] nextHop, int code, int rank, VerdictSender target) {
-        int state = rank << Byte.SIZE | code;
-        ReceivedAttributes received = routes.getAttributes(index);
-        if (received == null || returnedStates[index] == state) {
+    private void sendCopy(int index, byte[] nextHop, int state, VerdictSender target) {
+        if (returnedStates[index] == state) {
             return;
         }
-        ByteWriter attributes = routes.encoder.encodeCopy(received, code, rank);
+        int code = (byte) state;
+        int rank = code == RouterCommunities.EXTERNAL_ALTERNATIVE ? state >> Byte.SIZE : 0;
+        ByteWriter attributes = routes.encoder.encodeCopy(getAttributes(index), code, rank);
         if (target.writeAnnouncement(prefix, routes.prefixes.getPathId(index), nextHop, attributes)) {
             returnedStates[index] = state;
         } else {
@@ -289,15 +468,16 @@ final class ReturnedRoutes {
         }
     }
 
-    private void sendRejection(int index, ReceivedAttributes received, VerdictSender target) {
+    private void sendRejection(int index, VerdictSender target) {
         int code = routes.getVerdictCode(index);
         if (returnedStates[index] != code) {
             returnedStates[index] = code;
             target.writeAnnouncement(
                     prefix,
                     routes.prefixes.getPathId(index),
-                    target.nextHops.getRejectionNextHop(Family.ofIpVersion(prefix.ipVersion), received.nextHop),
-                    routes.encoder.encodeRejection(code));
+                    target.nextHops.getRejectionNextHop(
+                            Family.ofIpVersion(prefix.ipVersion), getAttributes(index).nextHop),
+                    routes.encoder.encodeRejection(code, routes.getPathHash(index)));
         }
     }
 

@@ -1,5 +1,6 @@
 package org.hopproof.router.bgp;
 
+import org.hopproof.core.path.LinkTokens;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.formats.bgp.PeeringRoles;
@@ -9,6 +10,9 @@ import org.hopproof.router.session.RouteVerdict;
 public final class RouterCommunities {
     /** {@code asn:7908:code} says why the node returns a route: a {@link RouteVerdict} or one of the codes below. */
     public static final int VERDICT_FUNCTION = 7908;
+
+    /** {@code asn:7910:hash} on a rejection is the hash of the rejected AS path, by which another node knows the route. */
+    static final int REJECTED_PATH_FUNCTION = 7910;
 
     /** {@code asn:9234:number} is the neighbor's role. The router may attach it and the next two on import. */
     public static final int ROLE_FUNCTION = 9234;
@@ -30,12 +34,55 @@ public final class RouterCommunities {
 
     private RouterCommunities() {}
 
-    /** Sets the role and the neighbor of {@code route} to those that its communities state. */
-    static void readNeighbor(Update route, int asn) {
-        long role = findValue(route, asn, ROLE_FUNCTION);
-        long neighborAsn = findValue(route, asn, NEIGHBOR_FUNCTION);
-        route.role = role == NO_VALUE ? Role.UNSPECIFIED : PeeringRoles.decodeRole((int) role);
-        route.neighborAsn = neighborAsn == NO_VALUE ? 0 : (int) neighborAsn;
+    /**
+     * Sets the role and the neighbor of {@code route} to those that its communities state, and removes from its path what
+     * the router prepended on import. Returns whether the route has an import token of {@code asn}.
+     */
+    static boolean readNeighbor(Update route, int asn) {
+        int roleCount = 0;
+        int role = 0;
+        int neighborCount = 0;
+        int neighborAsn = 0;
+        boolean hasImportToken = false;
+        for (int offset = 0; offset < 3 * route.communityCount; offset += 3) {
+            if (route.communities[offset] == asn) {
+                int function = route.communities[offset + 1];
+                if (function == ROLE_FUNCTION) {
+                    role = route.communities[offset + 2];
+                    roleCount++;
+                } else if (function == NEIGHBOR_FUNCTION) {
+                    neighborAsn = route.communities[offset + 2];
+                    neighborCount++;
+                }
+                hasImportToken |= LinkTokens.getMarker(function) == LinkTokens.IMPORT_MARKER;
+            }
+        }
+        route.role = roleCount == 1 ? PeeringRoles.decodeRole(role) : Role.UNSPECIFIED;
+        route.neighborAsn = neighborCount == 1 ? neighborAsn : 0;
+        removeImportPrepends(route, asn);
+        return hasImportToken;
+    }
+
+    /**
+     * Removes the network's own ASN from the start of the path, and any ASN before the stated neighbor, such as that of
+     * FRR's {@code local-as}. A neighbor gains nothing by adding those itself: it could as well announce the rest alone.
+     */
+    private static void removeImportPrepends(Update route, int asn) {
+        int start = 0;
+        while (start < route.pathLength && route.path[start] == asn) {
+            start++;
+        }
+        if (route.neighborAsn != 0 && route.role != Role.ROUTE_SERVER) {
+            int position = start;
+            while (position < route.pathLength && route.path[position] != route.neighborAsn) {
+                position++;
+            }
+            start = position < route.pathLength ? position : start;
+        }
+        if (start > 0) {
+            route.pathLength -= start;
+            System.arraycopy(route.path, start, route.path, 0, route.pathLength);
+        }
     }
 
     /** Returns the unsigned last field of the community {@code asn:function:*}, or {@link #NO_VALUE}. */

@@ -1,16 +1,92 @@
 package org.hopproof.router.bgp;
 
+import io.netty.channel.EventLoop;
+import io.netty.util.NetUtil;
+import java.net.InetAddress;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
+import org.hopproof.core.path.Update;
+import org.hopproof.router.enforcement.EnforcedRouter;
+import org.hopproof.router.enforcement.EnforcementRules;
+import org.hopproof.router.enforcement.Mode;
+import org.hopproof.router.enforcement.RejectedRoute;
+import org.hopproof.router.enforcement.RouterEnforcement;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Joins one router's sessions: the one that sends candidate routes and the one that receives verdicts, which may be the
- * same. A new session replaces the one that had its function. Runs on its listener's event loop only.
+ * same. A new session replaces the one that had its function. Runs on its listener's event loop, except for
+ * the methods of {@link EnforcedRouter}, which are thread-safe.
  */
-final class RouterState {
+final class RouterState implements EnforcedRouter {
+    private final String address;
+    private final EventLoop eventLoop;
+    private final Collection<RouterState> listenerRouters;
+    private EnforcementRules rules;
+    private Mode mode;
+    private volatile RouterEnforcement status;
     private @Nullable BgpSession candidateSession;
     private @Nullable CandidateRoutes routes;
     private @Nullable BgpSession verdictSession;
     private @Nullable VerdictSender sender;
+
+    /** {@code listenerRouters} are all routers of the listener, which share {@code eventLoop}. */
+    RouterState(
+            InetAddress address, EnforcementRules rules, EventLoop eventLoop, Collection<RouterState> listenerRouters) {
+        this.address = NetUtil.toAddressString(address);
+        this.eventLoop = eventLoop;
+        this.listenerRouters = listenerRouters;
+        this.rules = rules;
+        mode = rules.getRouterMode(this.address);
+        status = RouterEnforcement.createEmpty(this.address, mode);
+    }
+
+    @Override
+    public CompletableFuture<Void> applyRules(EnforcementRules newRules) {
+        return CompletableFuture.runAsync(
+                () -> {
+                    rules = newRules;
+                    mode = rules.getRouterMode(address);
+                    if (routes != null) {
+                        routes.applyRules();
+                    }
+                    sendQueuedRoutes();
+                },
+                eventLoop);
+    }
+
+    @Override
+    public RouterEnforcement getStatus() {
+        return status;
+    }
+
+    @Override
+    public CompletableFuture<List<RejectedRoute>> listRejectedRoutes(int firstIndex, int limit) {
+        return CompletableFuture.supplyAsync(
+                () -> routes == null ? List.of() : routes.listRejectedRoutes(address, firstIndex, limit), eventLoop);
+    }
+
+    EnforcementRules getRules() {
+        return rules;
+    }
+
+    boolean isReportOnly() {
+        return mode == Mode.REPORT_ONLY;
+    }
+
+    /** Returns whether another router has a usable eBGP route for {@code prefix} whose path hash passes the filter. */
+    boolean hasRouteAtOtherRouter(Update prefix, IntPredicate pathHashFilter) {
+        for (RouterState other : listenerRouters) {
+            if (other != this
+                    && other.routes != null
+                    && other.routes.hasAcceptedExternalRoute(prefix, pathHashFilter)) {
+                return true;
+            }
+        }
+        return false;
+    }
 
     void setCandidateSession(BgpSession session, CandidateRoutes sessionRoutes) {
         if (candidateSession != null) {
@@ -49,12 +125,18 @@ final class RouterState {
                 verdictSession.resetSession("the router's session for candidate routes ended");
             }
         }
+        publishStatus();
     }
 
     void sendQueuedRoutes() {
         if (routes != null) {
             routes.returnedRoutes.sendQueuedRoutes();
         }
+        publishStatus();
+    }
+
+    private void publishStatus() {
+        status = routes == null ? RouterEnforcement.createEmpty(address, mode) : routes.createStatus(address, mode);
     }
 
     void resendRoutes() {

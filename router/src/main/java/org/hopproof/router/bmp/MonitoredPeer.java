@@ -45,7 +45,7 @@ final class MonitoredPeer {
     }
 
     private static RouteStore createRoutes(RouterConnection connection) {
-        return new RouteStore(connection, (index, code) -> {});
+        return new RouteStore(connection, (index, code, leaker) -> {});
     }
 
     /** Only the router's own role counts. A peer that could state one could turn its leaks into role conflicts. */

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.RejectedExecutionException;
+import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.verifier.VerdictListener;
@@ -26,6 +27,11 @@ final class PartitionSession {
 
     /** A larger batch is not kept for reuse, so that an idle connection holds little. */
     private static final int MAX_REUSED_BYTES = 1 << 17;
+
+    /** An element of {@link #indicesById} has the route's index in these bits, and the ordinal of its role above. */
+    private static final int INDEX_MASK = PrefixIndex.MAX_CAPACITY - 1;
+
+    private static final Role[] ROLES = Role.values();
 
     private final RouterConnection connection;
     private final EventLoop eventLoop;
@@ -53,7 +59,7 @@ final class PartitionSession {
         private final VerifierClient client;
         private final Update route = new Update();
 
-        /** Pairs of an id and a {@link RouteVerdict} code. */
+        /** An id and a {@link RouteVerdict} code for each route, followed by the leaker if the code is that of a leak. */
         private final IntArrayList verdicts = new IntArrayList();
 
         private @Nullable VerifierSession session;
@@ -86,6 +92,10 @@ final class PartitionSession {
         public void onVerdict(long routeId, Result result) {
             verdicts.add((int) routeId);
             verdicts.add(RouteVerdict.encodeResult(result));
+            if (result.leakProven) {
+                verdicts.add(
+                        RouteVerdict.findLeaker(result, ROLES[indicesById[(int) routeId] / PrefixIndex.MAX_CAPACITY]));
+            }
         }
 
         @Override
@@ -107,13 +117,13 @@ final class PartitionSession {
 
         @Override
         public void readPrefix(long routeId, Update target) {
-            getStore((int) routeId).getPrefixes().readPrefix(indicesById[(int) routeId], target);
+            getStore((int) routeId).getPrefixes().readPrefix(getIndex((int) routeId), target);
         }
 
         private void returnVerdicts(@Nullable RouteBatch appliedBatch) {
-            int[] pairs = verdicts.toIntArray();
+            int[] words = verdicts.toIntArray();
             verdicts.clear();
-            executeTask(connection.getContext().eventLoop(), () -> handleVerdicts(pairs, appliedBatch));
+            executeTask(connection.getContext().eventLoop(), () -> handleVerdicts(words, appliedBatch));
         }
 
         void close() {
@@ -133,7 +143,7 @@ final class PartitionSession {
             isWatchedById = Arrays.copyOf(isWatchedById, capacity);
         }
         storesById.set(routeId, store);
-        indicesById[routeId] = index;
+        indicesById[routeId] = route.role.ordinal() * PrefixIndex.MAX_CAPACITY + index;
         isWatchedById[routeId] = true;
         batch.addAnnouncement(routeId, route, contentHash);
         return routeId;
@@ -148,8 +158,12 @@ final class PartitionSession {
         return Objects.requireNonNull(storesById.get(routeId));
     }
 
+    private int getIndex(int routeId) {
+        return indicesById[routeId] & INDEX_MASK;
+    }
+
     private void freeId(int routeId) {
-        getStore(routeId).releaseReference(indicesById[routeId]);
+        getStore(routeId).releaseReference(getIndex(routeId));
         storesById.set(routeId, null);
         freeIds.add(routeId);
     }
@@ -166,14 +180,16 @@ final class PartitionSession {
         }
     }
 
-    private void handleVerdicts(int[] pairs, @Nullable RouteBatch appliedBatch) {
+    private void handleVerdicts(int[] words, @Nullable RouteBatch appliedBatch) {
         if (isClosed) {
             return;
         }
-        for (int offset = 0; offset < pairs.length; offset += 2) {
-            int routeId = pairs[offset];
+        for (int offset = 0; offset < words.length; ) {
+            int routeId = words[offset++];
+            byte code = (byte) words[offset++];
+            int leaker = code == RouteVerdict.LEAK ? words[offset++] : 0;
             if (isWatchedById[routeId]) {
-                getStore(routeId).handleVerdict(indicesById[routeId], (byte) pairs[offset + 1]);
+                getStore(routeId).handleVerdict(getIndex(routeId), code, leaker);
             }
         }
         if (appliedBatch != null) {

@@ -55,8 +55,13 @@ public final class PrefixIndex {
 
     /** Returns the index of {@code route}'s prefix with that path identifier, or {@link #ABSENT}. */
     public int findRoute(Update route, int pathId) {
-        long slot = slots[findPosition(route, hashPrefix(route))];
-        return slot == 0 ? ABSENT : findPathId(getIndex(slot), pathId);
+        int sibling = findPrefix(route);
+        return sibling == ABSENT ? ABSENT : findPathId(sibling, pathId);
+    }
+
+    /** Returns the index of any route of {@code route}'s prefix, or {@link #ABSENT}. */
+    public int findPrefix(Update route) {
+        return getIndex(slots[findPosition(route, hashPrefix(route))]);
     }
 
     /** Notes the slot of {@code route}'s prefix for the next {@link #loadNotedSlots}, and returns whether it is the first. */

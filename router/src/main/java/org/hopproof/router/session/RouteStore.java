@@ -17,8 +17,8 @@ public final class RouteStore {
     /** Receives first verdicts and changes alike, never during a call to the store. */
     @FunctionalInterface
     public interface Listener {
-        /** {@code code} is a {@link RouteVerdict}. */
-        void onVerdict(int index, byte code);
+        /** {@code code} is a {@link RouteVerdict}, and {@code leaker} is from {@link RouteVerdict#findLeaker}. */
+        void onVerdict(int index, byte code, int leaker);
     }
 
     /** An upper estimate for an empty store and its owner. */
@@ -122,9 +122,9 @@ public final class RouteStore {
         }
     }
 
-    void handleVerdict(int index, byte code) {
+    void handleVerdict(int index, byte code, int leaker) {
         setPendingWeight(index, (byte) 0);
-        listener.onVerdict(index, code);
+        listener.onVerdict(index, code, leaker);
     }
 
     private void setPendingWeight(int index, byte weight) {

@@ -1,8 +1,10 @@
 package org.hopproof.router.session;
 
+import org.hopproof.core.path.Role;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.core.verdict.Verdict;
+import org.hopproof.core.verdict.VerdictRules;
 
 /** The codes for what a router needs to know of a result. They are also the values of the verdict community. */
 public final class RouteVerdict {
@@ -26,6 +28,12 @@ public final class RouteVerdict {
             return VALID;
         }
         return result.reason == Reason.MALFORMED_PATH ? MALFORMED : UNKNOWN;
+    }
+
+    /** Returns the AS that leaked the route of {@code result}, or 0 if none did or several did. */
+    static int findLeaker(Result result, Role role) {
+        int[] leakHops = VerdictRules.findLeakHops(result, role);
+        return leakHops.length == 1 ? result.asns[leakHops[0]] : 0;
     }
 
     /** Returns whether the shipped router configurations reject a route with {@code code}. */

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.formats.bgp.TestMessages.*;
 
 import io.netty.buffer.ByteBufUtil;
+import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -17,6 +19,11 @@ import org.hopproof.core.verdict.Result;
 import org.hopproof.core.verdict.Verdict;
 import org.hopproof.formats.bgp.Family;
 import org.hopproof.formats.bgp.OpenMessage;
+import org.hopproof.router.enforcement.EnforcementRules;
+import org.hopproof.router.enforcement.Exemption;
+import org.hopproof.router.enforcement.Mode;
+import org.hopproof.router.enforcement.RejectedRoute;
+import org.hopproof.router.enforcement.RejectedRoute.Action;
 import org.hopproof.router.session.ConfiguredRouter;
 import org.hopproof.router.session.ManualVerifier;
 import org.hopproof.router.session.RouterConnection;
@@ -45,10 +52,17 @@ class BgpSessionTest {
             encodeAttribute(0x80, 9, "0a000002") + encodeAttribute(0x80, 10, "0a000001");
 
     private final ManualVerifier verifier = new ManualVerifier();
-    private final RouterState state = new RouterState();
+    private final List<RouterState> states = new ArrayList<>();
+    private final RouterState state = createState();
     private final RouterMemory memory = new RouterMemory(16 << 20);
     private BgpSettings settings = new BgpSettings(ASN, null, List.of("127.0.0.1"), null, null);
     private ConfiguredRouter configuredRouter = verifier.createRouter(settings, memory);
+
+    private RouterState createState() {
+        states.add(new RouterState(
+                InetAddress.getLoopbackAddress(), EnforcementRules.DEFAULT, verifier.getEventLoop(), states));
+        return states.get(states.size() - 1);
+    }
 
     private static String encodeRoute(int pathId, String attributes) {
         return encodeUpdate("", attributes, encodeInts(pathId) + PREFIX);
@@ -352,7 +366,7 @@ class BgpSessionTest {
         assertThat(exchange(first, table)).as("replacements free their memory").isEmpty();
 
         TestRouter second =
-                new TestRouter(new BgpSession(settings, verifier.createRouter(settings, memory), new RouterState()));
+                new TestRouter(new BgpSession(settings, verifier.createRouter(settings, memory), createState()));
         assertThat(exchange(second, encodeOpen(createOpen(ASN, ALL, ALL)) + KEEPALIVE + table))
                 .endsWith("error 6/8");
         assertThat(first.channel.isOpen()).isTrue();
@@ -441,5 +455,49 @@ class BgpSessionTest {
             router.channel.close();
             assertThat(verifier.getWatchedRoutes()).isEmpty();
         }
+    }
+
+    private List<String> applyRules(TestRouter router, Mode mode, int maxUnroutedPrefixes, Exemption... exemptions) {
+        state.applyRules(new EnforcementRules(mode, Map.of(), maxUnroutedPrefixes, List.of(exemptions)))
+                .join();
+        return router.receiveMessages();
+    }
+
+    private List<Action> listActions() {
+        return state.listRejectedRoutes(0, 10).join().stream()
+                .map(RejectedRoute::action)
+                .toList();
+    }
+
+    @Test
+    void reportOnlyAndAnExemptionListALeakAndReturnNothing() {
+        TestRouter router = establish(ALL, ALL);
+        applyRules(router, Mode.REPORT_ONLY, 9);
+        assertThat(exchange(router, ROUTE + LEAK)).isEmpty();
+        assertThat(listActions()).containsExactly(Action.WOULD_REJECT);
+        Exemption otherOrigin = new Exemption("a", "192.0.2.0/24", null, 7L, null, null, "test", null);
+        Exemption shorterPrefix = new Exemption("b", "192.0.0.0/16", 23, null, null, null, "test", null);
+        assertThat(applyRules(router, Mode.ENFORCE, 9, otherOrigin, shorterPrefix))
+                .containsExactly(ALTERNATIVE, REJECTION);
+        assertThat(applyRules(
+                        router,
+                        Mode.ENFORCE,
+                        9,
+                        new Exemption("c", "192.0.0.0/16", 24, 64500L, null, null, "test", null)))
+                .containsExactly("-6 192.0.2.0/24", "-5 192.0.2.0/24");
+        assertThat(listActions()).containsExactly(Action.EXEMPT);
+    }
+
+    @Test
+    void keepsTheOnlyRoutesOfPrefixesWhileTheyExceedTheLimit() {
+        TestRouter router = establish(ALL, ALL);
+        applyRules(router, Mode.ENFORCE, 1);
+        assertThat(exchange(router, LEAK)).containsExactly(REJECTION);
+        assertThat(exchange(router, encodeUpdate("", encodePath(LEAKER), "00000007" + OTHER_PREFIX)))
+                .containsExactly("-6 192.0.2.0/24");
+        assertThat(listActions()).containsExactly(Action.OVER_LIMIT, Action.OVER_LIMIT);
+        assertThat(exchange(router, encodeUpdate("00000007" + OTHER_PREFIX, "", "")))
+                .containsExactly(REJECTION);
+        assertThat(state.getStatus().unroutedPrefixCount()).isOne();
     }
 }

@@ -44,7 +44,7 @@ final class TestRouter {
         channel.runPendingTasks();
     }
 
-    /** Returns a line for each route, End-of-RIB marker and other message. */
+    /** Returns a line for each route, End-of-RIB marker and other message. It omits the path hash of a rejection. */
     List<String> receiveMessages() {
         channel.runPendingTasks();
         List<String> lines = new ArrayList<>();
@@ -81,7 +81,8 @@ final class TestRouter {
         }
         while (parser.nextAnnouncement()) {
             lines.add("+" + parser.getPathId() + " " + describeRoute(route) + " "
-                    + Arrays.toString(Arrays.copyOf(route.communities, 3 * route.communityCount)));
+                    + Arrays.toString(Arrays.copyOf(route.communities, 3 * route.communityCount))
+                            .replaceFirst("64510, 7910, -?\\d+, ", ""));
         }
         if (lines.size() == lineCount) {
             lines.add("end of IPv" + (parser.getAttributes().contains(AttributeType.MP_UNREACH_NLRI) ? 6 : 4));

@@ -1,0 +1,213 @@
+package org.hopproof.cli.operator;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.netty.handler.codec.http.HttpMethod;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.hopproof.cli.TargetOptions;
+import org.hopproof.http.api.ApiClient;
+import org.hopproof.net.Json;
+import org.hopproof.router.enforcement.EnforcementRules;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** The {@code enforcement} commands. Each change prints the settings as they are afterwards. */
+@Command(name = "enforcement", description = "Shows or changes which routes a network's BGP sessions reject.")
+public final class EnforcementCommand {
+    @Spec
+    private CommandSpec spec;
+
+    static final class CommonOptions {
+        @Mixin
+        private TargetOptions target;
+
+        @Option(names = "--json", description = "Prints JSON.")
+        private boolean isJson;
+    }
+
+    static final class ModeOptions {
+        @Parameters(paramLabel = "enforce|report-only", description = "report-only lists routes and changes none.")
+        private String mode;
+
+        @Option(names = "--router", paramLabel = "ADDRESS", description = "Only this router. Default: all.")
+        private @Nullable String router;
+    }
+
+    static final class LimitOptions {
+        @Parameters(
+                paramLabel = "COUNT",
+                arity = "0..1",
+                description = "Default: " + EnforcementRules.DEFAULT_MAX_UNROUTED_PREFIXES + ".")
+        private @Nullable Integer prefixCount;
+    }
+
+    static final class ExemptionOptions {
+        @Option(names = "--prefix", paramLabel = "PREFIX", description = "Routes for exactly this prefix.")
+        private @Nullable String prefix;
+
+        @Option(names = "--max-length", paramLabel = "BITS", description = "Also more specific ones up to this length.")
+        private @Nullable Integer maxLength;
+
+        @Option(names = "--origin", paramLabel = "ASN", description = "Routes that this network originates.")
+        private @Nullable String origin;
+
+        @Option(names = "--neighbor", paramLabel = "ASN", description = "Routes from this neighbor.")
+        private @Nullable String neighbor;
+
+        @Option(names = "--leaker", paramLabel = "ASN", description = "Routes that only this network leaks.")
+        private @Nullable String leaker;
+
+        @Option(names = "--comment", paramLabel = "TEXT", required = true, description = "The reason.")
+        private String comment;
+
+        @Option(
+                names = "--expires",
+                paramLabel = "DURATION|TIME",
+                description = "Such as 36h, 7d or 2030-01-31T12:00:00Z. Default: never.")
+        private @Nullable String expiry;
+
+        ObjectNode createBody() {
+            Duration lifetime = expiry == null ? null : Durations.parseDuration(expiry);
+            return Json.MAPPER
+                    .createObjectNode()
+                    .put("prefix", prefix)
+                    .put("max_length", maxLength)
+                    .put("origin", origin)
+                    .put("neighbor", neighbor)
+                    .put("leaker", leaker)
+                    .put("comment", comment)
+                    .put(
+                            "expires",
+                            lifetime == null
+                                    ? expiry
+                                    : Instant.now()
+                                            .plus(lifetime)
+                                            .truncatedTo(ChronoUnit.MILLIS)
+                                            .toString());
+        }
+    }
+
+    static final class IdArgument {
+        @Parameters(paramLabel = "ID", description = "As 'enforcement show' prints it.")
+        private String id;
+    }
+
+    @Command(name = "show", description = "Prints the mode, the limit, the exemptions and each router's counts.")
+    void showSettings(@Mixin CommonOptions options) throws IOException {
+        printReport(options, options.target.createReadClient().get("enforcement", JsonNode.class));
+    }
+
+    @Command(name = "routes", description = "Lists the routes that are rejected, or would be, or are exempt.")
+    void listRoutes(@Mixin CommonOptions options) throws IOException {
+        ApiClient client = options.target.createReadClient();
+        PrintWriter output = spec.commandLine().getOut();
+        String cursor = null;
+        do {
+            JsonNode page = client.get(
+                    "enforcement/routes?limit=5000" + LeakFilterOptions.formatParameter("cursor", cursor),
+                    JsonNode.class);
+            output.print(page.path("routes")
+                    .valueStream()
+                    .map(route -> (options.isJson ? route.toString() : formatRoute(route)) + "\n")
+                    .collect(Collectors.joining()));
+            cursor = page.path("next_cursor").textValue();
+        } while (!output.checkError() && !System.out.checkError() && cursor != null);
+    }
+
+    @Command(name = "mode", description = "Switches the sessions between enforcing and only reporting, at once.")
+    void setMode(@Mixin CommonOptions options, @Mixin ModeOptions mode) throws IOException {
+        ObjectNode body = Json.MAPPER.createObjectNode().put("mode", mode.mode).put("router", mode.router);
+        sendChange(options, HttpMethod.PUT, "mode", body);
+    }
+
+    @Command(
+            name = "limit",
+            description = "Sets how many prefixes of a router may be left without a route. Past it, all keep theirs.")
+    void setLimit(@Mixin CommonOptions options, @Mixin LimitOptions limit) throws IOException {
+        if (limit.prefixCount == null) {
+            sendChange(options, HttpMethod.DELETE, "limit", null);
+        } else {
+            sendChange(options, HttpMethod.PUT, "limit", Map.of("max_unrouted_prefixes", limit.prefixCount));
+        }
+    }
+
+    @Command(name = "exempt", description = "Keeps in use the routes that meet all of the given conditions.")
+    void addExemption(@Mixin CommonOptions options, @Mixin ExemptionOptions exemption) throws IOException {
+        sendChange(options, HttpMethod.POST, "exemptions", exemption.createBody());
+    }
+
+    @Command(name = "unexempt", description = "Removes an exemption.")
+    void removeExemption(@Mixin CommonOptions options, @Mixin IdArgument argument) throws IOException {
+        sendChange(
+                options, HttpMethod.DELETE, "exemptions?" + LeakFilterOptions.formatParameter("id", argument.id), null);
+    }
+
+    private void sendChange(CommonOptions options, HttpMethod method, String path, @Nullable Object body)
+            throws IOException {
+        printReport(options, options.target.createClient().send(method, "enforcement/" + path, body, JsonNode.class));
+    }
+
+    private void printReport(CommonOptions options, JsonNode report) {
+        if (!report.path("replicated").asBoolean()) {
+            spec.commandLine().getErr().println(ReplicationWarning.TEXT);
+        }
+        PrintWriter output = spec.commandLine().getOut();
+        if (options.isJson) {
+            output.println(report);
+            return;
+        }
+        output.println("AS" + report.path("asn") + ": " + formatLabel(report.path("mode")) + "; at most "
+                + report.path("max_unrouted_prefixes") + " prefixes of a router are left without a route");
+        report.path("router_modes")
+                .forEachEntry((address, mode) -> output.println("mode of " + address + ": " + formatLabel(mode)));
+        report.path("routers").forEach(router -> output.println(formatRouter(router)));
+        report.path("exemptions").forEach(exemption -> output.println(formatExemption(exemption)));
+    }
+
+    private static String formatLabel(JsonNode label) {
+        return label.asText().replace('_', '-');
+    }
+
+    private static String formatRouter(JsonNode router) {
+        return "router %s: %s; %s leaks, %s malformed, %s exempt; %s prefixes with no other route%s"
+                .formatted(
+                        router.path("address").asText(),
+                        formatLabel(router.path("mode")),
+                        router.path("leak_count"),
+                        router.path("malformed_count"),
+                        router.path("exempt_count"),
+                        router.path("unrouted_prefix_count"),
+                        router.path("is_over_limit").asBoolean() ? ", which is over the limit" : "");
+    }
+
+    private static String formatExemption(JsonNode exemption) {
+        return "exemption " + exemption.path("id").asText() + ": "
+                + Stream.of("prefix", "max_length", "origin", "neighbor", "leaker", "expires")
+                        .filter(exemption::hasNonNull)
+                        .map(field -> field + " " + exemption.path(field).asText())
+                        .collect(Collectors.joining(", "))
+                + "  # " + exemption.path("comment").asText();
+    }
+
+    private static String formatRoute(JsonNode route) {
+        return route.path("router").asText() + "  " + route.path("prefix").asText() + "  "
+                + RoutesCommand.joinAsns(route.path("as_path"), "") + "  "
+                + route.path("cause").asText()
+                + (route.hasNonNull("leaker") ? " by AS" + route.path("leaker") : "") + "  "
+                + formatLabel(route.path("action"))
+                + (route.hasNonNull("exemption") ? " " + route.path("exemption").asText() : "")
+                + (route.path("is_unrouted").asBoolean() ? "  no other route" : "");
+    }
+}

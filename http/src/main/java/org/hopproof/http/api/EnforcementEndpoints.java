@@ -1,0 +1,187 @@
+package org.hopproof.http.api;
+
+import io.netty.handler.codec.http.HttpMethod;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.hopproof.core.BadInputException;
+import org.hopproof.core.Labels;
+import org.hopproof.core.path.Asn;
+import org.hopproof.node.Host;
+import org.hopproof.prover.replication.Partner;
+import org.hopproof.prover.store.Access;
+import org.hopproof.router.enforcement.EnforcedRouter;
+import org.hopproof.router.enforcement.Enforcement;
+import org.hopproof.router.enforcement.EnforcementRules;
+import org.hopproof.router.enforcement.Exemption;
+import org.hopproof.router.enforcement.Mode;
+import org.hopproof.router.enforcement.RejectedRoute;
+import org.hopproof.router.enforcement.RouterEnforcement;
+import org.jspecify.annotations.Nullable;
+
+/** The mode, the exemptions and the limit of a network's BGP sessions, and the routes that they reject. Thread-safe. */
+record EnforcementEndpoints(Host host, Enforcement enforcement) {
+    private static final int DEFAULT_LIMIT = 100;
+    private static final int MAX_LIMIT = 5000;
+    private static final long REPLICATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+    private static final Executor REPLICATION_POLL = CompletableFuture.delayedExecutor(20, TimeUnit.MILLISECONDS);
+
+    /** {@code replicated} is whether every other host of the network has saved these settings. */
+    record Report(
+            long asn,
+            Mode mode,
+            Map<String, Mode> routerModes,
+            int maxUnroutedPrefixes,
+            List<Exemption> exemptions,
+            boolean replicated,
+            List<RouterEnforcement> routers) {}
+
+    record RoutePage(List<RejectedRoute> routes, @Nullable String nextCursor) {}
+
+    record ModeBody(@Nullable String mode, @Nullable String router) {}
+
+    record LimitBody(@Nullable Integer maxUnroutedPrefixes) {}
+
+    @FunctionalInterface
+    private interface Change {
+        void apply(int asn, ApiRequest request) throws IOException;
+    }
+
+    List<Endpoint> createEndpoints() {
+        return List.of(
+                new Endpoint(HttpMethod.GET, "enforcement", Access.ROUTER, request -> {
+                    request.getQuery().checkNames();
+                    return createReport(request.getNode().getAsn());
+                }),
+                new Endpoint(HttpMethod.GET, "enforcement/routes", Access.ROUTER, this::listRoutes),
+                createChange(HttpMethod.PUT, "enforcement/mode", this::setMode),
+                createChange(HttpMethod.PUT, "enforcement/limit", this::setLimit),
+                createChange(
+                        HttpMethod.DELETE,
+                        "enforcement/limit",
+                        (asn, request) -> enforcement.setMaxUnroutedPrefixes(asn, null)),
+                createChange(
+                        HttpMethod.POST,
+                        "enforcement/exemptions",
+                        (asn, request) -> enforcement.addExemption(asn, request.readBody(Exemption.Request.class))),
+                createChange(HttpMethod.DELETE, "enforcement/exemptions", this::removeExemption, "id"));
+    }
+
+    /** Returns an endpoint that responds once {@code change} is saved, in effect, and on the standbys that answer. */
+    private Endpoint createChange(HttpMethod method, String path, Change change, String... parameterNames) {
+        return new Endpoint(method, path, Access.OPERATOR, request -> {
+            request.getQuery().checkNames(parameterNames);
+            int asn = request.getNode().getAsn();
+            change.apply(asn, request);
+            long startNanos = host.getClock().getMonotonicNanos();
+            return enforcement.whenApplied(asn).thenComposeAsync(unused -> reportWhenReplicated(asn, startNanos));
+        });
+    }
+
+    private CompletableFuture<Report> reportWhenReplicated(int asn, long startNanos) {
+        long elapsedNanos = host.getClock().getMonotonicNanos() - startNanos;
+        if (elapsedNanos < REPLICATION_TIMEOUT_NANOS
+                && findUnconfirmedPartners(asn).stream().anyMatch(partner -> partner.isAwaited(elapsedNanos))) {
+            return CompletableFuture.supplyAsync(() -> reportWhenReplicated(asn, startNanos), REPLICATION_POLL)
+                    .thenCompose(report -> report);
+        }
+        return CompletableFuture.completedFuture(createReport(asn));
+    }
+
+    List<Partner> findUnconfirmedPartners(int asn) {
+        return host.getProvers().getPartners().stream()
+                .filter(partner -> !enforcement.getSettings().isConfirmed(asn, partner))
+                .toList();
+    }
+
+    List<RouterEnforcement> getRouterStatuses(int asn) {
+        return enforcement.getRouters(asn).stream()
+                .map(EnforcedRouter::getStatus)
+                .toList();
+    }
+
+    private Report createReport(int asn) {
+        EnforcementRules rules = enforcement.readRules(asn);
+        return new Report(
+                Asn.toLong(asn),
+                rules.getMode(),
+                rules.getRouterModes(),
+                rules.getMaxUnroutedPrefixes(),
+                rules.getExemptions(),
+                findUnconfirmedPartners(asn).isEmpty(),
+                getRouterStatuses(asn));
+    }
+
+    private void setMode(int asn, ApiRequest request) throws IOException {
+        ModeBody body = request.readBody(ModeBody.class);
+        Mode mode = Labels.parse(Mode.class, "mode", requireValue("request body: mode", body.mode()));
+        if (body.router() == null) {
+            enforcement.setMode(asn, mode);
+        } else {
+            enforcement.setRouterMode(asn, body.router(), mode);
+        }
+    }
+
+    private void setLimit(int asn, ApiRequest request) throws IOException {
+        Integer prefixCount = request.readBody(LimitBody.class).maxUnroutedPrefixes();
+        enforcement.setMaxUnroutedPrefixes(asn, requireValue("request body: max_unrouted_prefixes", prefixCount));
+    }
+
+    private void removeExemption(int asn, ApiRequest request) throws IOException {
+        enforcement.removeExemption(
+                asn, requireValue("query parameter id", request.getQuery().findText("id")));
+    }
+
+    private static <T> T requireValue(String name, @Nullable T value) {
+        if (value == null) {
+            throw new BadInputException(name + " is missing");
+        }
+        return value;
+    }
+
+    /** The cursor is the position of a router and the index of its next route. */
+    private CompletableFuture<RoutePage> listRoutes(ApiRequest request) {
+        Query query = request.getQuery();
+        query.checkNames("cursor", "limit");
+        int limit = query.getCount("limit", DEFAULT_LIMIT, MAX_LIMIT);
+        String cursor = query.findText("cursor");
+        if (limit == 0) {
+            throw new BadInputException("query parameter limit: 0 is not an integer from 1 to " + MAX_LIMIT);
+        }
+        if (cursor != null && !cursor.matches("\\d{1,9}-\\d{1,9}")) {
+            throw new BadInputException("query parameter cursor is not the next_cursor of a page");
+        }
+        String[] position = (cursor == null ? "0-0" : cursor).split("-", -1);
+        return readPage(
+                enforcement.getRouters(request.getNode().getAsn()),
+                Integer.parseInt(position[0]),
+                Integer.parseInt(position[1]),
+                limit);
+    }
+
+    /** A page has the routes of one router. */
+    private static CompletableFuture<RoutePage> readPage(
+            List<EnforcedRouter> routers, int routerIndex, int firstIndex, int limit) {
+        if (routerIndex >= routers.size()) {
+            return CompletableFuture.completedFuture(new RoutePage(List.of(), null));
+        }
+        return routers.get(routerIndex)
+                .listRejectedRoutes(firstIndex, limit + 1)
+                .thenComposeAsync(routes -> {
+                    if (routes.isEmpty()) {
+                        return readPage(routers, routerIndex + 1, 0, limit);
+                    }
+                    String nextCursor = routerIndex + 1 < routers.size() ? (routerIndex + 1) + "-0" : null;
+                    return CompletableFuture.completedFuture(
+                            routes.size() > limit
+                                    ? new RoutePage(
+                                            routes.subList(0, limit),
+                                            routerIndex + "-"
+                                                    + routes.get(limit).index())
+                                    : new RoutePage(routes, nextCursor));
+                });
+    }
+}

@@ -1,0 +1,78 @@
+package org.hopproof.http.api;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToIntFunction;
+import org.hopproof.net.MetricSet;
+import org.hopproof.prover.replication.Partner;
+import org.hopproof.router.enforcement.Mode;
+import org.hopproof.router.enforcement.RouterEnforcement;
+
+/** The warnings and the metrics about some BGP routers. Immutable. */
+record EnforcementHealth(List<RouterEnforcement> routers) {
+    /** The routers must be those of one network, and {@code unconfirmedPartners} the hosts that lack its settings. */
+    List<String> findWarnings(List<Partner> unconfirmedPartners) {
+        List<String> warnings = new ArrayList<>();
+        Map<String, String> addressesByClusterId = new HashMap<>();
+        for (RouterEnforcement router : routers) {
+            String name = "the router at " + router.address();
+            if (router.isOverLimit()) {
+                warnings.add("rejections would leave " + router.unroutedPrefixCount() + " prefixes of " + name
+                        + " without a route, which is over the limit, so they keep their routes;"
+                        + " run 'hopproof enforcement routes'");
+            }
+            if (router.malformedCount() > 0) {
+                warnings.add(router.malformedCount() + " routes of " + name + " have a malformed path, such as one"
+                        + " with an AS_SET; run 'hopproof enforcement routes'");
+            }
+            if (router.missingTokenCount() > 0) {
+                warnings.add(router.missingTokenCount() + " routes of " + name + " lack this network's link token;"
+                        + " load 'hopproof tokens export', and put the hopproof steps of the import policy after any"
+                        + " step that deletes communities");
+            }
+            String other = router.clusterId() == null
+                    ? null
+                    : addressesByClusterId.putIfAbsent(router.clusterId(), router.address());
+            if (other != null) {
+                warnings.add("the routers at " + other + " and " + router.address() + " share the cluster id "
+                        + router.clusterId() + ", so each drops the other's routes for a prefix with a leak;"
+                        + " in FRR, run 'no bgp cluster-id'");
+            }
+        }
+        unconfirmedPartners.forEach(partner -> warnings.add("the host at "
+                + partner.getHost().address() + " has not confirmed the enforcement settings"
+                + (partner.isUp() ? "; it needs version 0.3.0 or later" : "")));
+        return warnings;
+    }
+
+    void addMetrics(MetricSet series) {
+        series.addGauge(
+                "report_only_routers",
+                "BGP routers whose routes are not changed.",
+                sumCounts(router -> router.mode() == Mode.REPORT_ONLY ? 1 : 0));
+        series.addGauge(
+                "malformed_routes",
+                "Routes of BGP routers with a malformed path and no exemption.",
+                sumCounts(RouterEnforcement::malformedCount));
+        series.addGauge(
+                "exempt_routes", "Routes that an exemption keeps in use.", sumCounts(RouterEnforcement::exemptCount));
+        series.addGauge(
+                "unrouted_prefixes",
+                "Prefixes with only rejected routes, summed over the BGP routers.",
+                sumCounts(RouterEnforcement::unroutedPrefixCount));
+        series.addGauge(
+                "routers_over_limit",
+                "BGP routers that keep those routes, because the prefixes are too many.",
+                sumCounts(router -> router.isOverLimit() ? 1 : 0));
+        series.addGauge(
+                "routes_without_own_token",
+                "Routes from the neighbors of BGP routers that lack the network's own link token.",
+                sumCounts(RouterEnforcement::missingTokenCount));
+    }
+
+    private long sumCounts(ToIntFunction<RouterEnforcement> count) {
+        return routers.stream().mapToLong(count::applyAsInt).sum();
+    }
+}

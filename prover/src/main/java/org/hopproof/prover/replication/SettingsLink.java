@@ -1,0 +1,78 @@
+package org.hopproof.prover.replication;
+
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.hopproof.log.wire.Method;
+import org.hopproof.log.wire.RpcClient;
+import org.hopproof.log.wire.RpcException;
+import org.hopproof.prover.replication.SharedSettings.Snapshot;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sends {@link SharedSettings} to one partner, in calls of their own: a host of version 0.2.0 refuses these and still
+ * takes all others. Confined to the replicator's thread.
+ */
+final class SettingsLink {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SettingsLink.class);
+    private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final Partner partner;
+    private final RpcClient client;
+    private final Executor thread;
+    private long nextCallNanos = System.nanoTime();
+    private int restartCount;
+    private boolean isCalling;
+    private boolean hasFailed;
+
+    SettingsLink(Partner partner, RpcClient client, Executor thread) {
+        this.partner = partner;
+        this.client = client;
+        this.thread = thread;
+    }
+
+    /** The partner may have come back with an old disk, so it gets everything again. */
+    void handleRestart() {
+        restartCount++;
+        partner.settingsRevisions.clear();
+    }
+
+    void callIfDue(SharedSettings settings) throws IOException {
+        if (isCalling || !partner.isUp() || System.nanoTime() - nextCallNanos < 0) {
+            return;
+        }
+        Map<Integer, Snapshot> snapshots = settings.findUnconfirmed(partner);
+        if (snapshots.isEmpty()) {
+            return;
+        }
+        byte[] message = SharedSettings.encodeNetworks(snapshots);
+        int restartCountAtCall = restartCount;
+        isCalling = true;
+        client.call(Method.MERGE_SETTINGS, message, response -> true)
+                .whenCompleteAsync(
+                        (unused, failure) -> {
+                            isCalling = false;
+                            if (failure != null) {
+                                handleFailure(failure);
+                            } else if (restartCount == restartCountAtCall) {
+                                hasFailed = false;
+                                snapshots.forEach(
+                                        (asn, snapshot) -> partner.settingsRevisions.put(asn, snapshot.revision()));
+                            }
+                        },
+                        thread);
+    }
+
+    private void handleFailure(Throwable failure) {
+        nextCallNanos = System.nanoTime() + RETRY_DELAY_NANOS;
+        if (!hasFailed) {
+            LOGGER.warn(
+                    "the enforcement settings are not replicated to the host at {}, which must run version 0.3.0 or later: {}",
+                    partner.getHost().address(),
+                    RpcException.from(failure).getMessage());
+        }
+        hasFailed = true;
+    }
+}

@@ -1,0 +1,141 @@
+package org.hopproof.router.enforcement;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
+import java.util.Arrays;
+import java.util.UUID;
+import org.hopproof.core.BadInputException;
+import org.hopproof.core.path.Asn;
+import org.hopproof.core.path.Update;
+import org.hopproof.formats.text.JsonValues;
+import org.hopproof.formats.text.PrefixText;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps in use the routes that meet all of its conditions, whatever their verdict. Immutable.
+ *
+ * @param id derived from the conditions, so an exemption replaces one with the same conditions
+ * @param maxLength extends {@code prefix} to its more specific prefixes up to this length
+ * @param expires an RFC 3339 time in UTC
+ */
+public record Exemption(
+        String id,
+        @Nullable String prefix,
+        @Nullable Integer maxLength,
+        @Nullable Long origin,
+        @Nullable Long neighbor,
+        @Nullable Long leaker,
+        String comment,
+        @Nullable String expires) {
+    public static final int MAX_COMMENT_LENGTH = 500;
+
+    /** An exemption as an operator states it. */
+    public record Request(
+            @Nullable String prefix,
+            @Nullable Integer maxLength,
+            @Nullable JsonNode origin,
+            @Nullable JsonNode neighbor,
+            @Nullable JsonNode leaker,
+            @Nullable String comment,
+            @Nullable String expires) {}
+
+    /** Throws {@link BadInputException} for the first unusable value. */
+    static Exemption create(Request request, long nowMillis) {
+        String prefix = null;
+        Integer maxLength = request.maxLength();
+        if (request.prefix() != null) {
+            Update route = new Update();
+            PrefixText.parse(request.prefix().strip(), route);
+            prefix = PrefixText.format(route);
+            int addressLength = route.ipVersion == 4 ? 32 : 128;
+            if (maxLength != null && (maxLength < route.prefixLength || maxLength > addressLength)) {
+                throw new BadInputException("max_length " + maxLength + " is outside the range " + route.prefixLength
+                        + " to " + addressLength);
+            }
+            maxLength = maxLength != null && maxLength == route.prefixLength ? null : maxLength;
+        } else if (maxLength != null) {
+            throw new BadInputException("max_length needs a prefix");
+        }
+        Long origin = readAsn("origin", request.origin());
+        Long neighbor = readAsn("neighbor", request.neighbor());
+        Long leaker = readAsn("leaker", request.leaker());
+        if (prefix == null && origin == null && neighbor == null && leaker == null) {
+            throw new BadInputException("an exemption needs a prefix, an origin, a neighbor or a leaker");
+        }
+        byte[] conditions = Arrays.toString(new Object[] {prefix, maxLength, origin, neighbor, leaker})
+                .getBytes(UTF_8);
+        return new Exemption(
+                UUID.nameUUIDFromBytes(conditions).toString().replace("-", "").substring(0, 12),
+                prefix,
+                maxLength,
+                origin,
+                neighbor,
+                leaker,
+                readComment(request.comment()),
+                readExpiry(request.expires(), nowMillis));
+    }
+
+    private static @Nullable Long readAsn(String field, @Nullable JsonNode value) {
+        if (value == null || value.isNull()) {
+            return null;
+        }
+        int asn = JsonValues.readAsn(field, value);
+        if (asn == 0) {
+            throw new BadInputException(field + ": AS0 is reserved and names no network");
+        }
+        return Asn.toLong(asn);
+    }
+
+    private static String readComment(@Nullable String comment) {
+        if (comment == null || comment.isBlank()) {
+            throw new BadInputException("comment is missing; expected the reason for the exemption");
+        }
+        String line = comment.strip();
+        if (line.length() > MAX_COMMENT_LENGTH || line.chars().anyMatch(Character::isISOControl)) {
+            throw new BadInputException(
+                    "comment must be one line of at most " + MAX_COMMENT_LENGTH + " characters without control codes");
+        }
+        return line;
+    }
+
+    private static @Nullable String readExpiry(@Nullable String text, long nowMillis) {
+        if (text == null) {
+            return null;
+        }
+        try {
+            OffsetDateTime expiry = OffsetDateTime.parse(text.strip());
+            if (!expiry.toInstant().isAfter(Instant.ofEpochMilli(nowMillis)) || expiry.getYear() > 9999) {
+                throw new BadInputException("expires " + expiry + " is not between now and the year 9999");
+            }
+            return expiry.toInstant().toString();
+        } catch (DateTimeParseException e) {
+            throw new BadInputException(
+                    "expires '" + JsonValues.abbreviate(text) + "' is not a time such as 2030-01-31T12:00:00Z", e);
+        }
+    }
+
+    /** Returns {@link Long#MAX_VALUE} for an exemption without an expiry. */
+    long computeExpiryMillis() {
+        return expires == null ? Long.MAX_VALUE : Instant.parse(expires).toEpochMilli();
+    }
+
+    /** Returns the session's peer where the router states it, and otherwise the first AS. */
+    static int getNeighbor(Update route) {
+        return route.neighborAsn != 0 || route.pathLength == 0 ? route.neighborAsn : route.path[0];
+    }
+
+    /** Returns 0 for a path with an AS_SET, which has no origin (RFC 6811). */
+    static int getOrigin(Update route) {
+        return route.hasAsSet || route.pathLength == 0 ? 0 : route.path[route.pathLength - 1];
+    }
+
+    boolean matchesAsns(Update route, int routeLeaker) {
+        return (origin == null || origin.intValue() == getOrigin(route))
+                && (neighbor == null || neighbor.intValue() == getNeighbor(route))
+                && (leaker == null || leaker.intValue() == routeLeaker);
+    }
+}

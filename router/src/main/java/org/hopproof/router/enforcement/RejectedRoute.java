@@ -1,0 +1,71 @@
+package org.hopproof.router.enforcement;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.hopproof.core.Labels;
+import org.hopproof.core.path.Asn;
+import org.hopproof.core.path.Update;
+import org.hopproof.formats.text.PrefixText;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A route of a BGP router whose verdict rejects it, and what the session does about it.
+ *
+ * @param index the route's position in the router's listing, which it keeps until it is withdrawn
+ * @param cause {@code leak}, {@code as_set} or, for any other malformed path, {@code malformed_path}
+ * @param leaker null unless exactly one network leaked the route
+ * @param exemption the id of the exemption that covers the route
+ * @param isUnrouted whether the prefix has only rejected routes
+ */
+public record RejectedRoute(
+        String router,
+        @JsonIgnore int index,
+        String prefix,
+        List<Long> asPath,
+        long neighbor,
+        String cause,
+        @Nullable Long leaker,
+        Action action,
+        @Nullable String exemption,
+        boolean isUnrouted) {
+    /** Only {@link #REJECTED} takes the route out of use. */
+    public enum Action {
+        REJECTED,
+        WOULD_REJECT,
+        EXEMPT,
+        OVER_LIMIT;
+
+        @JsonValue
+        public String getLabel() {
+            return Labels.format(this);
+        }
+    }
+
+    /** {@code leaker} is 0 if there is not exactly one. */
+    public static RejectedRoute create(
+            String router,
+            int index,
+            Update route,
+            boolean isLeak,
+            int leaker,
+            Action action,
+            @Nullable Exemption exemption,
+            boolean isUnrouted) {
+        return new RejectedRoute(
+                router,
+                index,
+                Objects.requireNonNull(PrefixText.format(route)),
+                Arrays.stream(route.path, 0, route.pathLength)
+                        .mapToObj(Asn::toLong)
+                        .toList(),
+                Asn.toLong(Exemption.getNeighbor(route)),
+                isLeak ? "leak" : route.hasAsSet ? "as_set" : "malformed_path",
+                leaker == 0 ? null : Asn.toLong(leaker),
+                action,
+                exemption == null ? null : exemption.id(),
+                isUnrouted);
+    }
+}

@@ -1,0 +1,29 @@
+package org.hopproof.router.enforcement;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A snapshot of one BGP router. In report-only mode the counts are of what enforcement would do.
+ *
+ * @param leakCount the routes with a proven leak and no exemption
+ * @param malformedCount the routes with a malformed path and no exemption
+ * @param exemptCount the routes of either kind with an exemption
+ * @param unroutedPrefixCount the prefixes that have only rejected routes
+ * @param isOverLimit whether those are so many that they keep their routes
+ * @param missingTokenCount the routes from the router's own neighbors that lack this network's import token
+ * @param clusterId the router's cluster id, once it has passed on an iBGP route
+ */
+public record RouterEnforcement(
+        String address,
+        Mode mode,
+        int leakCount,
+        int malformedCount,
+        int exemptCount,
+        int unroutedPrefixCount,
+        boolean isOverLimit,
+        int missingTokenCount,
+        @Nullable String clusterId) {
+    public static RouterEnforcement createEmpty(String address, Mode mode) {
+        return new RouterEnforcement(address, mode, 0, 0, 0, 0, false, 0, null);
+    }
+}
