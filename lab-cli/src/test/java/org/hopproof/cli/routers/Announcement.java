@@ -12,6 +12,12 @@ record Announcement(int routerIndex, Neighbor neighbor, String prefix, String pa
     static final String NO_ADVERTISE = "bgp_community.add((65535, 65282));";
     static final String BLACKHOLE = "bgp_community.add((64510, 666));";
 
+    /** The import policy prepends the network's own ASN, and does not state the neighbor. */
+    static final String PREPEND = "bgp_community.add((64510, 667));";
+
+    /** BIRD's import policy deletes the network's large communities after the hopproof calls. */
+    static final String DELETE_OWN_COMMUNITIES = "bgp_community.add((64510, 668));";
+
     Announcement(int routerIndex, Neighbor neighbor, String prefix, String path) {
         this(routerIndex, neighbor, prefix, path, "");
     }

@@ -12,50 +12,72 @@ import java.util.TreeSet;
 import java.util.regex.Pattern;
 import org.hopproof.net.Json;
 
-/** AS64510 as two border routers of one kind, joined by iBGP over the link "internal", with its {@link Neighbors}. */
+/** AS64510 as border routers of one kind, joined by iBGP, with its {@link Neighbors}. */
 final class BorderNetwork implements AutoCloseable {
     /** A link token of AS64510 as BIRD prints it. */
     static final Pattern TOKEN = Pattern.compile(" ?\\(64510, 3[89]\\d{8}, \\d+\\)");
 
     final RouterKind kind;
+    final NetworkSpec spec;
     final Neighbors neighbors;
-    final List<Namespace> routers = new ArrayList<>();
+    final List<BorderRouter> routers = new ArrayList<>();
+    private final Path directory;
 
-    /** With {@code isPlain} the routers have no trace of hopproof. */
-    BorderNetwork(Path directory, RouterKind kind, RouterLab lab, boolean isPlain) throws IOException {
+    BorderNetwork(Path parentDirectory, RouterKind kind, NetworkSpec spec) throws IOException {
         this.kind = kind;
-        Path root = Files.createDirectory(directory.resolve(kind + (isPlain ? "-plain" : "")));
-        neighbors = new Neighbors(root);
-        for (int routerIndex = 0; routerIndex < 2; routerIndex++) {
-            routers.add(new Namespace(Files.createDirectory(root.resolve("router" + routerIndex))));
-            neighbors.connectRouter(routers.get(routerIndex));
+        this.spec = spec;
+        directory = Files.createDirectory(parentDirectory.resolve(kind + "-" + spec.source()));
+        neighbors = new Neighbors(directory);
+    }
+
+    void start(RouterLab lab) throws IOException {
+        for (int index = 0; index < spec.topology().routerCount; index++) {
+            Namespace namespace = new Namespace(Files.createDirectory(directory.resolve("router" + index)));
+            BorderRouter router = kind.isBird()
+                    ? new BirdRouter(namespace, kind, spec, index)
+                    : new FrrRouter(namespace, kind, spec, index);
+            namespace.runScript(
+                    "echo 1 >/proc/sys/net/ipv4/ip_forward; ip address add %s dev lo; ip address add %s dev lo"
+                            .formatted(Topology.getLoopbackAddress(4, index), Topology.getLoopbackAddress(6, index)));
+            for (BorderRouter other : routers) {
+                if (spec.topology().hasLink(index, other.index)) {
+                    namespace.connectTo(other.namespace, Topology.getLinkName(index, other.index));
+                    addLinkAddresses(router, other);
+                    addLinkAddresses(other, router);
+                }
+            }
+            routers.add(router);
+            neighbors.connectRouter(namespace);
+            router.managementAddress = spec.isPlain() ? "" : lab.connectRouter(namespace, index);
         }
-        routers.get(0).connectTo(routers.get(1), "internal");
-        for (int routerIndex = 0; routerIndex < 2; routerIndex++) {
-            Namespace router = routers.get(routerIndex);
-            router.runScript(("for address in 198.51.102.%1$d/30 2001:db8:2::%1$d/126 fe80::%1$d/64;"
-                            + " do ip address add $address dev internal; done")
-                    .formatted(routerIndex + 1));
-            kind.startRouter(router, routerIndex, isPlain ? "" : lab.connectRouter(router, routerIndex), lab, isPlain);
-        }
+        Parallel.runForEach(routers, router -> router.start(lab));
         neighbors.start();
     }
 
+    private static void addLinkAddresses(BorderRouter router, BorderRouter other) throws IOException {
+        router.namespace.runScript("for address in %s/28 %s/64 fe80::%d/64; do ip address add $address dev %s; done"
+                .formatted(
+                        Topology.getLinkAddress(4, router.index, other.index),
+                        Topology.getLinkAddress(6, router.index, other.index),
+                        router.index + 1,
+                        Topology.getLinkName(router.index, other.index)));
+    }
+
     /**
-     * Returns both kernels' BGP routes as "prefix at routerIndex" with their links or their type, and the neighbors'
+     * Returns the kernels' BGP routes as "prefix at routerIndex" with their links or their type, and the neighbors'
      * routes as "prefix to session" with their attributes other than link tokens.
      */
     Map<String, String> readState() throws IOException {
         Map<String, String> state = new TreeMap<>(neighbors.readReceivedRoutes());
         state.replaceAll((key, attributes) -> TOKEN.matcher(attributes).replaceAll(""));
-        for (int routerIndex = 0; routerIndex < routers.size(); routerIndex++) {
-            for (String option : List.of("-4", "-6")) {
-                for (JsonNode route :
-                        Json.MAPPER.readTree(routers.get(routerIndex).runScript("ip -j " + option + " route"))) {
+        for (BorderRouter router : routers) {
+            String tables = router.namespace.runScript("ip -j -4 route; ip -j -6 route");
+            for (String table : tables.lines().toList()) {
+                for (JsonNode route : Json.MAPPER.readTree(table)) {
                     if (isBgpRoute(route)) {
                         String links = String.join(" ", new TreeSet<>(route.findValuesAsText("dev")));
                         state.put(
-                                route.path("dst").asText() + " at " + routerIndex,
+                                route.path("dst").asText() + " at " + router.index,
                                 route.path("type").asText(links));
                     }
                 }
@@ -72,24 +94,34 @@ final class BorderNetwork implements AutoCloseable {
                         && (route.has("type") || route.findValue("gateway") != null || route.findValue("via") != null));
     }
 
-    void waitForNodeSessions() throws IOException {
-        for (int routerIndex = 0; routerIndex < routers.size(); routerIndex++) {
-            routers.get(routerIndex).waitForOutput(kind.getNodeSessionQuery(routerIndex), "Established");
+    /** FRR 10.3 never resolves a link-local next hop after a reset, also without hopproof, so there only the routes go. */
+    void controlSession(String command, int routerIndex, Neighbor neighbor) throws IOException {
+        if (kind == RouterKind.CURRENT_FRR && neighbor.isLinkLocal()) {
+            neighbors.controlRoutes(command, routerIndex, neighbor);
+        } else {
+            neighbors.controlSession(command, routerIndex, neighbor);
         }
     }
 
-    /** Waits until the router holds a route from the node for each of {@code prefixes}. */
-    void waitForNodeRoutes(int routerIndex, List<String> prefixes) throws IOException {
+    void waitForNodeSessions(boolean isStandby) throws IOException {
+        for (BorderRouter router : routers) {
+            router.namespace.waitForOutput(router.getNodeSessionQuery(isStandby), "Established");
+        }
+    }
+
+    /** Waits until the router holds a route from the node, or from its standby, for each of {@code prefixes}. */
+    void waitForNodeRoutes(int routerIndex, boolean isStandby, List<String> prefixes) throws IOException {
+        BorderRouter router = routers.get(routerIndex);
         for (String prefix : prefixes) {
-            routers.get(routerIndex).waitForOutput(kind.getNodeRouteQuery(routerIndex), prefix);
+            router.namespace.waitForOutput(router.getNodeRouteQuery(isStandby), prefix);
         }
     }
 
     @Override
     public void close() throws IOException {
         neighbors.close();
-        for (Namespace router : routers) {
-            router.close();
+        for (BorderRouter router : routers) {
+            router.namespace.close();
         }
     }
 }

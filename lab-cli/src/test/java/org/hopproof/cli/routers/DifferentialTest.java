@@ -1,6 +1,7 @@
 package org.hopproof.cli.routers;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -10,13 +11,19 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.hopproof.lab.cluster.Polling;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * Runs each kind of {@link BorderNetwork} twice through the same seeded announcements, withdrawals and session resets:
@@ -24,6 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
  * that the neighbors received must be equal: all with a healthy node, and with a failed one those of each prefix without
  * a leak. {@code -Dhopproof.seed=N} selects another seed.
  */
+@Execution(ExecutionMode.CONCURRENT)
 class DifferentialTest {
     private static final long SEED = Long.getLong("hopproof.seed", 1);
     private static final int PREFIX_COUNT = 80;
@@ -32,9 +40,51 @@ class DifferentialTest {
     /** Further prefixes with one neighbor AS for each local preference, so that every route can have a MED. */
     private static final int TIE_FREE_PREFIX_COUNT = 20;
 
-    /** The lab command before each step. */
-    private static final List<String> FAULTS = List.of("", "", "pause", "", "resume", "kill", "restart", "", "");
+    private static final List<String> NODE_FAULT_STEPS =
+            List.of("", "", "pause", "", "resume", "kill", "restart", "", "");
 
+    private static final String RESTART_ROUTER = "restart router";
+    private static final List<RouterKind> KINDS = RouterKind.listAvailableKinds();
+
+    enum Scenario {
+        NODE_FAULTS(Topology.FULL_MESH, "--hosts 2", false, false, NODE_FAULT_STEPS),
+        TWO_NODES(
+                Topology.FULL_MESH,
+                "--hosts 2 --standbys 1",
+                true,
+                false,
+                List.of("", "pause", "resume", "kill", "restart")),
+
+        /** Each router also has a session with a standby that does not exist. */
+        GRACEFUL_RESTART(Topology.FULL_MESH, "--hosts 1", true, true, List.of("", RESTART_ROUTER, RESTART_ROUTER)),
+        REFLECTOR_ON_PATH(Topology.REFLECTOR_ON_PATH),
+        REFLECTOR_OFF_PATH(Topology.REFLECTOR_OFF_PATH),
+        REFLECTOR_WITH_PEER(Topology.REFLECTOR_WITH_PEER),
+        SHARED_CLUSTER(Topology.SHARED_CLUSTER);
+
+        final NetworkSpec spec;
+        final String labOptions;
+
+        /** What happens before each step: nothing, a lab command for the network's first host, or a router's restart. */
+        final List<String> faults;
+
+        Scenario(Topology topology) {
+            this(topology, "--hosts 1", false, false, List.of("", "", ""));
+        }
+
+        Scenario(
+                Topology topology,
+                String labOptions,
+                boolean hasStandbySession,
+                boolean hasGracefulRestart,
+                List<String> faults) {
+            spec = new NetworkSpec(NetworkSpec.Source.SHIPPED, topology, hasStandbySession, hasGracefulRestart);
+            this.labOptions = labOptions;
+            this.faults = faults;
+        }
+    }
+
+    private int routerCount;
     private final Random random = new Random(SEED);
     private final Random tieFreeRandom = new Random(~SEED);
     private final List<AutoCloseable> resources = new ArrayList<>();
@@ -58,20 +108,33 @@ class DifferentialTest {
         return resource;
     }
 
-    @Test
-    void routesAsIfTheLeaksWereNeverAnnounced(@TempDir Path directory) throws Exception {
-        RouterLab lab = addResource(new RouterLab(directory, "--hosts 2"));
-        String hostName = lab.findHostNames(64510).get(0);
-        for (RouterKind kind : RouterKind.values()) {
-            networks.put(kind, addResource(new BorderNetwork(directory, kind, lab, false)));
-            references.put(kind, addResource(new BorderNetwork(directory, kind, lab, true)));
+    @ParameterizedTest
+    @EnumSource
+    void routesAsIfTheLeaksWereNeverAnnounced(Scenario scenario, @TempDir Path directory) throws Exception {
+        routerCount = scenario.spec.topology().routerCount;
+        RouterLab lab = addResource(new RouterLab(directory, scenario.labOptions));
+        List<String> hostNames = lab.findHostNames(64510);
+        boolean hasStandby = hostNames.size() > 1;
+        if (hasStandby) {
+            lab.addStandbyListener(hostNames.get(1), config -> {});
         }
+        NetworkSpec plainSpec = scenario.spec.withSource(NetworkSpec.Source.PLAIN);
+        for (RouterKind kind : KINDS) {
+            networks.put(kind, addResource(new BorderNetwork(directory, kind, scenario.spec)));
+            references.put(kind, addResource(new BorderNetwork(directory, kind, plainSpec)));
+        }
+        Parallel.runForEach(listAllNetworks(), network -> network.start(lab));
         boolean isHealthy = true;
-        for (int step = 0; step < FAULTS.size(); step++) {
-            String fault = FAULTS.get(step);
-            if (!fault.isEmpty()) {
-                lab.runHopproof("lab " + fault + " " + hostName);
-                isHealthy = fault.equals("resume") || fault.equals("restart");
+        for (int step = 0; step < scenario.faults.size(); step++) {
+            String fault = scenario.faults.get(step);
+            if (fault.equals(RESTART_ROUTER)) {
+                int routerIndex = step % routerCount;
+                Parallel.runForEach(
+                        listAllNetworks(),
+                        network -> network.routers.get(routerIndex).restartGracefully());
+            } else if (!fault.isEmpty()) {
+                lab.runHopproof("lab " + fault + " " + hostNames.get(0));
+                isHealthy = hasStandby || fault.equals("resume") || fault.equals("restart");
             }
             for (int change = 0; change < CHANGES_PER_STEP; change++) {
                 changeRoute(random, random.nextInt(PREFIX_COUNT));
@@ -86,9 +149,11 @@ class DifferentialTest {
                     .map(Announcement::prefix)
                     .collect(Collectors.toSet());
             assertThat(leakedPrefixes).hasSizeBetween(PREFIX_COUNT / 8, PREFIX_COUNT - PREFIX_COUNT / 8);
-            for (RouterKind kind : RouterKind.values()) {
-                waitForEqualStates(kind, markers, isHealthy ? Set.of() : leakedPrefixes, "step " + step);
-                if (fault.equals("kill")) {
+            Set<String> ignoredPrefixes = isHealthy ? Set.of() : leakedPrefixes;
+            String stepName = scenario + ", step " + step;
+            assertAll(KINDS.stream().map(kind -> () -> waitForEqualStates(kind, markers, ignoredPrefixes, stepName)));
+            for (RouterKind kind : KINDS) {
+                if (fault.equals("kill") && !hasStandby) {
                     assertThat(networks.get(kind).readState())
                             .as("the leaks without a node")
                             .isNotEqualTo(references.get(kind).readState());
@@ -97,11 +162,16 @@ class DifferentialTest {
         }
     }
 
+    private List<BorderNetwork> listAllNetworks() {
+        return Stream.concat(networks.values().stream(), references.values().stream())
+                .toList();
+    }
+
     private void changeRoute(Random random, int number) {
         boolean isTieFree = number >= PREFIX_COUNT;
         String prefix = number % 2 == 0 ? "10.0." + number + ".0/24" : "2001:db8:%x::/48".formatted(0x100 + number);
-        int routerIndex = random.nextInt(2);
-        int neighborCount = isTieFree ? Neighbor.LINK_LOCAL_PEER.ordinal() : Neighbor.values().length;
+        int routerIndex = random.nextInt(routerCount);
+        int neighborCount = isTieFree ? Neighbor.SHIPPED.size() : Neighbor.values().length;
         Neighbor neighbor = Neighbor.values()[random.nextInt(neighborCount)];
         String key = routerIndex + " " + neighbor + " " + prefix;
         if (random.nextInt(5) < 2) {
@@ -109,7 +179,7 @@ class DifferentialTest {
             return;
         }
         boolean isLeak = random.nextInt(5) == 0;
-        String prepends = random.nextInt(3) == 0 ? " " + neighbor.asn : "";
+        String prepends = random.nextInt(3) == 0 ? " " + getFirstAsn(neighbor) : "";
         String statements = random.nextInt(12) == 0 ? Announcement.NO_ADVERTISE : "";
         // Where routes of several ASes tie, MED makes a router's choice depend on their order, even without hopproof.
         boolean hasDiscriminator = random.nextInt(3) == 0 && (isTieFree || neighbor == Neighbor.PROVIDER);
@@ -117,7 +187,7 @@ class DifferentialTest {
                 routerIndex,
                 neighbor,
                 prefix,
-                neighbor.asn + prepends + (isLeak ? getLeakedPath(neighbor) : " 64520"),
+                getFirstAsn(neighbor) + prepends + (isLeak ? getLeakedPath(neighbor) : " 64520"),
                 statements + (hasDiscriminator ? "bgp_med = 10;" : ""));
         announcements.put(key, announcement);
         if (isLeak) {
@@ -125,23 +195,30 @@ class DifferentialTest {
         }
     }
 
+    private static int getFirstAsn(Neighbor neighbor) {
+        return (neighbor == Neighbor.ROUTE_SERVER ? Neighbor.LINK_LOCAL_PEER : neighbor).asn;
+    }
+
     private static String getLeakedPath(Neighbor neighbor) {
         return switch (neighbor) {
-            case CUSTOMER, LINK_LOCAL_CUSTOMER -> " 64501 64500";
-            case PEER, LINK_LOCAL_PEER -> " 64503 64500";
+            case CUSTOMER, LOCAL_AS_CUSTOMER, LINK_LOCAL_CUSTOMER -> " 64501 64500";
+            case PEER, ROUTE_SERVER, LINK_LOCAL_PEER -> " 64503 64500";
             case PROVIDER -> " 64504 64501 64500";
         };
     }
 
     /** Returns new routes from every session, which show that a network has taken the step. */
-    private static List<Announcement> createMarkers(int step) {
+    private List<Announcement> createMarkers(int step) {
         List<Announcement> markers = new ArrayList<>();
-        for (int routerIndex = 0; routerIndex < 2; routerIndex++) {
+        for (int routerIndex = 0; routerIndex < routerCount; routerIndex++) {
             for (Neighbor neighbor : Neighbor.values()) {
                 int number = 1 + markers.size();
                 for (String prefix : List.of("10.%d.%d.0/24", "2001:db8:f%x:%x::/64")) {
                     markers.add(new Announcement(
-                            routerIndex, neighbor, prefix.formatted(step + 1, number), neighbor.asn + " 64520"));
+                            routerIndex,
+                            neighbor,
+                            prefix.formatted(step + 1, number),
+                            getFirstAsn(neighbor) + " 64520"));
                 }
             }
         }
@@ -151,18 +228,15 @@ class DifferentialTest {
     private void applyChanges(List<Announcement> markers, boolean resetsSession) throws IOException {
         List<Announcement> all = new ArrayList<>(announcements.values());
         all.addAll(markers);
-        int routerIndex = random.nextInt(2);
+        int routerIndex = random.nextInt(routerCount);
         Neighbor neighbor = Neighbor.values()[random.nextInt(Neighbor.values().length)];
-        for (RouterKind kind : RouterKind.values()) {
-            for (BorderNetwork network : List.of(networks.get(kind), references.get(kind))) {
-                if (resetsSession) {
-                    network.neighbors.controlSession("restart", routerIndex, neighbor);
-                }
-                boolean isReference = network == references.get(kind);
-                network.neighbors.setAnnouncements(all.stream()
-                        .filter(route -> !isReference || !leaks.contains(route))
-                        .toList());
+        for (BorderNetwork network : listAllNetworks()) {
+            if (resetsSession) {
+                network.controlSession("restart", routerIndex, neighbor);
             }
+            network.neighbors.setAnnouncements(all.stream()
+                    .filter(route -> !network.spec.isPlain() || !leaks.contains(route))
+                    .toList());
         }
     }
 
@@ -179,17 +253,29 @@ class DifferentialTest {
                 return states.get(0).equals(states.get(1))
                         && states.get(0).equals(previous)
                         && markers.stream()
-                                .allMatch(marker -> previous.containsKey(marker.prefix() + " at 0")
-                                        && previous.containsKey(marker.prefix() + " at 1"));
+                                .allMatch(marker -> IntStream.range(0, routerCount)
+                                        .allMatch(index -> previous.containsKey(marker.prefix() + " at " + index)));
             });
         } catch (IOException timeout) {
-            Set<Map.Entry<String, String>> actual = new HashSet<>(states.get(0).entrySet());
-            Set<Map.Entry<String, String>> expected =
-                    new HashSet<>(states.get(1).entrySet());
-            actual.removeAll(states.get(1).entrySet());
-            expected.removeAll(states.get(0).entrySet());
-            assertThat(actual).as("%s, seed %d, %s", kind, SEED, step).isEqualTo(expected);
-            throw timeout;
+            List<String> differences = states.stream()
+                    .flatMap(state -> state.keySet().stream())
+                    .distinct()
+                    .sorted()
+                    .filter(key -> !Objects.equals(
+                            states.get(0).get(key), states.get(1).get(key)))
+                    .map(key -> key + ": " + states.get(0).get(key) + ", expected "
+                            + states.get(1).get(key))
+                    .toList();
+            List<String> routes = announcements.values().stream()
+                    .filter(route ->
+                            !differences.isEmpty() && differences.get(0).startsWith(route.prefix()))
+                    .map(route -> route.neighbor().getLinkName(route.routerIndex()) + ": " + route.path() + " "
+                            + route.statements())
+                    .toList();
+            throw new AssertionError(
+                    "%s, seed %d, %s: %d differences, the first for a prefix with the routes %s: %s"
+                            .formatted(kind, SEED, step, differences.size(), routes, differences),
+                    timeout);
         }
     }
 }

@@ -9,7 +9,10 @@ import org.hopproof.lab.cluster.JvmOptions;
 import org.hopproof.net.Json;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
+@Execution(ExecutionMode.CONCURRENT)
 class EnforcementBenchTest {
     @Test
     void timesLeaksOnBirdAndCountsTheUpdatesOfARestart(@TempDir Path directory) throws Exception {
@@ -19,8 +22,7 @@ class EnforcementBenchTest {
                     machine,
                     "bench interfaces --interface bird --networks 200 --seed 1 --hosts 2 --json --jvm-option="
                             + String.join(" --jvm-option=", JvmOptions.QUICK_START));
-            JsonNode report =
-                    Json.MAPPER.readTree(output.substring(output.indexOf('{'))).path("enforcement");
+            JsonNode report = Json.MAPPER.readTree(output).path("enforcement");
             assertThat(report.at("/steady/sample_count").asInt()).isPositive();
             assertThat(report.at("/steady/median_ms").asDouble()).isPositive();
             assertThat(report.path("restart_leak_update_count").asInt()).isPositive();

@@ -6,166 +6,35 @@ import static org.hopproof.cli.routers.Announcement.NO_ADVERTISE;
 import static org.hopproof.cli.routers.Neighbor.CUSTOMER;
 import static org.hopproof.cli.routers.Neighbor.LINK_LOCAL_CUSTOMER;
 import static org.hopproof.cli.routers.Neighbor.LINK_LOCAL_PEER;
+import static org.hopproof.cli.routers.Neighbor.LOCAL_AS_CUSTOMER;
 import static org.hopproof.cli.routers.Neighbor.PEER;
 import static org.hopproof.cli.routers.Neighbor.PROVIDER;
+import static org.hopproof.cli.routers.Neighbor.ROUTE_SERVER;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.hopproof.http.aspa.AspaSettings;
 import org.hopproof.lab.cluster.Polling;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.ResourceLock;
 
-/**
- * Runs the shipped configurations on BIRD and FRR at once, and checks the kernels' routes and what the neighbors receive.
- * The routes of AS64500 are valid from peers and the provider, and leaks from customers. Those of AS64520 are all valid.
- */
+/** Runs the shipped configurations on each kind of router. */
+@ResourceLock("EnforcementTest")
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
-class EnforcementTest {
-    private static final String LEAK = "64502 64501 64500";
-    private static final String ABSENT = "absent";
-
-    @TempDir
-    private static Path directory;
-
-    private static RouterLab lab;
-    private static String hostName;
-    private static final List<BorderNetwork> NETWORKS = new ArrayList<>();
-    private static int lastPrefixNumber;
-
-    private final List<Announcement> announcements = new ArrayList<>();
-    private final Map<String, String> expected = new TreeMap<>();
-
+class EnforcementTest extends BorderNetworkTestBase {
     @BeforeAll
-    static void startNetworks() throws Exception {
-        lab = new RouterLab(directory, "--hosts 2 --standbys 1");
-        hostName = lab.findHostNames(64510).get(0);
-        for (RouterKind kind : RouterKind.values()) {
-            NETWORKS.add(new BorderNetwork(directory, kind, lab, false));
-        }
-        NETWORKS.get(RouterKind.FRR.ordinal()).waitForNodeSessions();
-    }
-
-    @AfterAll
-    static void stopNetworks() throws IOException {
-        for (BorderNetwork network : NETWORKS) {
-            network.close();
-        }
-        if (lab != null) {
-            lab.close();
-        }
-    }
-
-    @BeforeEach
-    void waitForNodeSessions() throws IOException {
-        for (BorderNetwork network : NETWORKS) {
-            network.waitForNodeSessions();
-        }
-    }
-
-    /** Returns an IPv4 and an IPv6 prefix that no test has used. */
-    private static List<String> createPrefixes() {
-        int number = ++lastPrefixNumber;
-        return List.of(
-                "10.%d.%d.0/24".formatted(number >> 8, number & 0xFF), "2001:db8:%x::/48".formatted(0x100 + number));
-    }
-
-    private void announce(
-            List<String> prefixes, int routerIndex, Neighbor neighbor, String path, String... statements) {
-        for (String prefix : prefixes) {
-            announcements.add(new Announcement(routerIndex, neighbor, prefix, path, String.join("", statements)));
-        }
-    }
-
-    /** Expects router 0 to use its link to {@code neighbor}, router 1 to follow it, and a customer to receive the path. */
-    private void expectRoute(List<String> prefixes, Neighbor neighbor, String path) {
-        Neighbor receiver = neighbor == CUSTOMER ? LINK_LOCAL_CUSTOMER : CUSTOMER;
-        for (String prefix : prefixes) {
-            expected.put(prefix + " at 0", neighbor.getLinkName(0));
-            expected.put(prefix + " at 1", "internal");
-            expected.put(prefix + " to " + receiver.getLinkName(0), "64510 " + path);
-            expected.put(prefix + " to " + receiver.getLinkName(1), "64510 " + path);
-            boolean isCustomerRoute = neighbor.isCustomer();
-            expected.put(prefix + " to " + PROVIDER.getLinkName(0), isCustomerRoute ? "64510 " + path : ABSENT);
-        }
-    }
-
-    private void expectNoRoute(List<String> prefixes) {
-        for (String prefix : prefixes) {
-            for (int routerIndex = 0; routerIndex < 2; routerIndex++) {
-                expected.put(prefix + " at " + routerIndex, ABSENT);
-                for (Neighbor neighbor : Neighbor.values()) {
-                    expected.put(prefix + " to " + neighbor.getLinkName(routerIndex), ABSENT);
-                }
-            }
-        }
-    }
-
-    /** Announces {@code path} as the only route of new prefixes, and waits until each router 0 holds a rejection. */
-    private void checkRejection(Neighbor neighbor, String path, String... statements) throws IOException {
-        List<String> prefixes = createPrefixes();
-        announce(prefixes, 0, neighbor, path, statements);
-        sendAnnouncements();
-        waitForNodeRoutes(prefixes);
-        expectNoRoute(prefixes);
-        waitForExpectedState();
-    }
-
-    private static void waitForNodeRoutes(List<String> prefixes) throws IOException {
-        for (BorderNetwork network : NETWORKS) {
-            network.waitForNodeRoutes(0, prefixes);
-        }
-    }
-
-    private void sendAnnouncements() throws IOException {
-        for (BorderNetwork network : NETWORKS) {
-            network.neighbors.setAnnouncements(announcements);
-        }
-    }
-
-    private void checkRoutes() throws IOException {
-        sendAnnouncements();
-        waitForExpectedState();
-    }
-
-    private void waitForExpectedState() throws IOException {
-        for (BorderNetwork network : NETWORKS) {
-            waitForExpectedState(network);
-        }
-    }
-
-    private void waitForExpectedState(BorderNetwork network) throws IOException {
-        Map<String, String> actual = new TreeMap<>();
-        try {
-            Polling.waitUntil("the expected routes", Namespace.TIMEOUT, () -> {
-                Map<String, String> state = network.readState();
-                expected.keySet().forEach(key -> actual.put(key, state.getOrDefault(key, ABSENT)));
-                return actual.equals(expected);
-            });
-        } catch (IOException timeout) {
-            assertThat(actual.entrySet())
-                    .as("%s: the routes that are not as expected", network.kind)
-                    .filteredOn(entry -> !entry.getValue().equals(expected.get(entry.getKey())))
-                    .isEmpty();
-            throw timeout;
-        }
-    }
-
-    private static List<Long> countReceivedUpdates() throws IOException {
-        List<Long> counts = new ArrayList<>();
-        for (BorderNetwork network : NETWORKS) {
-            counts.add(network.neighbors.countReceivedUpdates());
-        }
-        return counts;
+    void startNetworks(@TempDir Path directory) throws Exception {
+        startNetworks(directory, "--hosts 2 --standbys 1", NetworkSpec.DEFAULT, RouterKind.listAvailableKinds());
     }
 
     @Test
@@ -209,8 +78,11 @@ class EnforcementTest {
         expectRoute(leaked, PEER, "64501 64500");
         checkRoutes();
         waitForNodeRoutes(leaked);
-        for (BorderNetwork network : NETWORKS) {
-            assertThat(network.routers.get(0).runScript(network.kind.getNodeRouteQuery(0)))
+        for (BorderNetwork network : networks) {
+            assertThat(network.routers
+                            .get(0)
+                            .namespace
+                            .runScript(network.routers.get(0).getNodeRouteQuery(false)))
                     .doesNotContain(prefixes);
         }
 
@@ -232,9 +104,9 @@ class EnforcementTest {
         waitForExpectedState();
     }
 
-    private static void controlSessions(String command, Neighbor neighbor) throws IOException {
-        for (BorderNetwork network : NETWORKS) {
-            network.neighbors.controlSession(command, 0, neighbor);
+    private void controlSessions(String command, Neighbor neighbor) throws IOException {
+        for (BorderNetwork network : networks) {
+            network.controlSession(command, 0, neighbor);
         }
     }
 
@@ -246,8 +118,8 @@ class EnforcementTest {
         expectRoute(prefixes, PROVIDER, "64503 64500");
         prefixes.forEach(prefix -> expected.remove(prefix + " to " + PROVIDER.getLinkName(0)));
         sendAnnouncements();
-        for (BorderNetwork network : NETWORKS) {
-            network.waitForNodeRoutes(1, prefixes);
+        for (BorderNetwork network : networks) {
+            network.waitForNodeRoutes(1, false, prefixes);
         }
         waitForExpectedState();
     }
@@ -295,15 +167,23 @@ class EnforcementTest {
         sendAnnouncements();
         waitForNodeRoutes(leaked);
 
-        BorderNetwork frr = NETWORKS.get(RouterKind.FRR.ordinal());
-        waitForExpectedState(frr);
-        for (String prefix : List.of(prefixes.get(0), leaked.get(0))) {
-            frr.routers.get(0).waitForOutput("vtysh -c 'show ip route " + prefix + "'", "\"bgp\", distance 20,");
-            frr.routers.get(1).waitForOutput("ip route show " + prefix, "via 198.51.102.1 ");
+        for (BorderNetwork frr : listNetworks(false)) {
+            waitForExpectedState(frr);
+            for (String prefix : List.of(prefixes.get(0), leaked.get(0))) {
+                FrrRouter router = (FrrRouter) frr.routers.get(0);
+                router.namespace.waitForOutput(
+                        router.formatShellScript("show ip route " + prefix), "\"bgp\", distance 20,");
+                frr.routers
+                        .get(1)
+                        .namespace
+                        .waitForOutput("ip route show " + prefix, "via " + Topology.getLinkAddress(4, 0, 1) + " ");
+            }
         }
         expected.replaceAll((key, value) -> key.contains(" at ") ? "blackhole" : value);
         expected.keySet().removeIf(key -> key.endsWith(" at 1"));
-        waitForExpectedState(NETWORKS.get(RouterKind.BIRD.ordinal()));
+        for (BorderNetwork bird : listNetworks(true)) {
+            waitForExpectedState(bird);
+        }
     }
 
     @Test
@@ -342,26 +222,36 @@ class EnforcementTest {
 
     @Test
     void leaksWithEitherNextHopAreRejectedOverIpv6WithExtendedNextHops() throws IOException {
-        Namespace frr = NETWORKS.get(RouterKind.FRR.ordinal()).routers.get(1);
-        String command = "vtysh -c configure -c 'router bgp' -c '%s neighbor " + RouterLab.NODE_IPV6_ADDRESS
-                + " capability extended-nexthop'";
-        frr.runScript(command.formatted(""));
+        setExtendedNextHops("");
         try {
-            frr.waitForOutput(
-                    "vtysh -c 'show bgp neighbors " + RouterLab.NODE_IPV6_ADDRESS + "'",
-                    "Extended nexthop: advertised and received");
+            for (BorderNetwork frr : listNetworks(false)) {
+                FrrRouter router = (FrrRouter) frr.routers.get(1);
+                router.namespace.waitForOutput(
+                        router.formatShellScript("show bgp neighbors " + RouterLab.NODE_IPV6_ADDRESS),
+                        "Extended nexthop: advertised and received");
+            }
             for (Neighbor neighbor : List.of(CUSTOMER, LINK_LOCAL_CUSTOMER)) {
                 List<String> prefixes = createPrefixes();
                 announce(prefixes, 1, neighbor, neighbor.asn + " 64501 64500");
                 expectNoRoute(prefixes);
                 sendAnnouncements();
-                for (BorderNetwork network : NETWORKS) {
-                    network.waitForNodeRoutes(1, prefixes);
+                for (BorderNetwork network : networks) {
+                    network.waitForNodeRoutes(1, false, prefixes);
                 }
             }
             waitForExpectedState();
         } finally {
-            frr.runScript(command.formatted("no"));
+            setExtendedNextHops("no");
+        }
+    }
+
+    private void setExtendedNextHops(String negation) throws IOException {
+        for (BorderNetwork frr : listNetworks(false)) {
+            FrrRouter router = (FrrRouter) frr.routers.get(1);
+            router.namespace.runScript(router.formatShellScript(
+                    "configure",
+                    "router bgp",
+                    negation + " neighbor " + RouterLab.NODE_IPV6_ADDRESS + " capability extended-nexthop"));
         }
     }
 
@@ -370,6 +260,8 @@ class EnforcementTest {
         String forgeries = "bgp_large_community.add((64510, 7908, 2)); bgp_large_community.add((64510, 7909, 1));"
                 + " bgp_large_community.add((64510, 9234, 0)); bgp_large_community.add((64510, 9236, 9));"
                 + " bgp_large_community.add((64510, 0xE8000000, 1)); bgp_large_community.add((64510, 0xE9FFFFFF, 1));"
+                + " bgp_large_community.add((64510, 0xEA000000, 1)); bgp_large_community.add((64510, 0xEBFFFFFF, 1));"
+                + " bgp_large_community.add((64510, 7910, 1));"
                 + " bgp_large_community.add((64500, 1, 2));";
         List<String> prefixes = createPrefixes();
         announce(prefixes, 0, PEER, "64501 64500", forgeries);
@@ -377,16 +269,197 @@ class EnforcementTest {
         checkRejection(CUSTOMER, LEAK, forgeries.replace("7908, 2", "7908, 5"));
 
         Map<Integer, List<String>> tokens = lab.readTokens();
-        for (BorderNetwork network : NETWORKS) {
-            String received =
-                    network.neighbors.readReceivedRoutes().get(prefixes.get(0) + " to " + CUSTOMER.getLinkName(0));
-            assertThat(BorderNetwork.TOKEN
-                            .matcher(received)
-                            .results()
-                            .map(token -> token.group().strip()))
+        for (BorderNetwork network : networks) {
+            assertThat(readCustomerTokens(network, prefixes.get(0)))
                     .containsExactlyInAnyOrder(
                             tokens.get(PEER.asn).get(0),
-                            tokens.get(CUSTOMER.asn).get(1));
+                            tokens.get(PEER.asn).get(1),
+                            tokens.get(CUSTOMER.asn).get(2),
+                            tokens.get(CUSTOMER.asn).get(3));
+        }
+    }
+
+    private static List<String> readCustomerTokens(BorderNetwork network, String prefix) throws IOException {
+        return BorderNetwork.TOKEN
+                .matcher(network.neighbors.readReceivedRoutes().get(prefix + " to " + CUSTOMER.getLinkName(0)))
+                .results()
+                .map(token -> token.group().strip())
+                .toList();
+    }
+
+    @Test
+    void aLeakThatWasInstalledLeavesTheKernelWhenItIsProven() throws IOException {
+        List<String> prefixes = createPrefixes();
+        announce(prefixes, 0, CUSTOMER, "64502 64520");
+        expectRoute(prefixes, CUSTOMER, "64502 64520");
+        checkRoutes();
+
+        announcements.clear();
+        announce(prefixes, 0, CUSTOMER, LEAK);
+        expectNoRoute(prefixes);
+        checkRoutes();
+    }
+
+    @Test
+    void aRouteServersRoutesAreUsedWithTheTokenOfTheirFirstAs() throws IOException {
+        List<String> prefixes = createPrefixes();
+        List<String> leaked = createPrefixes();
+        List<String> unlisted = createPrefixes();
+        for (List<String> announced : List.of(prefixes, leaked)) {
+            announce(announced, 0, ROUTE_SERVER, "64504 64500");
+            expectRoute(announced, ROUTE_SERVER, "64504 64500");
+        }
+        announce(leaked, 0, CUSTOMER, LEAK);
+        announce(unlisted, 0, ROUTE_SERVER, "65004");
+        expectRoute(unlisted, ROUTE_SERVER, "65004");
+        checkRejection(ROUTE_SERVER, "64504 64503 64500");
+        waitForNodeRoutes(leaked);
+        waitForExpectedState();
+
+        Map<Integer, List<String>> tokens = lab.readTokens();
+        for (BorderNetwork network : networks) {
+            assertThat(readCustomerTokens(network, prefixes.get(0)))
+                    .hasSize(4)
+                    .containsAll(tokens.get(64504).subList(0, 2));
+            assertThat(readCustomerTokens(network, unlisted.get(0))).hasSize(2);
+        }
+    }
+
+    @Test
+    void aLocalAsSessionIsRoutedAsUsualAndItsLeakIsRejected() throws IOException {
+        checkRejection(LOCAL_AS_CUSTOMER, "64507 64501 64500");
+        List<String> prefixes = createPrefixes();
+        List<String> leaked = createPrefixes();
+        announce(leaked, 0, CUSTOMER, LEAK);
+        announce(prefixes, 0, LOCAL_AS_CUSTOMER, "64507");
+        announce(leaked, 0, LOCAL_AS_CUSTOMER, "64507");
+        sendAnnouncements();
+        waitForNodeRoutes(leaked);
+        for (BorderNetwork network : networks) {
+            for (List<String> announced : List.of(prefixes, leaked)) {
+                expectRoute(announced, LOCAL_AS_CUSTOMER, network.kind.isBird() ? "64507" : "64511 64507");
+            }
+            waitForExpectedState(network);
+        }
+    }
+
+    /** As without hopproof, the other router takes the network's own ASN for a loop. */
+    @Test
+    void aRouteWithTheOwnAsnPrependedIsRoutedAsUsualAndItsLeakIsRejected() throws IOException {
+        List<String> prefixes = createPrefixes();
+        List<String> leaked = createPrefixes();
+        announce(leaked, 0, CUSTOMER, LEAK);
+        for (List<String> announced : List.of(prefixes, leaked)) {
+            announce(announced, 0, LINK_LOCAL_CUSTOMER, "64505", Announcement.PREPEND);
+            for (String prefix : announced) {
+                expected.put(prefix + " at 0", LINK_LOCAL_CUSTOMER.getLinkName(0));
+                expected.put(prefix + " to " + CUSTOMER.getLinkName(0), "64510 64510 64505 (64510,667)");
+            }
+        }
+        sendAnnouncements();
+        waitForNodeRoutes(leaked);
+        checkRejection(LINK_LOCAL_CUSTOMER, "64505 64501 64500", Announcement.PREPEND);
+        assertThat(lab.readJsonLines("enforcement routes"))
+                .map(route -> route.path("cause").asText())
+                .containsOnly("leak");
+    }
+
+    @Test
+    void anAggregateWithAnAsSetIsRejectedListedAndWarnedOf() throws Exception {
+        String prefix = createPrefixes().get(0);
+        List<AutoCloseable> sessions = new CopyOnWriteArrayList<>();
+        try {
+            Parallel.runForEach(
+                    networks,
+                    network -> sessions.add(network.neighbors.announceAggregate(PEER, prefix, "{64500,64520}")));
+            waitForNodeRoutes(List.of(prefix));
+            expectNoRoute(List.of(prefix));
+            waitForExpectedState();
+            List<JsonNode> listed = lab.readJsonLines("enforcement routes");
+            for (BorderNetwork network : networks) {
+                String address = network.routers.get(0).managementAddress;
+                assertThat(listed)
+                        .filteredOn(route -> route.path("router").asText().equals(address)
+                                && route.path("prefix").asText().equals(prefix))
+                        .map(route -> route.path("cause").asText() + " "
+                                + route.path("action").asText())
+                        .containsExactly("as_set rejected");
+                waitForWarning("1 routes of the router at " + address + " have a malformed path", true);
+            }
+        } finally {
+            for (AutoCloseable session : sessions) {
+                session.close();
+            }
+        }
+    }
+
+    @Test
+    void statusWarnsWhileRoutesLackTheOwnToken() throws IOException {
+        String address = listNetworks(true).get(0).routers.get(0).managementAddress;
+        List<String> prefixes = createPrefixes();
+        announce(prefixes, 0, PEER, "64501 64500", Announcement.DELETE_OWN_COMMUNITIES);
+        sendAnnouncements();
+        waitForWarning("2 routes of the router at " + address + " lack this network's link token", true);
+
+        announcements.clear();
+        announce(prefixes, 0, PEER, "64501 64500");
+        expectRoute(prefixes, PEER, "64501 64500");
+        checkRoutes();
+        waitForWarning("lack this network's link token", false);
+    }
+
+    @Test
+    void theRoutersOwnSubnetsAreNotAnnounced() throws IOException {
+        List<String> prefixes = createPrefixes();
+        announce(prefixes, 1, PEER, "64501 64500");
+        prefixes.forEach(prefix -> expected.put(prefix + " to " + CUSTOMER.getLinkName(0), "64510 64501 64500"));
+        checkRoutes();
+        for (BorderNetwork network : networks) {
+            assertThat(network.readState().keySet())
+                    .noneMatch(key -> key.matches("(198|192|203)[.].* to .*|2001:db8:([01ab]:|:).* to .*"));
+        }
+    }
+
+    /** Router 0 withdraws its route from iBGP when it selects the leak, so for a moment router 1 has only the leak. */
+    @Test
+    void aNewLeakMakesNoCustomerLoseItsRoute() throws IOException {
+        sendAnnouncements();
+        List<List<String>> prefixPairs = new ArrayList<>();
+        for (int index = 0; index < 20; index++) {
+            prefixPairs.add(createPrefixes());
+            announce(prefixPairs.get(index), 0, PEER, "64501 64500");
+            expectRoute(prefixPairs.get(index), PEER, "64501 64500");
+        }
+        checkRoutes();
+        List<Long> withdrawalCounts = new ArrayList<>();
+        for (BorderNetwork network : networks) {
+            Polling.waitUntil(
+                    "the withdrawal of the previous test's routes",
+                    Namespace.TIMEOUT,
+                    () -> network.neighbors.readReceivedRoutes().entrySet().stream()
+                            .allMatch(route -> !route.getKey().contains(" to as" + LINK_LOCAL_CUSTOMER.asn)
+                                    || route.getValue().equals("64510")
+                                    || prefixPairs.stream()
+                                            .anyMatch(pair ->
+                                                    pair.contains(route.getKey().split(" ", 2)[0]))));
+            withdrawalCounts.add(network.neighbors.countReceivedWithdrawals(LINK_LOCAL_CUSTOMER));
+        }
+
+        for (int index = 0; index < prefixPairs.size(); index++) {
+            int routerIndex = index % 4 == 0 ? 0 : 1;
+            announce(prefixPairs.get(index), routerIndex, CUSTOMER, LEAK);
+            sendAnnouncements();
+        }
+        for (BorderNetwork network : networks) {
+            for (int index = 0; index < prefixPairs.size(); index++) {
+                network.waitForNodeRoutes(index % 4 == 0 ? 0 : 1, false, prefixPairs.get(index));
+            }
+        }
+        waitForExpectedState();
+        for (BorderNetwork network : networks) {
+            assertThat(network.neighbors.countReceivedWithdrawals(LINK_LOCAL_CUSTOMER))
+                    .as("%s: the withdrawals that a customer has received", network.kind)
+                    .isEqualTo(withdrawalCounts.get(networks.indexOf(network)));
         }
     }
 
@@ -401,15 +474,23 @@ class EnforcementTest {
         sendAnnouncements();
         waitForNodeRoutes(prefixes);
         String standbyName = lab.findHostNames(64510).get(1);
-        lab.addStandbyListener(standbyName);
-        for (BorderNetwork network : NETWORKS) {
-            network.kind.connectStandby(network.routers.get(0));
+        lab.namespace.writeFile("rpki.json", "{\"aspas\": [{\"customer_asid\": 64540, \"providers\": [64501]}]}");
+        lab.addStandbyListener(standbyName, config -> config.aspa = AspaSettings.of("../../rpki.json"));
+        for (BorderNetwork network : networks) {
+            network.routers.get(0).connectStandby();
+        }
+        for (BorderNetwork network : networks) {
+            network.waitForNodeRoutes(0, true, prefixes);
         }
         waitForExpectedState();
+        checkLeakThatOnlyTheStandbyProves();
 
         lab.runHopproof("lab kill " + hostName);
-        for (BorderNetwork network : NETWORKS) {
-            network.routers.get(0).waitForOutput(network.kind.getNodeSessionQuery(0), "Idle|Active|Connect");
+        for (BorderNetwork network : networks) {
+            network.routers
+                    .get(0)
+                    .namespace
+                    .waitForOutput(network.routers.get(0).getNodeSessionQuery(false), "Idle|Active|Connect");
         }
         List<String> laterPrefixes = createPrefixes();
         announce(laterPrefixes, 0, CUSTOMER, LEAK);
@@ -420,6 +501,32 @@ class EnforcementTest {
         lab.runHopproof("lab kill " + standbyName);
         expected.clear();
         expectRoute(laterPrefixes, CUSTOMER, LEAK);
+        waitForExpectedState();
+    }
+
+    /** Only the standby has the public record of AS64540, and both nodes prove the second leak. */
+    private void checkLeakThatOnlyTheStandbyProves() throws IOException {
+        List<String> unrouted = createPrefixes();
+        List<String> routed = createPrefixes();
+        List<String> prefixes = List.of(unrouted.get(0), unrouted.get(1), routed.get(0), routed.get(1));
+        announce(prefixes, 0, CUSTOMER, "64502 64540");
+        announce(routed, 0, PEER, "64501 64540");
+        expectNoRoute(unrouted);
+        expectRoute(routed, PEER, "64501 64540");
+        sendAnnouncements();
+        for (BorderNetwork network : networks) {
+            network.waitForNodeRoutes(0, true, prefixes);
+        }
+        waitForExpectedState();
+        for (BorderNetwork network : networks) {
+            BorderRouter router = network.routers.get(0);
+            assertThat(router.namespace.runScript(router.getNodeRouteQuery(false)))
+                    .doesNotContain(prefixes);
+        }
+
+        announce(prefixes, 0, LINK_LOCAL_CUSTOMER, "64505 64501 64540");
+        sendAnnouncements();
+        waitForNodeRoutes(prefixes);
         waitForExpectedState();
     }
 

@@ -81,6 +81,12 @@ final class Namespace implements AutoCloseable {
                 .strip();
     }
 
+    /** Sends {@code signal} to a process from {@link #startProgram}, and waits for its end. */
+    void stopProgram(String pid, String signal) throws IOException {
+        runScript("kill -%1$s %2$s; while grep -qs '^State:.[^Z]' /proc/%2$s/status; do sleep 0.1; done"
+                .formatted(signal, pid));
+    }
+
     /** Repeats {@code script} until its output matches {@code pattern} somewhere, and returns that output. */
     String waitForOutput(String script, String pattern) throws IOException {
         String[] output = {""};

@@ -14,7 +14,6 @@ final class Neighbors implements AutoCloseable {
     private static final String CLIENT = "birdc -s neighbors.ctl ";
     private static final Pattern ROUTE_LINE = Pattern.compile("^([0-9a-f.:]+/\\d+)? +\\w+ \\[(\\w+) .*");
     private static final Pattern ATTRIBUTE_LINE = Pattern.compile("\tBGP\\.(as_path|community|large_community): (.*)");
-    private static final Pattern UPDATE_COUNT = Pattern.compile("Import (?:updates|withdraws): +(\\d+)");
 
     private final Namespace namespace;
     private int routerCount;
@@ -86,7 +85,7 @@ final class Neighbors implements AutoCloseable {
         String address = neighbor.isLinkLocal() ? "fe80::" : "198.51.10" + routerIndex + ".";
         text.append("""
                 protocol bgp %1$s {
-                  router id 198.51.10%2$d.%3$d; local %4$s%3$d as %5$d; neighbor %4$s%6$d%7$s as 64510;
+                  router id 198.51.10%2$d.%3$d; local %4$s%3$d as %5$d; neighbor %4$s%6$d%7$s as %9$d;
                   rs client; interpret communities off; connect delay time 1; connect retry time 1; error wait time 1, 1;
                   %8$s
                 }
@@ -98,12 +97,39 @@ final class Neighbors implements AutoCloseable {
                         neighbor.asn,
                         neighbor.hostNumber + 1,
                         neighbor.isLinkLocal() ? "%" + name : "",
-                        channels));
+                        channels,
+                        neighbor.getRouterAsn()));
+    }
+
+    /** Like {@link #controlSession}, for the routes of a session that stays up. */
+    void controlRoutes(String command, int routerIndex, Neighbor neighbor) throws IOException {
+        namespace.runScript(CLIENT + command + " '\"" + neighbor.getLinkName(routerIndex) + "_static?\"'");
     }
 
     /** {@code command} is {@code restart}, {@code disable} or {@code enable}. */
     void controlSession(String command, int routerIndex, Neighbor neighbor) throws IOException {
         namespace.runScript(CLIENT + command + " " + neighbor.getLinkName(routerIndex));
+    }
+
+    /**
+     * Replaces the session between {@code neighbor} and router 0 by one of GoBGP, which announces an IPv4 prefix with an
+     * AS_SET in its path; BIRD cannot. Closing the result restores the session.
+     */
+    AutoCloseable announceAggregate(Neighbor neighbor, String prefix, String pathAfterNeighbor) throws IOException {
+        controlSession("disable", 0, neighbor);
+        namespace.writeFile("gobgp.toml", """
+                global.config = { as = %1$d, router-id = "%2$s", port = -1 }
+                [[neighbors]]
+                config = { neighbor-address = "198.51.100.%3$d", peer-as = 64510 }
+                timers.config = { connect-retry = 1 }
+                """.formatted(neighbor.asn, neighbor.getAddress(0), neighbor.hostNumber + 1));
+        String pid = namespace.startProgram("gobgpd", "gobgpd --pprof-disable -f gobgp.toml");
+        namespace.waitForOutput("gobgp neighbor", "Establ");
+        namespace.runScript("gobgp global rib add " + prefix + " aspath '" + pathAfterNeighbor + "'");
+        return () -> {
+            namespace.stopProgram(pid, "KILL");
+            controlSession("enable", 0, neighbor);
+        };
     }
 
     /** Returns the AS path and the communities of each received route, by "prefix to session". */
@@ -128,8 +154,17 @@ final class Neighbors implements AutoCloseable {
 
     /** Returns the announcements and withdrawals that all sessions have received since they were established. */
     long countReceivedUpdates() throws IOException {
-        return UPDATE_COUNT
-                .matcher(namespace.runScript(CLIENT + "show protocols all '\"as?????r?\"'"))
+        return sumCounters("as?????r?", "updates|withdraws");
+    }
+
+    /** Returns the withdrawals that the sessions of {@code neighbor} have received since they were established. */
+    long countReceivedWithdrawals(Neighbor neighbor) throws IOException {
+        return sumCounters("as" + neighbor.asn + "r?", "withdraws");
+    }
+
+    private long sumCounters(String sessionPattern, String counterPattern) throws IOException {
+        return Pattern.compile("Import (?:" + counterPattern + "): +(\\d+)")
+                .matcher(namespace.runScript(CLIENT + "show protocols all '\"" + sessionPattern + "\"'"))
                 .results()
                 .mapToLong(count -> Long.parseLong(count.group(1)))
                 .sum();

@@ -4,12 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -27,7 +29,7 @@ final class RouterLab implements AutoCloseable {
     static final String NODE_IPV6_ADDRESS = "2001:db8:a::2";
     static final String STANDBY_ADDRESS = "192.0.2.3";
     private static final int FIRST_ROUTER = 10;
-    private static final int MAX_ROUTER_COUNT = 8;
+    private static final int MAX_ROUTER_COUNT = 12;
 
     final Namespace namespace;
     private final Path directory;
@@ -69,14 +71,26 @@ final class RouterLab implements AutoCloseable {
         return runCommand(namespace, arguments + " --lab lab");
     }
 
+    JsonNode readJson(String arguments) throws IOException {
+        return Json.MAPPER.readTree(runHopproof(arguments + " --as 64510 --json"));
+    }
+
+    List<JsonNode> readJsonLines(String arguments) throws IOException {
+        return Json.MAPPER
+                .readerFor(JsonNode.class)
+                .<JsonNode>readValues(runHopproof(arguments + " --as 64510 --json"))
+                .readAll();
+    }
+
     void revokeMember(int asn) throws IOException {
         runCommand(namespace, "federation revoke --federation lab/log-0/federation.toml " + asn);
     }
 
-    /** Namespaces repeat process ids, so their JVMs would share a statistics file and warn of it in their output. */
+    /** Namespaces repeat process ids, so their JVMs would share a statistics file and warn of it in their output.
+     * Returns standard output alone; standard error, where the JVM prints its other warnings, is part of a failure. */
     static String runCommand(Namespace namespace, String arguments) throws IOException {
         return namespace.runScript(
-                "'%s/bin/java' -XX:TieredStopAtLevel=1 -XX:+UseSerialGC -XX:-UsePerfData -cp '%s' %s %s"
+                "{ errors=$('%s/bin/java' -XX:TieredStopAtLevel=1 -XX:+UseSerialGC -XX:-UsePerfData -cp '%s' %s %s 2>&1 >&3) || { echo \"$errors\"; exit 1; }; } 3>&1"
                         .formatted(
                                 System.getProperty("java.home"),
                                 System.getProperty("java.class.path"),
@@ -84,14 +98,18 @@ final class RouterLab implements AutoCloseable {
                                 arguments));
     }
 
-    /** Returns the import and the export token of AS64510 for each neighbor, as BIRD prints them. */
+    /** Returns the halves of the import token and then of the export token of AS64510 for each neighbor, as BIRD prints them. */
     Map<Integer, List<String>> readTokens() throws IOException {
         LinkTokenList tokens =
                 Json.MAPPER.readValue(runHopproof("tokens export --as 64510 --format json"), LinkTokenList.class);
         return tokens.links().stream()
                 .collect(Collectors.toMap(
                         link -> (int) link.neighbor(),
-                        link -> Stream.of(link.importCommunity(), link.exportCommunity())
+                        link -> Stream.of(
+                                        link.importCommunity(),
+                                        link.importSecondCommunity(),
+                                        link.exportCommunity(),
+                                        link.exportSecondCommunity())
                                 .map(community -> "(" + community.replace(":", ", ") + ")")
                                 .toList()));
     }
@@ -104,10 +122,11 @@ final class RouterLab implements AutoCloseable {
     }
 
     /** Restarts a standby of AS64510 with a BGP listener on {@link #STANDBY_ADDRESS}, port 1792. */
-    void addStandbyListener(String hostName) throws IOException {
+    void addStandbyListener(String hostName, Consumer<NodeConfig> furtherChange) throws IOException {
         Path file = directory.resolve("lab").resolve(hostName).resolve("node.toml");
         NodeConfig config = NodeConfig.load(file);
         config.bgp = List.of(BgpSettings.of(64510, List.of(new Address(STANDBY_ADDRESS, 1792)), listRouterAddresses()));
+        furtherChange.accept(config);
         Files.delete(file);
         config.save(file);
         namespace.runScript("ip address add " + STANDBY_ADDRESS + "/32 dev lo");
@@ -121,22 +140,27 @@ final class RouterLab implements AutoCloseable {
                 .toList();
     }
 
-    /** Router 0 of a network reaches the node over IPv4, and router 1 over IPv6. */
+    /** Router 1 of a network reaches the node over IPv6, and the others over IPv4. */
     static String getNodeAddress(int routerIndex) {
-        return routerIndex == 0 ? NODE_ADDRESS : NODE_IPV6_ADDRESS;
+        return routerIndex == 1 ? NODE_IPV6_ADDRESS : NODE_ADDRESS;
+    }
+
+    /** Returns the IPv4 address of the link that has {@code managementAddress}. */
+    static String getIpv4Address(String managementAddress) {
+        return managementAddress.replace("2001:db8:a::", "192.0.2.");
     }
 
     /** Gives {@code router} a link to the node, and returns its address there. */
-    String connectRouter(Namespace router, int routerIndex) throws IOException {
+    synchronized String connectRouter(Namespace router, int routerIndex) throws IOException {
         String linkName = "node" + routerCount;
         List<String> addresses = listRouterAddresses().subList(2 * routerCount, 2 * routerCount + 2);
         routerCount++;
         router.connectTo(namespace, linkName);
         router.runScript("for address in %s/24 %s/64 fe80::1/64; do ip address add $address dev %s; done"
                 .formatted(addresses.get(0), addresses.get(1), linkName));
-        namespace.runScript("ip address add %1$s dev %2$s; ip route add %3$s dev %2$s"
-                .formatted(getNodeAddress(routerIndex), linkName, addresses.get(routerIndex)));
-        return addresses.get(routerIndex);
+        namespace.runScript("ip address add %1$s dev %2$s; ip route add %3$s dev %2$s; ip route add %4$s dev %2$s"
+                .formatted(getNodeAddress(routerIndex), linkName, addresses.get(0), addresses.get(1)));
+        return addresses.get(routerIndex == 1 ? 1 : 0);
     }
 
     @Override

@@ -20,8 +20,15 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.ResourceLock;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Runs shipped configurations, unchanged, on one router that shares its machine with the node. */
+@Execution(ExecutionMode.CONCURRENT)
+@ResourceLock("SingleRouterTest")
 class SingleRouterTest {
     private static final Path SHIPPED = Path.of(System.getProperty("hopproof.root"), "routers");
 
@@ -53,14 +60,25 @@ class SingleRouterTest {
     @AfterEach
     void stopRouters() throws IOException {
         for (String pid : routerPids) {
-            lab.namespace.runScript(
-                    "kill " + pid + "; while grep -qs '^State:.[^Z]' /proc/" + pid + "/status; do sleep 0.1; done");
+            lab.namespace.stopProgram(pid, "TERM");
         }
     }
 
-    private void startBird(String configName) throws IOException {
-        routerPids.push(
-                lab.namespace.startProgram("bird", "bird -f -s router.ctl -c '" + SHIPPED.resolve(configName) + "'"));
+    private static List<RouterKind> listBirdKinds() {
+        return RouterKind.listAvailableKinds().stream()
+                .filter(RouterKind::isBird)
+                .toList();
+    }
+
+    private static List<RouterKind> listFrrKinds() {
+        return RouterKind.listAvailableKinds().stream()
+                .filter(kind -> !kind.isBird())
+                .toList();
+    }
+
+    private void startBird(RouterKind kind, String configName) throws IOException {
+        routerPids.push(lab.namespace.startProgram(
+                "bird", kind.formatCommand("bird -f -s router.ctl -c '" + SHIPPED.resolve(configName) + "'")));
     }
 
     /** Announces a leak and a valid route for 10.n.1.0/24, and leaks alone for 10.n.2.0/24 and 2001:db8:n::/48. */
@@ -114,7 +132,7 @@ class SingleRouterTest {
                 expectedRoutes.add(prefix + " via 198.51.100.1");
             }
             neighbors.setAnnouncements(routes);
-            startBird("bird.conf");
+            startBird(RouterKind.BIRD, "bird.conf");
             lab.namespace.waitForOutput(
                     "birdc -s router.ctl show route count protocol hopproof table master4", "\n8 of");
             waitForRoutes(expectedRoutes.toArray(String[]::new));
@@ -128,9 +146,42 @@ class SingleRouterTest {
     }
 
     @Test
-    void birdInStrictModeInstallsOnlyVerifiedRoutes() throws IOException {
+    void birdThatRunsAsItsOwnUserLoadsExportedTokens() throws IOException {
+        String file = "/var/tmp/bird/hopproof-tokens.conf";
+        lab.namespace.runScript("mount -t tmpfs none /var/tmp; install -d -o bird -g bird -m 750 /var/tmp/bird;"
+                + " install -o bird -g bird -m 640 '" + SHIPPED + "'/*.conf /var/tmp/bird");
+        String command = "bird -f -u bird -g bird -s /var/tmp/bird/router.ctl -c /var/tmp/bird/bird.conf";
+        announceRoutes(5);
+        routerPids.push(lab.namespace.startProgram("bird", command));
+        waitForRoutes("10.5.1.0/24 via 198.51.100.1");
+
+        lab.runHopproof("tokens export --as 64510 --format bird --output " + file);
+        assertThat(lab.namespace.runScript("stat -c '%U:%G %a' " + file)).isEqualTo("bird:bird 640\n");
+        assertThat(lab.namespace.runScript("birdc -s /var/tmp/bird/router.ctl configure"))
+                .contains("Reconfigur");
+        String token = lab.readTokens().get(CUSTOMER.asn).get(3);
+        Polling.waitUntil(
+                "the token at the customer",
+                Namespace.TIMEOUT,
+                () -> neighbors
+                        .readReceivedRoutes()
+                        .getOrDefault("10.5.1.0/24 to " + CUSTOMER.getLinkName(0), "")
+                        .contains(token));
+
+        for (String preparation : List.of("rm " + file, "chown root:root " + file + "; chmod 644 " + file)) {
+            lab.namespace.runScript(preparation);
+            lab.runHopproof("tokens export --as 64510 --format bird --output " + file);
+            assertThat(lab.namespace.runScript("stat -c '%U %a' " + file)).matches("bird 6[04]0\n");
+            assertThat(lab.namespace.runScript("birdc -s /var/tmp/bird/router.ctl configure"))
+                    .contains("Reconfigur");
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("listBirdKinds")
+    void birdInStrictModeInstallsOnlyVerifiedRoutes(RouterKind kind) throws IOException {
         announceRoutes(2);
-        startBird("bird-strict.conf");
+        startBird(kind, "bird-strict.conf");
         lab.namespace.waitForOutput("birdc -s router.ctl show route count table pending4", "3 of 3 routes");
         waitForRoutes("10.2.1.0/24 via 198.51.100.1");
     }
@@ -157,12 +208,14 @@ class SingleRouterTest {
         return leaks;
     }
 
-    @Test
-    void frrReportsLeaksAndRolesOverBmp() throws IOException {
-        announceRoutes(3);
-        RouterKind.startFrr(lab.namespace, RouterLab.readShippedFile("frr-bmp.conf"), "")
+    @ParameterizedTest
+    @MethodSource("listFrrKinds")
+    void frrReportsLeaksAndRolesOverBmp(RouterKind kind) throws IOException {
+        int number = 10 + kind.ordinal();
+        announceRoutes(number);
+        FrrRouter.startDaemons(lab.namespace, kind, RouterLab.readShippedFile("frr-bmp.conf"))
                 .forEach(routerPids::push);
-        assertThat(waitForLeaks(3))
+        assertThat(waitForLeaks(number))
                 .map(leak -> leak.path("neighbor_role").asText())
                 .containsOnly("customer");
     }

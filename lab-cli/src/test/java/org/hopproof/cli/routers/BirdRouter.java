@@ -1,0 +1,135 @@
+package org.hopproof.cli.routers;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.List;
+
+/** A {@link BorderRouter} that runs BIRD. */
+final class BirdRouter extends BorderRouter {
+    private static final String CLIENT = "birdc -s router.ctl ";
+
+    private String pid = "";
+
+    BirdRouter(Namespace namespace, RouterKind kind, NetworkSpec spec, int index) {
+        super(namespace, kind, spec, index);
+    }
+
+    @Override
+    void start(RouterLab lab) throws IOException {
+        String options = "connect delay time 1; connect retry time 1; error wait time 1, 1;"
+                + (spec.hasGracefulRestart() ? " graceful restart on;" : "");
+        // BIRD 3.1 can leave a change out of the kernel until its next scan, also without hopproof.
+        String kernelOptions =
+                (kind.isCurrent() ? "scan time 2;" : "") + (spec.hasGracefulRestart() ? "graceful restart;" : "");
+        StringBuilder config = new StringBuilder(readConfiguration("bird.conf")
+                .replace("ROUTER = 127.0.0.1", "ROUTER = " + managementAddress)
+                .replace("NODE = 127.0.0.1", "NODE = " + getNodeAddress(false))
+                .replaceAll("template bgp \\w+ \\{", "$0 " + options)
+                .replace("protocol kernel {", "protocol kernel {" + kernelOptions)
+                .replace("bgp_local_pref = local_preference;", """
+                        bgp_local_pref = local_preference;
+                        if (64510, 666) ~ bgp_community then dest = RTD_BLACKHOLE;
+                        if (64510, 667) ~ bgp_community then {
+                          bgp_path.prepend(64510); bgp_large_community.delete([(64510, 9235, *)]);
+                        }
+                        if (64510, 668) ~ bgp_community then bgp_large_community.delete([(64510, *, *)]);
+                        """));
+        listOtherRouters().forEach(other -> appendInternalNeighbor(config, other));
+        spec.listAddedNeighbors().forEach(neighbor -> appendNeighbor(config, neighbor));
+        if (!spec.isPlain()) {
+            config.append(spec.hasStandbySession() ? formatStandbySession() : "");
+            namespace.writeFile("bird-hopproof.conf", spec.readConfiguration("bird-hopproof.conf"));
+            namespace.writeFile("hopproof-tokens.conf", Files.readString(lab.getTokenFile("bird")));
+        }
+        namespace.writeFile("bird.conf", config.toString());
+        startDaemon("");
+    }
+
+    private void startDaemon(String options) throws IOException {
+        namespace.runScript(kind.formatCommand("bird -p -c bird.conf"));
+        pid = namespace.startProgram("bird", kind.formatCommand("bird -f -s router.ctl -c bird.conf " + options));
+    }
+
+    private void appendInternalNeighbor(StringBuilder config, int other) {
+        Topology topology = spec.topology();
+        for (int version : List.of(4, 6)) {
+            config.append("protocol static { ipv%d; route %s/%d via %s { igp_metric = %d; }; }\n"
+                    .formatted(
+                            version,
+                            Topology.getLoopbackAddress(version, other),
+                            version == 4 ? 32 : 128,
+                            Topology.getLinkAddress(version, topology.findNextRouter(index, other), index),
+                            Topology.getIgpCost(other)));
+        }
+        if (topology.hasSession(index, other)) {
+            boolean isClient = topology.isClient(index, other);
+            config.append(
+                    "protocol bgp router%d from %s { neighbor %s as 64510; source address %s; %s ipv6 { next hop address %s; }; }\n"
+                            .formatted(
+                                    other,
+                                    isClient ? "reflector_client" : "internal_neighbor",
+                                    Topology.getLoopbackAddress(4, other),
+                                    Topology.getLoopbackAddress(4, index),
+                                    isClient && topology.hasSharedClusterId(index)
+                                            ? "rr cluster id " + Topology.CLUSTER_ID + ";"
+                                            : "",
+                                    Topology.getLoopbackAddress(6, index)));
+        }
+    }
+
+    private void appendNeighbor(StringBuilder config, Neighbor neighbor) {
+        String address = neighbor.getAddress(index) + (neighbor.isLinkLocal() ? "%" + neighbor.getLinkName(index) : "");
+        if (neighbor == Neighbor.ROUTE_SERVER) {
+            config.append("protocol bgp from route_server { neighbor %s as %d; }\n".formatted(address, neighbor.asn));
+            return;
+        }
+        boolean hasAlias = neighbor.isLinkLocal() && !spec.isPlain();
+        String filters =
+                "import filter { import_route(%1$d, HOPPROOF_%2$s, %3$d); %4$s accept; }; export filter { export_route(%1$d, %5$b); };"
+                        .formatted(
+                                neighbor.asn,
+                                neighbor.role,
+                                neighbor.localPreference,
+                                hasAlias ? "hopproof_set_alias(" + neighbor.hostNumber + ");" : "",
+                                neighbor.isCustomer());
+        config.append(
+                "protocol bgp from external_neighbor { local as %d; neighbor %s as %d; ipv4 { %s %s }; ipv6 { %5$s }; }\n"
+                        .formatted(
+                                neighbor.getRouterAsn(),
+                                address,
+                                neighbor.asn,
+                                neighbor.isLinkLocal() ? "extended next hop;" : "",
+                                filters));
+        if (hasAlias) {
+            config.append("protocol static { ipv6 { table hopproof_igp6; }; route fd00:7908::%x/128 via %s; }\n"
+                    .formatted(neighbor.hostNumber, address));
+        }
+    }
+
+    private String formatStandbySession() {
+        return "protocol bgp hopproof_standby from hopproof_node { source address "
+                + RouterLab.getIpv4Address(managementAddress) + "; neighbor "
+                + RouterLab.STANDBY_ADDRESS + " port 1792 as HOPPROOF_ASN; }\n";
+    }
+
+    @Override
+    void restartGracefully() throws IOException {
+        namespace.stopProgram(pid, "KILL");
+        startDaemon("-R");
+    }
+
+    @Override
+    String getNodeRouteQuery(boolean isStandby) {
+        return CLIENT + "show route protocol hopproof" + (isStandby ? "_standby" : "");
+    }
+
+    @Override
+    String getNodeSessionQuery(boolean isStandby) {
+        return CLIENT + "show protocols hopproof" + (isStandby ? "_standby" : "");
+    }
+
+    @Override
+    void connectStandby() throws IOException {
+        namespace.runScript("echo '" + formatStandbySession() + "' >>bird.conf; " + CLIENT + "configure");
+    }
+}

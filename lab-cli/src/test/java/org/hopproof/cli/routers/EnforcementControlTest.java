@@ -1,0 +1,161 @@
+package org.hopproof.cli.routers;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.hopproof.cli.routers.Neighbor.CUSTOMER;
+import static org.hopproof.cli.routers.Neighbor.LINK_LOCAL_CUSTOMER;
+import static org.hopproof.cli.routers.Neighbor.PEER;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.hopproof.lab.cluster.Polling;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.ResourceLock;
+
+/** Runs the {@code enforcement} commands against BIRD and FRR. */
+@ResourceLock("EnforcementControlTest")
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class EnforcementControlTest extends BorderNetworkTestBase {
+    @BeforeAll
+    void startNetworks(@TempDir Path directory) throws Exception {
+        startNetworks(
+                directory, "--hosts 2 --standbys 1", NetworkSpec.DEFAULT, List.of(RouterKind.BIRD, RouterKind.FRR));
+    }
+
+    /** Waits until the first router of each network lists each of {@code prefixes} with {@code action}. */
+    private void waitForListing(List<String> prefixes, String action) throws IOException {
+        Polling.waitUntil("the action " + action + " for " + prefixes, Namespace.TIMEOUT, () -> {
+            String listing = lab.runHopproof("enforcement routes --as 64510");
+            return networks.stream()
+                    .allMatch(network -> prefixes.stream()
+                            .allMatch(prefix -> listing.contains(String.join(
+                                    "  ",
+                                    network.routers.get(0).managementAddress,
+                                    prefix,
+                                    LEAK,
+                                    "leak by AS64502",
+                                    action))));
+        });
+    }
+
+    @Test
+    void reportOnlyListsALeakAndChangesNoRoute() throws IOException {
+        lab.readJson("enforcement mode report-only");
+        List<String> prefixes = createPrefixes();
+        announce(prefixes, 0, CUSTOMER, LEAK);
+        announce(prefixes, 0, PEER, "64501 64500");
+        sendAnnouncements();
+        waitForListing(prefixes, "would-reject");
+        expectRoute(prefixes, CUSTOMER, LEAK);
+        waitForExpectedState();
+
+        lab.readJson(
+                "enforcement mode enforce --router " + networks.get(0).routers.get(0).managementAddress);
+        expectRoute(prefixes, PEER, "64501 64500");
+        waitForExpectedState(networks.get(0));
+        expectRoute(prefixes, CUSTOMER, LEAK);
+        waitForExpectedState(networks.get(1));
+
+        lab.readJson("enforcement mode enforce");
+        expectRoute(prefixes, PEER, "64501 64500");
+        waitForExpectedState();
+        waitForListing(prefixes, "rejected");
+    }
+
+    @Test
+    void eachKindOfExemptionKeepsItsLeakInUseAndListed() throws IOException {
+        List<String> prefixes = createPrefixes().subList(1, 2);
+        announce(prefixes, 0, CUSTOMER, LEAK);
+        checkRejection(LINK_LOCAL_CUSTOMER, "64505 64501");
+        for (String condition :
+                List.of("prefix " + prefixes.get(0), "origin AS64500", "neighbor 64502", "leaker 64502")) {
+            JsonNode report = lab.readJson("enforcement exempt --comment test --" + condition);
+            expectRoute(prefixes, CUSTOMER, LEAK);
+            expected.entrySet()
+                    .removeIf(entry -> entry.getKey().startsWith(prefixes.get(0))
+                            && entry.getValue().equals(ABSENT));
+            waitForExpectedState();
+            waitForListing(prefixes, "exempt");
+            assertThat(lab.runHopproof("routes --leaks --as 64510")).contains(prefixes);
+
+            lab.readJson("enforcement unexempt " + report.at("/exemptions/0/id").asText());
+            expectNoRoute(prefixes);
+            waitForExpectedState();
+        }
+    }
+
+    @Test
+    void aLeakIsRejectedAgainWhenItsExemptionExpires() throws IOException {
+        List<String> prefixes = createPrefixes();
+        announce(prefixes, 0, CUSTOMER, LEAK);
+        sendAnnouncements();
+        waitForNodeRoutes(prefixes);
+        lab.readJson("enforcement exempt --origin 64500 --comment test --expires 20s");
+        expectRoute(prefixes, CUSTOMER, LEAK);
+        waitForExpectedState();
+        expectNoRoute(prefixes);
+        waitForExpectedState();
+        assertThat(lab.readJson("enforcement show").path("exemptions")).isEmpty();
+    }
+
+    @Test
+    void pastTheLimitOnlyPrefixesWithAnotherRouteLoseTheirLeak() throws IOException {
+        lab.readJson("enforcement limit 3");
+        List<String> routed = createPrefixes();
+        List<String> first = createPrefixes();
+        List<String> second = createPrefixes();
+        announce(routed, 0, CUSTOMER, LEAK);
+        announce(routed, 0, PEER, "64501 64500");
+        announce(first, 0, CUSTOMER, LEAK);
+        expectRoute(routed, PEER, "64501 64500");
+        expectNoRoute(first);
+        sendAnnouncements();
+        waitForListing(first, "rejected");
+        waitForExpectedState();
+
+        announce(second, 0, CUSTOMER, LEAK);
+        expected.clear();
+        expectRoute(routed, PEER, "64501 64500");
+        expectRoute(first, CUSTOMER, LEAK);
+        expectRoute(second, CUSTOMER, LEAK);
+        checkRoutes();
+        waitForListing(first, "over-limit");
+        waitForWarning("over the limit", true);
+
+        lab.readJson("enforcement limit");
+        expectNoRoute(first);
+        expectNoRoute(second);
+        waitForExpectedState();
+        waitForWarning("over the limit", false);
+    }
+
+    /** Runs last, because the first host stays down. */
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void aStandbyThatRestartsAloneAppliesAnExemption() throws IOException {
+        List<String> prefixes = createPrefixes();
+        List<String> rejected = createPrefixes();
+        lab.readJson("enforcement exempt --origin 64500 --comment test");
+        waitForWarning("has not confirmed the enforcement settings", false);
+        String standbyName = lab.findHostNames(64510).get(1);
+        lab.runHopproof("lab kill " + hostName);
+        lab.addStandbyListener(standbyName, config -> {});
+        announce(prefixes, 0, CUSTOMER, LEAK);
+        announce(rejected, 0, CUSTOMER, "64502 64501");
+        sendAnnouncements();
+        for (BorderNetwork network : networks) {
+            network.routers.get(0).connectStandby();
+            network.waitForNodeRoutes(0, true, rejected);
+        }
+        waitForListing(prefixes, "exempt");
+        expectRoute(prefixes, CUSTOMER, LEAK);
+        expectNoRoute(rejected);
+        waitForExpectedState();
+    }
+}

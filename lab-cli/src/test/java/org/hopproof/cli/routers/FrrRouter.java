@@ -1,0 +1,197 @@
+package org.hopproof.cli.routers;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A {@link BorderRouter} that runs FRR. It also originates a route. */
+final class FrrRouter extends BorderRouter {
+    private String bgpPid = "";
+
+    FrrRouter(Namespace namespace, RouterKind kind, NetworkSpec spec, int index) {
+        super(namespace, kind, spec, index);
+    }
+
+    @Override
+    void start(RouterLab lab) throws IOException {
+        StringBuilder config = new StringBuilder();
+        if (spec.topology().hasSharedClusterId(index)) {
+            config.append("router bgp 64510\n bgp cluster-id " + Topology.CLUSTER_ID + "\nexit\n");
+        }
+        if (spec.hasGracefulRestart()) {
+            config.append("router bgp 64510\n bgp graceful-restart\n bgp graceful-restart preserve-fw-state\nexit\n");
+        }
+        config.append(spec.isPlain() ? "" : Files.readString(lab.getTokenFile("frr")));
+        config.append(readConfiguration("frr.conf").replace(RouterLab.NODE_ADDRESS, getNodeAddress(false)));
+        for (int other : listOtherRouters()) {
+            addInternalNeighbor(config, other);
+        }
+        spec.listAddedNeighbors().forEach(neighbor -> appendNeighbor(config, neighbor));
+        for (Neighbor neighbor : Neighbor.SHIPPED) {
+            config.append(
+                    "router bgp 64510\n neighbor %s timers connect 1\nexit\n".formatted(neighbor.getAddress(index)));
+        }
+        config.append(spec.hasStandbySession() && !spec.isPlain() ? formatStandbySession() : "");
+        // By default the last tie-break is the order of arrival, which two networks do not share.
+        // FRR 8 skips withdrawals while its coalesce timer runs, as it does again 5 s after the maps are loaded.
+        config.append("""
+                router bgp 64510
+                 bgp bestpath compare-routerid
+                 coalesce-time 0
+                 no bgp network import-check
+                 address-family ipv6 unicast
+                  network 2001:db8:ffff::/48
+                 exit-address-family
+                exit
+                """);
+        List<String> pids = startDaemons(namespace, kind, config.toString());
+        bgpPid = pids.get(pids.size() - 1);
+    }
+
+    private void addInternalNeighbor(StringBuilder config, int other) throws IOException {
+        Topology topology = spec.topology();
+        for (int version : List.of(4, 6)) {
+            namespace.runScript("ip route add %s via %s metric %d"
+                    .formatted(
+                            Topology.getLoopbackAddress(version, other),
+                            Topology.getLinkAddress(version, topology.findNextRouter(index, other), index),
+                            Topology.getIgpCost(other)));
+        }
+        if (topology.hasSession(index, other)) {
+            config.append("""
+                    router bgp 64510
+                     neighbor %1$s peer-group %2$s
+                     neighbor %1$s update-source %3$s
+                     neighbor %1$s timers connect 1
+                    exit
+                    """.formatted(
+                            Topology.getLoopbackAddress(4, other),
+                            topology.isClient(index, other) ? "CLIENTS" : "INTERNAL",
+                            Topology.getLoopbackAddress(4, index)));
+        }
+    }
+
+    private void appendNeighbor(StringBuilder config, Neighbor neighbor) {
+        String address = neighbor.getAddress(index);
+        List<String> options = new ArrayList<>(List.of("remote-as " + neighbor.asn, "timers connect 1"));
+        if (neighbor.isLinkLocal()) {
+            options.addAll(List.of("interface " + neighbor.getLinkName(index), "capability extended-nexthop"));
+        } else if (neighbor == Neighbor.ROUTE_SERVER) {
+            options.add(1, "peer-group ROUTE-SERVERS");
+        } else {
+            options.add("local-as " + neighbor.getRouterAsn());
+        }
+        if (neighbor != Neighbor.ROUTE_SERVER) {
+            appendImportMap(config, neighbor);
+        }
+        config.append("router bgp 64510\n");
+        options.forEach(option -> config.append(" neighbor " + address + " " + option + "\n"));
+        for (int version : neighbor == Neighbor.ROUTE_SERVER ? List.<Integer>of() : List.of(4, 6)) {
+            config.append("""
+                     address-family ipv%1$d unicast
+                      neighbor %2$s activate
+                      neighbor %2$s route-map FROM-%3$d in
+                      neighbor %2$s route-map TO-%4$s out
+                     exit-address-family
+                    """.formatted(version, address, neighbor.asn, neighbor.isCustomer() ? "CUSTOMER" : "OTHERS"));
+        }
+        config.append("exit\n");
+        if (neighbor.isLinkLocal() && !spec.isPlain()) {
+            config.append("ipv6 route fd00:7908::%x/128 %s %s\n"
+                    .formatted(neighbor.hostNumber, address, neighbor.getLinkName(index)));
+        }
+    }
+
+    /** A link-local neighbor gets an alias, and its ASN is not stated. */
+    private void appendImportMap(StringBuilder config, Neighbor neighbor) {
+        config.append("""
+                bgp community-list standard PREPEND seq 5 permit 64510:667
+                route-map FROM-%1$d permit 10
+                 call FROM-%2$s
+                 on-match next
+                route-map FROM-%1$d permit 15
+                 match community PREPEND
+                 set as-path prepend 64510
+                 on-match next
+                route-map FROM-%1$d permit 20
+                """.formatted(neighbor.asn, neighbor.role));
+        if (!spec.isPlain()) {
+            config.append(" set large-community 64510:%s additive\n call HOPPROOF-IMPORT-%d\n"
+                    .formatted(
+                            neighbor.isLinkLocal() ? "9236:" + neighbor.hostNumber : "9235:" + neighbor.asn,
+                            neighbor.asn));
+        }
+        config.append("exit\n");
+    }
+
+    private static String formatStandbySession() {
+        return """
+                router bgp 64510
+                 neighbor %1$s peer-group HOPPROOF
+                 neighbor %1$s port 1792
+                 neighbor %1$s graceful-restart-helper
+                exit
+                """.formatted(RouterLab.STANDBY_ADDRESS);
+    }
+
+    /**
+     * Returns the process ids, that of bgpd last. FRR's daemons switch to the user frr, so they get directories that this
+     * user can reach. FRR 9 and later configure the other daemons through mgmtd.
+     */
+    static List<String> startDaemons(Namespace namespace, RouterKind kind, String config) throws IOException {
+        namespace.writeFile("frr.conf", config);
+        namespace.runScript("for directory in /run /var/tmp /var/lib /etc/frr; do mount -t tmpfs none $directory; done;"
+                + " install -d -o frr /run/frr /var/lib/frr; touch /etc/frr/vtysh.conf");
+        List<String> pids = new ArrayList<>();
+        for (String daemon : kind.isCurrent() ? List.of("mgmtd", "zebra", "staticd") : List.of("zebra", "staticd")) {
+            pids.add(startDaemon(namespace, kind, daemon, ""));
+        }
+        pids.add(startBgpDaemon(namespace, kind, ""));
+        return pids;
+    }
+
+    private static String startDaemon(Namespace namespace, RouterKind kind, String daemon, String options)
+            throws IOException {
+        String pid = namespace.startProgram(
+                daemon, kind.formatCommand("/usr/lib/frr/" + daemon + " -P 0 --log stdout " + options));
+        namespace.waitForOutput(kind.formatCommand("vtysh -c 'show daemons'"), " " + daemon);
+        return pid;
+    }
+
+    /** Loads the file as FRR's service does, so that no session starts before its policy. */
+    private static String startBgpDaemon(Namespace namespace, RouterKind kind, String options) throws IOException {
+        String pid = startDaemon(namespace, kind, "bgpd", "-M bmp " + options);
+        namespace.runScript("cp frr.conf /etc/frr; " + kind.formatCommand("vtysh --boot"));
+        return pid;
+    }
+
+    @Override
+    void restartGracefully() throws IOException {
+        namespace.stopProgram(bgpPid, "KILL");
+        bgpPid = startBgpDaemon(namespace, kind, kind.isCurrent() ? "--graceful_restart" : "");
+    }
+
+    /** Returns a script that runs {@code commands} in FRR's shell. */
+    String formatShellScript(String... commands) {
+        return kind.formatCommand("vtysh -c '" + String.join("' -c '", commands) + "'");
+    }
+
+    @Override
+    String getNodeRouteQuery(boolean isStandby) {
+        String address = getNodeAddress(isStandby);
+        return formatShellScript(
+                "show bgp ipv4 neighbors " + address + " routes", "show bgp ipv6 neighbors " + address + " routes");
+    }
+
+    @Override
+    String getNodeSessionQuery(boolean isStandby) {
+        return formatShellScript("show bgp neighbors " + getNodeAddress(isStandby)) + " | grep 'BGP state'";
+    }
+
+    @Override
+    void connectStandby() throws IOException {
+        namespace.writeFile("standby.conf", formatStandbySession());
+        namespace.runScript(kind.formatCommand("vtysh -f standby.conf"));
+    }
+}
