@@ -49,6 +49,7 @@ final class ProverFixture implements AutoCloseable {
 
     final InMemoryLog log = new InMemoryLog();
     final Map<Integer, ProvisionedNetwork> networks = new HashMap<>();
+    volatile long wallOffsetMillis;
 
     private final Path rootDirectory;
     private final List<TestHost> hosts = new ArrayList<>();
@@ -63,7 +64,7 @@ final class ProverFixture implements AutoCloseable {
 
         @Override
         public long getWallMillis() {
-            return System.currentTimeMillis();
+            return System.currentTimeMillis() + wallOffsetMillis;
         }
     };
 

@@ -19,6 +19,7 @@ import org.hopproof.core.policy.Policy;
 import org.hopproof.log.directory.Commands;
 import org.hopproof.prover.ProverFixture.TestHost;
 import org.hopproof.prover.ProverStatus.State;
+import org.hopproof.prover.budget.BudgetSettings;
 import org.hopproof.prover.store.Access;
 import org.hopproof.prover.store.NodeStore;
 import org.hopproof.prover.store.SecretsRequest;
@@ -220,5 +221,21 @@ class ProverTest extends ProverTestBase {
         }
         waitUntil(() -> prover.authenticate("replacement") == Access.ROUTER);
         assertThat(prover.authenticate(routerCredential)).isNull();
+    }
+
+    @Test
+    void providerClaimIsFreeAndStaysSuspendedUntilItIsReset() throws IOException {
+        TestHost host = fixture.startHost(withProviders(1, 2, 900));
+        Prover prover = host.getProver(1);
+        prover.getBudget().setSettings(new BudgetSettings(0, 1, 0, 0)).join();
+        assertThat(fixture.verifyReply(host.sendQuestion(1, 1))).isFalse();
+        assertThatThrownBy(prover.resetProviderClaim()::join).hasMessageContaining("AS900");
+        fixture.log.listAsns(900);
+        prover.setPolicy(withProviders(1, 3, 900)).join();
+        prover.setPolicy(withProviders(1, 4, 900)).join();
+        assertThat(fixture.verifyReply(host.sendQuestion(1, 1))).isFalse();
+        prover.resetProviderClaim().join();
+        host.restartFrom(host.readStoreFile());
+        assertThat(fixture.verifyReply(host.sendQuestion(1, 1))).isTrue();
     }
 }

@@ -504,4 +504,22 @@ class StandbyTest extends ProverTestBase {
             assertThat(host.getProver(1).getPolicy().providers()).contains(expected);
         }
     }
+
+    @Test
+    void bothHostsBuildTheSameBundleAfterARotationAtTheStandby() {
+        first.getProver(1).setSealing(true).join();
+        second.getProver(1).getBudget().rotateTokenKey(Duration.ZERO).join();
+        List<byte[]> bundles = new ArrayList<>();
+        for (TestHost host : List.of(first, second)) {
+            Prover prover = host.getProver(1);
+            var bundle = BundleBuilder.buildBundle(
+                    prover.getCurrent(),
+                    prover.getNetwork().keys(),
+                    fixture.log.getFederation().publicKey());
+            assertThat(bundle.getEpoch()).isEqualTo(3);
+            assertThat(bundle.getEntryCount()).isPositive();
+            bundles.add(bundle.toBytes());
+        }
+        assertThat(bundles.get(0)).isEqualTo(bundles.get(1));
+    }
 }

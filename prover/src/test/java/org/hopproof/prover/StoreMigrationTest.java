@@ -25,30 +25,12 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Version 0.1.0 wrote these files for AS1 to AS3, after a policy change and a token rotation of AS1. */
-class Version1Test extends ProverTestBase {
+class StoreMigrationTest extends ProverTestBase {
+    /** Version 0.1.0 wrote these files for AS1 to AS3, after a policy change and a token rotation of AS1. */
     @ParameterizedTest
     @ValueSource(strings = {NodeStore.FILE_NAME, "node.backup"})
     void provesTheSameRootsWithTheSameTokens(String fileName) throws IOException {
-        TestHost host = fixture.createHost();
-        Path file = Files.createDirectories(host.dataDirectory).resolve(fileName);
-        try (InputStream resource = getClass().getResourceAsStream("/version-1/" + fileName)) {
-            Files.copy(resource, file);
-        }
-        if (!fileName.equals(NodeStore.FILE_NAME)) {
-            Backup backup = Backup.load(file, () -> {
-                throw new AssertionError("version 1 has no passphrase");
-            });
-            assertThat(backup.hostKey()).isNotEmpty();
-            NodeStore.create(host.dataDirectory, backup.networks());
-        }
-        try (NodeStore store = NodeStore.open(host.dataDirectory)) {
-            for (StoredNetwork network : store.loadNetworks()) {
-                replayHistory(network, host);
-            }
-        }
-
-        host.start();
+        TestHost host = startFromResource(1, fileName);
         assertThat(host.group.countByState()).containsOnlyKeys(State.READY).containsValue(3);
         Prover prover = host.getProver(1);
         assertThat(prover.getStatus().epoch()).isEqualTo(2);
@@ -69,6 +51,46 @@ class Version1Test extends ProverTestBase {
             assertThatThrownBy(() -> NodeStore.open(dataDirectory)).hasMessageContaining("restart that node first");
             assertThat(file).hasBinaryContent(content);
         }
+    }
+
+    /** Version 0.2.0 wrote these files for AS1, after a policy change and a change of customers alone. */
+    @ParameterizedTest
+    @ValueSource(strings = {NodeStore.FILE_NAME, "node.backup"})
+    void version2KeepsItsRootAndSealsOnlyOnRequest(String fileName) throws IOException {
+        Prover prover = startFromResource(2, fileName).getProver(1);
+        assertThat(prover.getStatus().epoch()).isEqualTo(2);
+        assertThat(prover.getPolicy()).isEqualTo(new Policy(1, asns(3), asns(4), asns(6, 7)));
+        assertThat(prover.getBudget().findLinkToken(3)).isEqualTo(52114684716552783L);
+        assertThat(prover.getCurrent().excludesOutsideProviders()).isFalse();
+        prover.setPolicy(new Policy(1, asns(2), NONE, NONE)).join();
+        assertThat(prover.getCurrent().excludesOutsideProviders()).isTrue();
+        assertThat(SealingStatus.read(prover, 0).sealed()).isFalse();
+        prover.setSealing(true).join();
+        assertThat(SealingStatus.read(prover, 0).sealed()).isTrue();
+    }
+
+    private TestHost startFromResource(int version, String fileName) throws IOException {
+        TestHost host = fixture.createHost();
+        Path file = Files.createDirectories(host.dataDirectory).resolve(fileName);
+        try (InputStream resource = getClass().getResourceAsStream("/version-" + version + "/" + fileName)) {
+            Files.copy(resource, file);
+        }
+        if (!fileName.equals(NodeStore.FILE_NAME)) {
+            Backup backup = Backup.load(file, () -> {
+                assertThat(version).as("version 1 has no passphrase").isEqualTo(2);
+                return "passphrase";
+            });
+            assertThat(backup.hostKey() != null).isEqualTo(version == 1);
+            NodeStore.create(host.dataDirectory, backup.networks());
+        }
+        try (NodeStore store = NodeStore.open(host.dataDirectory)) {
+            for (StoredNetwork network : store.loadNetworks()) {
+                replayHistory(network, host);
+            }
+        }
+
+        host.start();
+        return host;
     }
 
     private void replayHistory(StoredNetwork network, TestHost host) {

@@ -1,0 +1,176 @@
+package org.hopproof.prover;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.hopproof.net.Polling.waitUntil;
+import static org.hopproof.prover.ProverFixture.NONE;
+import static org.hopproof.prover.ProverFixture.asns;
+import static org.hopproof.prover.ProverFixture.withProviders;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.hopproof.core.policy.Policy;
+import org.hopproof.core.sealed.SealedAnswerCipher;
+import org.hopproof.prover.ProverFixture.TestHost;
+import org.hopproof.prover.budget.BudgetSettings;
+import org.hopproof.prover.budget.BudgetState;
+import org.hopproof.relay.bundle.Bundle;
+import org.hopproof.transport.BundlePublisher;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** AS1 seals from epoch 2 on, for a relay that never confirms a bundle. */
+class SealingTest extends ProverTestBase implements BundlePublisher {
+    private final Map<String, Supplier<byte[]>> builders = new ConcurrentHashMap<>();
+    private TestHost host;
+    private Prover prover;
+
+    @BeforeEach
+    void startSealing() throws IOException {
+        host = fixture.startHost(new Policy(1, asns(2), asns(3), asns(4, 9999)));
+        host.group.startPublishing(this);
+        prover = host.getProver(1);
+        assertThat(prover.setSealing(true).join()).isEqualTo(2);
+    }
+
+    @Override
+    public Offer offerBundle(int asn, byte[] root, Supplier<byte[]> builder) {
+        builders.put(HexFormat.of().formatHex(root), builder);
+        return new Offer() {
+            @Override
+            public CompletableFuture<Void> whenSent() {
+                return new CompletableFuture<>();
+            }
+
+            @Override
+            public int getStoredRelayCount() {
+                return 0;
+            }
+
+            @Override
+            public void withdraw() {
+                builders.remove(HexFormat.of().formatHex(root));
+            }
+        };
+    }
+
+    @Override
+    public int getRelayCount() {
+        return 1;
+    }
+
+    private byte[] getRoot() {
+        return fixture.log.getDirectory().getRoot(fixture.log.getDirectory().findIndex(1));
+    }
+
+    private Bundle buildBundle() throws IOException {
+        return Bundle.fromBytes(
+                builders.get(HexFormat.of().formatHex(getRoot())).get());
+    }
+
+    /** Returns null if the current token finds no entry. */
+    private byte[] decryptAnswer(int subject) throws IOException {
+        BudgetState state = prover.getBudget().getState();
+        SealedAnswerCipher cipher = new SealedAnswerCipher();
+        ByteBuffer idAndKey = ByteBuffer.allocate(32);
+        cipher.deriveIdAndKey(
+                state.createLinkTokens(1, asns(subject))[0],
+                state.createSecondHalves(1, asns(subject))[0],
+                1,
+                subject,
+                getRoot(),
+                idAndKey.array(),
+                0);
+        Bundle bundle = buildBundle();
+        int entry = bundle.findEntry(idAndKey.getLong(), idAndKey.getLong());
+        if (entry < 0) {
+            return null;
+        }
+        byte[] plaintext = new byte[bundle.getSealedLength()];
+        cipher.applyKeyStream(idAndKey.array(), 16, bundle.copySealedAnswer(entry), 0, plaintext.length, plaintext, 0);
+        return plaintext;
+    }
+
+    @Test
+    void sealsTheLiveAnswerOfEachNeighborWithALeaf() throws IOException {
+        for (int subject : asns(2, 3, 4)) {
+            byte[] peerKey = subject == 3
+                    ? prover.getCurrent().findPeerKey(fixture.log.getDirectory().findIndex(3))
+                    : new byte[16];
+            assertThat(decryptAnswer(subject))
+                    .startsWith(host.sendQuestion(1, subject).opening())
+                    .endsWith(peerKey);
+        }
+        assertThat(decryptAnswer(5)).isNull();
+        assertThat(buildBundle().getHeader().isCurrent(fixture.log.getDirectory()))
+                .isTrue();
+        assertThat(buildBundle()
+                        .getHeader()
+                        .verifySignature(fixture.log.getFederation().publicKey()))
+                .isTrue();
+    }
+
+    @Test
+    void rootKeepsItsBundleAcrossANewCustomerAndARestart() throws IOException {
+        byte[] expected = buildBundle().toBytes();
+        prover.setPolicy(new Policy(1, asns(2), asns(3), asns(5))).join();
+        host.restartFrom(host.readStoreFile());
+        builders.clear();
+        host.group.startPublishing(this);
+        waitUntil(() -> !builders.isEmpty());
+        assertThat(buildBundle().toBytes()).isEqualTo(expected);
+    }
+
+    @Test
+    void periodicEpochSealsANewCustomer() throws IOException {
+        prover.setPolicy(new Policy(1, asns(2), asns(3), asns(5))).join();
+        assertThat(decryptAnswer(5)).isNull();
+        fixture.wallOffsetMillis = CommitmentPlanner.MAX_REFRESH_MILLIS;
+        fixture.advanceClock(Duration.ofSeconds(5));
+        waitUntil(() -> prover.getStatus().epoch() == 3);
+        assertThat(decryptAnswer(5)).isNotNull();
+    }
+
+    @Test
+    void formerNeighborsStayUntilARotationAndTheSizeNeverShrinks() throws IOException {
+        prover.setPolicy(new Policy(1, asns(2), NONE, IntStream.range(100, 200).toArray()))
+                .join();
+        prover.setPolicy(withProviders(1, 6)).join();
+        assertThat(decryptAnswer(2)).startsWith(host.sendQuestion(1, 2).opening());
+        prover.getBudget().rotateTokenKey(Duration.ofDays(1)).join();
+        assertThat(fixture.getLoggedEpoch(1)).isEqualTo(5);
+        assertThat(decryptAnswer(2)).isNull();
+        assertThat(decryptAnswer(6)).isNotNull();
+        prover.setSealing(false).join();
+        assertThat(buildBundle().getEntryCount()).isZero();
+        prover.setSealing(true).join();
+        assertThat(buildBundle().getEntryCount()).isEqualTo(128);
+        assertThat(builders).hasSize(1);
+    }
+
+    @Test
+    void disclosureLimitEndsSealingBeforeItIsAcknowledged() throws IOException {
+        prover.getBudget().setSettings(new BudgetSettings(32, 16, 1000, 2)).join();
+        assertThat(buildBundle().getEntryCount()).isZero();
+        assertThat(host.group.getSealingStatus(prover).suspendedBy()).isEqualTo("disclosure_limit");
+        prover.getBudget().setSettings(null).join();
+        assertThat(decryptAnswer(2)).isNotNull();
+    }
+
+    @Test
+    void offersTheBundleBeforeItAppendsTheRoot() {
+        CompletableFuture<Integer> offerCount = new CompletableFuture<>();
+        host.appender = commands -> {
+            offerCount.complete(builders.size());
+            return fixture.log.append(commands);
+        };
+        prover.setPolicy(withProviders(1, 6)).join();
+        assertThat(offerCount.join()).isEqualTo(2);
+    }
+}
