@@ -64,7 +64,12 @@ public final class Host implements Closeable {
         hostTransport.getEndpoint().setHandler(provers);
         provers.startPublishing(hostTransport.getEndpoint().getBundlePublisher());
         hostTransport.whenReplaced().thenRun(provers::markReplaced);
-        verifiers = new VerifierGroup(transport.getEventLoops(), hostTransport.getEndpoint(), mirror::getView, clock);
+        verifiers = new VerifierGroup(
+                transport.getEventLoops(),
+                hostTransport.getEndpoint(),
+                hostTransport.getEndpoint(),
+                mirror::getView,
+                clock);
         nodes = provers.getProvers().stream()
                 .map(prover -> new Node(prover, verifiers.createVerifier(prover.getAsn(), prover::findCommitted)))
                 .toList();

@@ -20,8 +20,10 @@ import org.hopproof.core.verdict.Verdict;
 import org.hopproof.log.client.LogView;
 import org.hopproof.net.Clock;
 import org.hopproof.transport.QuestionSender;
+import org.hopproof.transport.SealedAnswerSource;
 import org.hopproof.verifier.cache.MemoryLimit;
 import org.hopproof.verifier.evaluation.RequestScheduler;
+import org.hopproof.verifier.fetch.AnswerSources;
 import org.hopproof.verifier.fetch.LogReader;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +50,7 @@ public final class VerifierGroup {
     public VerifierGroup(
             List<EventLoop> eventLoops,
             QuestionSender.Factory senderFactory,
+            SealedAnswerSource.Factory sealedFactory,
             Supplier<LogView> viewSupplier,
             Clock clock) {
         this.eventLoops = List.copyOf(eventLoops);
@@ -59,11 +62,10 @@ public final class VerifierGroup {
         }
         for (EventLoop eventLoop : eventLoops) {
             loops.add(new VerifierLoop(
-                    eventLoop,
+                    new AnswerSources(eventLoop, senderFactory, sealedFactory),
                     loops,
                     eventLoops.size(),
                     new LogReader(viewSupplier, clock),
-                    senderFactory,
                     () -> aspaRecords,
                     routeMemory));
         }

@@ -7,10 +7,10 @@ import java.util.List;
 import java.util.Queue;
 import java.util.function.Supplier;
 import org.hopproof.core.policy.AspaRecords;
-import org.hopproof.transport.QuestionSender;
 import org.hopproof.verifier.cache.MemoryLimit;
 import org.hopproof.verifier.evaluation.RequestScheduler;
 import org.hopproof.verifier.fetch.AnswerRequest;
+import org.hopproof.verifier.fetch.AnswerSources;
 import org.hopproof.verifier.fetch.LogReader;
 import org.hopproof.verifier.watch.WatchScheduler;
 
@@ -34,25 +34,19 @@ final class VerifierLoop {
 
     /** {@code loops} gets one element for each of the {@code loopCount} loops before any is used. This one is next. */
     VerifierLoop(
-            EventLoop eventLoop,
+            AnswerSources sources,
             List<VerifierLoop> loops,
             int loopCount,
             LogReader log,
-            QuestionSender.Factory senderFactory,
             Supplier<AspaRecords> aspaSupplier,
             MemoryLimit routeMemory) {
-        this.eventLoop = eventLoop;
+        eventLoop = sources.eventLoop();
         this.loops = loops;
         this.log = log;
         outboxes = new LongArrayList[loopCount];
-        scheduler = new RequestScheduler(new RequestScheduler.Dependencies(
-                loops.size(),
-                eventLoop,
-                log,
-                listener -> senderFactory.createSender(eventLoop, listener),
-                aspaSupplier,
-                this::forwardHandle,
-                (long) (Runtime.getRuntime().maxMemory() * WAITING_HEAP_SHARE / loopCount)));
+        scheduler = new RequestScheduler(
+                new RequestScheduler.Dependencies(loops.size(), log, sources, aspaSupplier, this::forwardHandle, (long)
+                        (Runtime.getRuntime().maxMemory() * WAITING_HEAP_SHARE / loopCount)));
         watcher = new WatchScheduler(eventLoop, log, scheduler, aspaSupplier, routeMemory);
     }
 

@@ -73,7 +73,11 @@ final class SimulatedFederation implements Clock {
         policies.forEach(this::commitPolicy);
         channels.forEach(EmbeddedChannel::freezeTime);
         group = new VerifierGroup(
-                channels.stream().map(EmbeddedChannel::eventLoop).toList(), Sender::new, () -> view, this);
+                channels.stream().map(EmbeddedChannel::eventLoop).toList(),
+                Sender::new,
+                (eventLoop, listener) -> (prover, epoch, idHigh, idLow, tag) -> false,
+                () -> view,
+                this);
     }
 
     /** Returns an observed path, neighbor first, with the tokens of both ends of each hop. */

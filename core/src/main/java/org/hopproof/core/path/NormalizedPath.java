@@ -88,6 +88,20 @@ public final class NormalizedPath {
                 && tokens[index] >>> MARKER_SHIFT == exportMarker - (endIndex & 1);
     }
 
+    /** Returns the only distinct candidate for that half of the token of the end at {@code endIndex}, or else 0. */
+    public long findOnlyCandidate(int endIndex, boolean isSecondHalf) {
+        long found = 0;
+        for (int index = 0; index < tokenCount; index++) {
+            if (isCandidate(index, endIndex, isSecondHalf)) {
+                if (found != 0 && found != getToken(index)) {
+                    return 0;
+                }
+                found = getToken(index);
+            }
+        }
+        return found;
+    }
+
     /**
      * Returns whether the path may cause the question of the end at {@code endIndex}. A network that a loop repeats is
      * asked only about the two subjects nearest to the verifier, which no earlier network can displace.

@@ -103,9 +103,14 @@ public final class LinkState {
     /** Keeps {@code token} for paths that carry none, unless {@code end} already has a token. */
     public void offerLinkToken(int end, long token) {
         if (getToken(end) == 0) {
-            setToken(end, token);
-            linkTokenBits |= 1 << end;
+            setLinkToken(end, token);
         }
+    }
+
+    /** Keeps {@code token}, which has opened a sealed answer, in place of any other token of {@code end}. */
+    public void setLinkToken(int end, long token) {
+        setToken(end, token);
+        linkTokenBits |= 1 << end;
     }
 
     /** Returns the hash of the link tokens in the last question that {@code end} answered or refused, or 0. */

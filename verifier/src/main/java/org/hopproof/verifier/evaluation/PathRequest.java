@@ -13,9 +13,6 @@ public final class PathRequest extends AnswerRequest {
     /** Replaces the verifier's own policy in a dry run. */
     public @Nullable Policy proposedPolicy;
 
-    /** Background work limits itself, so it is neither held nor refused. */
-    public boolean isBackground;
-
     /** Whether this background request repeats one that lacked an answer. Those have a limit of their own. */
     public boolean isRetry;
 
@@ -37,9 +34,6 @@ public final class PathRequest extends AnswerRequest {
 
     /** The longest round trip among the questions of the first round. */
     int roundTripMillis;
-
-    /** How often the request has had all the answers that it waited for. */
-    int round;
 
     /** The memory that the request is charged while it waits, or 0. */
     int chargedBytes;

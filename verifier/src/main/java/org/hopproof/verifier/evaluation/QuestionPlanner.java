@@ -104,13 +104,15 @@ final class QuestionPlanner {
         boolean isSurelyUp = !evaluator.isDownstream || (hop == 0 && hopCount >= 2);
         boolean isSurelyDown = evaluator.isDownstream && hop == hopCount - 1 && hopCount >= 4;
         int endIndex = isSurelyUp || (!isSurelyDown && 2 * hop <= hopCount) ? 2 * hop : 2 * hop + 1;
+        request.maxTwoRoundsMillis = isSurelyUp || isSurelyDown ? MAX_TWO_ROUNDS_MILLIS : MAX_GUESSED_TWO_ROUNDS_MILLIS;
         fetchIfMissing(request, endIndex);
-        int roundTripMillis = getRoundTripMillis(endIndex);
+        // A lookup goes no further than this host's relay.
+        boolean isLookup = AnswerFetcher.hasTokenPair(request.path, endIndex);
+        int roundTripMillis = isLookup ? 0 : getRoundTripMillis(endIndex);
         if (request.isHedged
                 || !isPending(endIndex)
                 || LinkEnd.getFailure(words[endIndex]) != Reason.NONE
-                || roundTripMillis + getRoundTripMillis(endIndex ^ 1)
-                        > (isSurelyUp || isSurelyDown ? MAX_TWO_ROUNDS_MILLIS : MAX_GUESSED_TWO_ROUNDS_MILLIS)) {
+                || (!isLookup && roundTripMillis + getRoundTripMillis(endIndex ^ 1) > request.maxTwoRoundsMillis)) {
             fetchIfMissing(request, endIndex ^ 1);
         }
         return roundTripMillis;

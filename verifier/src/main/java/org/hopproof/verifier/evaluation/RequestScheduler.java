@@ -4,18 +4,16 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.policy.AspaRecords;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
-import org.hopproof.transport.AnswerListener;
-import org.hopproof.transport.QuestionSender;
 import org.hopproof.verifier.cache.LinkPrefetcher;
 import org.hopproof.verifier.fetch.AnswerFetcher;
 import org.hopproof.verifier.fetch.AnswerRequest;
+import org.hopproof.verifier.fetch.AnswerSources;
 import org.hopproof.verifier.fetch.FetchCounters;
 import org.hopproof.verifier.fetch.LogReader;
 import org.hopproof.verifier.fetch.Pool;
@@ -58,9 +56,9 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
      */
     public record Dependencies(
             int loopIndex,
-            ScheduledExecutorService eventLoop,
+
             LogReader log,
-            Function<AnswerListener, QuestionSender> senderFactory,
+            AnswerSources sources,
             Supplier<AspaRecords> aspaSupplier,
             LongConsumer otherLoops,
             long maxWaitingBytes) {}
@@ -111,14 +109,14 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
 
     public RequestScheduler(Dependencies dependencies) {
         loopIndex = dependencies.loopIndex();
-        eventLoop = dependencies.eventLoop();
+        eventLoop = dependencies.sources().eventLoop();
         log = dependencies.log();
         otherLoops = dependencies.otherLoops();
         maxWaitingBytes = Math.min(MAX_WAITING_BYTES, dependencies.maxWaitingBytes());
         requests = new Pool<>(id -> new PathRequest(id, dependencies.loopIndex()));
         evaluator = new PathEvaluator(log, dependencies.aspaSupplier());
         result = evaluator.result;
-        fetcher = new AnswerFetcher(loopIndex, log, dependencies.senderFactory(), this);
+        fetcher = new AnswerFetcher(loopIndex, log, dependencies.sources(), this);
         counters = fetcher.getCounters();
         planner = new QuestionPlanner(evaluator, fetcher);
     }

@@ -3,6 +3,7 @@ package org.hopproof.verifier.fetch;
 import java.util.Arrays;
 import org.hopproof.core.commitment.OpeningVerifier;
 import org.hopproof.core.commitment.PeerClaimOpener;
+import org.hopproof.core.commitment.PeerClaims;
 import org.hopproof.core.verdict.Answer;
 import org.hopproof.core.verdict.Evidence;
 import org.hopproof.log.directory.Directory;
@@ -33,11 +34,7 @@ final class AnswerChecker {
                 openingLength)) {
             return false;
         }
-        EvidenceCollector evidence = query.querier.evidence();
-        if (evidence != null) {
-            byte[] opening = Arrays.copyOfRange(bytes, openingOffset, openingOffset + openingLength);
-            evidence.addProof(new Evidence(link.getAsn(end), asked.epoch, link.getAsn(1 - end), opening, null));
-        }
+        addEvidence(query, end, asked.epoch, bytes, openingOffset, openingLength);
         Answer answer = Answer.PROVIDER;
         if (!OpeningVerifier.isProvider(bytes, openingOffset)) {
             asked.storeClaim(bytes, offset);
@@ -47,6 +44,35 @@ final class AnswerChecker {
         }
         link.setWord(end, LinkEnd.create(index, asked.epoch, answer));
         return true;
+    }
+
+    /** Stores a sealed answer whose opening has been verified. Its peer key counts only if it opens the leaf's lock. */
+    void storeSealedAnswer(LinkQuery query, int end, byte[] bytes, int offset, int openingLength) {
+        LinkState link = query.link;
+        int epoch = query.getEnd(end).lookupEpoch;
+        int keyOffset = offset + openingLength;
+        addEvidence(query, end, epoch, bytes, offset, openingLength);
+        Answer answer = OpeningVerifier.isProvider(bytes, offset) ? Answer.PROVIDER : Answer.NOT_PROVIDER;
+        if (answer == Answer.NOT_PROVIDER
+                && openingVerifier.verifyPeerKey(bytes, OpeningVerifier.getPeerLockOffset(offset), bytes, keyOffset)) {
+            answer = Answer.PEER;
+            EvidenceCollector evidence = query.querier.evidence();
+            if (evidence != null) {
+                evidence.addPeerKey(
+                        link.getAsn(end),
+                        link.getAsn(1 - end),
+                        Arrays.copyOfRange(bytes, keyOffset, keyOffset + PeerClaims.KEY_LENGTH));
+            }
+        }
+        link.setWord(end, LinkEnd.create(link.getIndex(end), epoch, answer));
+    }
+
+    private static void addEvidence(LinkQuery query, int end, int epoch, byte[] bytes, int offset, int length) {
+        EvidenceCollector evidence = query.querier.evidence();
+        if (evidence != null) {
+            byte[] opening = Arrays.copyOfRange(bytes, offset, offset + length);
+            evidence.addProof(new Evidence(query.link.getAsn(end), epoch, query.link.getAsn(1 - end), opening, null));
+        }
     }
 
     /** Opens the claims of both ends, which must name the same pair of epochs. */

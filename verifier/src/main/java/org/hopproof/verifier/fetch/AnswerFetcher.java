@@ -1,7 +1,7 @@
 package org.hopproof.verifier.fetch;
 
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.function.Function;
 import org.hopproof.core.crypto.SecretHash;
 import org.hopproof.core.path.NormalizedPath;
 import org.hopproof.core.verdict.Answer;
@@ -23,7 +23,7 @@ import org.hopproof.verifier.cache.LinkState;
  * The query then sends a question without a token.
  * Candidates that could occupy the link for longer pass a {@link TokenSearcher} first.
  */
-public final class AnswerFetcher implements AnswerListener {
+public final class AnswerFetcher implements AnswerListener, SealedAnswerOpener.Listener {
     /** The requests that wait for answers, on any event loop. */
     public interface Waiters {
         /** Reports that one of a request's questions has ended. */
@@ -48,6 +48,13 @@ public final class AnswerFetcher implements AnswerListener {
     /** How long a network that has refused the question about its own leaf, as release 0.2.0 does, is not asked again. */
     private static final int OWN_LEAF_REFUSAL_MILLIS = 30_000;
 
+    /** How long refreshes wait for a bundle that the relay awaits, before they ask its prover. */
+    private static final int MAX_BUNDLE_WAIT_MILLIS = 3_000;
+
+    /** By directory index: the epoch of the last awaited bundle (upper half), and when it was first awaited. */
+    private final Int2LongOpenHashMap awaitedBundles = new Int2LongOpenHashMap();
+
+    private final SealedAnswerOpener opener;
     private final int loopIndex;
     private final LogReader log;
     private final QuestionSender sender;
@@ -64,12 +71,12 @@ public final class AnswerFetcher implements AnswerListener {
     @SuppressWarnings("unused") // Written so that the compiler keeps the loads.
     private long prefetchSink;
 
-    public AnswerFetcher(
-            int loopIndex, LogReader log, Function<AnswerListener, QuestionSender> senderFactory, Waiters waiters) {
+    public AnswerFetcher(int loopIndex, LogReader log, AnswerSources sources, Waiters waiters) {
         this.loopIndex = loopIndex;
         this.log = log;
         this.waiters = waiters;
-        sender = senderFactory.apply(this);
+        sender = sources.senderFactory().createSender(sources.eventLoop(), this);
+        opener = new SealedAnswerOpener(log, queries, sources, this);
         searcher = new TokenSearcher(log, sender, waiters, counters);
     }
 
@@ -124,11 +131,16 @@ public final class AnswerFetcher implements AnswerListener {
         }
         boolean isOwnQuery = link.owner != LinkState.NO_OWNER && link.owner >>> QUERY_BITS == loopIndex;
         LinkQuery query = isOwnQuery ? queries.get((link.owner & (1 << QUERY_BITS) - 1) - 1) : null;
-        if (query != null && query.getEnd(end).isInFlight) {
+        if (query != null && query.getEnd(end).isPending()) {
             if (!request.mayWait) {
                 return reportFailure(request, Reason.TIMEOUT);
             }
+            query.isBackground &= request.isBackground;
             offerEnd(query, 1 - end, request, endIndex ^ 1);
+            if (request.round == 0 && !query.getEnd(end).isLookingUp) {
+                offerTokenPair(query.getEnd(end), request.path, endIndex);
+                startLookup(query, end);
+            }
             return awaitAnswer(request, query, end);
         }
         loadLinkTokens(request.path, endIndex, link, end, linkTokens);
@@ -140,7 +152,15 @@ public final class AnswerFetcher implements AnswerListener {
             request.isOutdated = true;
             return Reason.NONE;
         }
-        Reason failure = getRecentFailure(link, end);
+        Reason failure = getRecentFailure(link, end, request.isBackground);
+        // Another route's failure, or its forged tokens, must not keep a new route from its own lookup.
+        boolean hasLookup = request.round == 0
+                && request.mayWait
+                && !request.isBackground
+                && !needsClaim
+                && !link.isOwnLeaf()
+                && (failure != Reason.NONE && failure != Reason.BUDGET_EXCEEDED)
+                && hasTokenPair(request.path, endIndex);
         boolean mayTokensPass = hasNewTokens && hasFailedForLackOfToken(link.getWord(end));
         if (request.mayWait && (failure == Reason.NONE || mayTokensPass) && needsSearch(link, end, linkTokens)) {
             TokenSearcher.Search search = searcher.awaitSearch(request, link, end, linkTokens);
@@ -152,7 +172,7 @@ public final class AnswerFetcher implements AnswerListener {
             }
             mayTokensPass &= search.acceptedTokens.length > 0;
         }
-        if (failure != Reason.NONE && !mayTokensPass) {
+        if (failure != Reason.NONE && !mayTokensPass && !hasLookup) {
             request.lacksLinkToken |= failure == Reason.BUDGET_EXCEEDED && (linkTokens.isEmpty() || hasNewTokens);
             return reportFailure(request, failure);
         }
@@ -174,6 +194,7 @@ public final class AnswerFetcher implements AnswerListener {
         if (query == null) {
             query = queries.acquire();
             query.reset(request.querier, link);
+            query.isBackground = true;
             query.link.owner = loopIndex << QUERY_BITS | query.id + 1;
             if (!request.querier.cache().claimLink(query.link)) {
                 queries.release(query.id);
@@ -273,7 +294,7 @@ public final class AnswerFetcher implements AnswerListener {
                 completeClaims(query, end);
             }
         } finally {
-            publishOutcome(query, end);
+            publishOutcome(query, end, true);
         }
     }
 
@@ -298,7 +319,7 @@ public final class AnswerFetcher implements AnswerListener {
             boolean lacksClaim = reason == Reason.BUDGET_EXCEEDED && query.link.isOwnLeaf();
             storeFailure(query, end, lacksClaim ? Reason.NO_COMMITMENT : reason);
         } finally {
-            publishOutcome(query, end);
+            publishOutcome(query, end, !asked.isPending());
         }
     }
 
@@ -360,12 +381,13 @@ public final class AnswerFetcher implements AnswerListener {
                 && link.getIndex(1 - end) < directory.getLeafCount(index);
     }
 
-    private Reason getRecentFailure(LinkState link, int end) {
+    private Reason getRecentFailure(LinkState link, int end, boolean isBackground) {
         long word = link.getWord(end);
         Reason failure = LinkEnd.getFailure(word);
         int cacheMillis = failure == Reason.NO_COMMITMENT ? OWN_LEAF_REFUSAL_MILLIS : FAILURE_CACHE_MILLIS;
         // The absolute value, because another event loop may have read the clock later than this one.
         return failure != Reason.NONE
+                        && (isBackground || (word & LinkEnd.AWAITED) == 0)
                         && Math.abs((long) ((int) log.getNowMillis() - link.failureMillis)) < cacheMillis
                         && LinkEnd.getEpoch(word) == log.getDirectory().getEpoch(LinkEnd.getIndex(word))
                 ? failure
@@ -391,7 +413,10 @@ public final class AnswerFetcher implements AnswerListener {
     /** Lets the query ask {@code end} by itself, with the tokens of the first request that has usable ones. */
     private void offerEnd(LinkQuery query, int end, AnswerRequest request, int endIndex) {
         LinkQuery.End offered = query.getEnd(end);
-        if (offered.isInFlight
+        if (offered.secondHalf == 0 && !offered.hasLookedUp) {
+            offerTokenPair(offered, request.path, endIndex);
+        }
+        if (offered.isPending()
                 || offered.linkTokenCount > 0
                 || query.link.isOwnLeaf()
                 || !request.path.isSubjectAllowed(endIndex)) {
@@ -416,6 +441,8 @@ public final class AnswerFetcher implements AnswerListener {
 
     private Reason startQuestion(AnswerRequest request, int endIndex, LinkQuery query, int end) {
         LinkQuery.End asked = query.getEnd(end);
+        query.isBackground &= request.isBackground;
+        query.maxTwoRoundsMillis = request.maxTwoRoundsMillis;
         asked.linkTokenCount = 0;
         asked.tokenHash = 0;
         asked.wereTokensRefused = false;
@@ -423,12 +450,12 @@ public final class AnswerFetcher implements AnswerListener {
         offerEnd(query, 1 - end, request, endIndex ^ 1);
         Reason failure;
         try {
-            failure = sendQuestion(query, end);
+            failure = requestAnswer(query, end);
             if (failure == Reason.UNREACHABLE) {
                 storeFailure(query, end, failure);
             }
         } finally {
-            if (!asked.isInFlight) {
+            if (!asked.isPending()) {
                 storeLink(query);
             }
         }
@@ -440,6 +467,103 @@ public final class AnswerFetcher implements AnswerListener {
             return Reason.NONE;
         }
         return reportFailure(request, failure);
+    }
+
+    /** Returns whether {@code path} allows a lookup for the end at {@code endIndex}. */
+    public static boolean hasTokenPair(NormalizedPath path, int endIndex) {
+        return path.findOnlyCandidate(endIndex, true) != 0 && path.findOnlyCandidate(endIndex, false) != 0;
+    }
+
+    /** An id from a real half and a forged one would let a relay search for the real half, so both must be unambiguous. */
+    private static void offerTokenPair(LinkQuery.End offered, NormalizedPath path, int endIndex) {
+        offered.firstHalf = path.findOnlyCandidate(endIndex, false);
+        offered.secondHalf = offered.firstHalf == 0 ? 0 : path.findOnlyCandidate(endIndex, true);
+    }
+
+    private Reason requestAnswer(LinkQuery query, int end) {
+        return startLookup(query, end) ? Reason.NONE : sendQuestion(query, end);
+    }
+
+    /** An end with a current answer is asked only for its peer claim, which takes a live question. */
+    private boolean startLookup(LinkQuery query, int end) {
+        LinkQuery.End asked = query.getEnd(end);
+        asked.isLookingUp = asked.secondHalf != 0
+                && !query.link.isOwnLeaf()
+                && getAnswer(query, end) == Answer.NONE
+                && opener.startLookup(query, end);
+        asked.secondHalf = 0;
+        asked.hasLookedUp |= asked.isLookingUp;
+        counters.sentQuestionCount += asked.isLookingUp ? 1 : 0;
+        return asked.isLookingUp;
+    }
+
+    private Answer getAnswer(LinkQuery query, int end) {
+        return LinkEnd.getCurrentAnswer(query.link.getWord(end), log.getDirectory());
+    }
+
+    @Override
+    public void onOpening(LinkQuery query, int end, byte[] bytes, int offset, int openingLength) {
+        LinkQuery.End asked = query.getEnd(end);
+        asked.isLookingUp = false;
+        counters.endedQuestionCount++;
+        try {
+            if (log.getDirectory().getEpoch(query.link.getIndex(end)) != asked.lookupEpoch
+                    || getAnswer(query, end) != Answer.NONE) {
+                return;
+            }
+            checker.storeSealedAnswer(query, end, bytes, offset, openingLength);
+            counters.verifiedAnswerCount++;
+            if (query.link.getAnswerToken(end) == 0) {
+                query.link.setLinkToken(end, asked.firstHalf);
+            }
+            if (getAnswer(query, end) != Answer.PROVIDER && getAnswer(query, 1 - end) == Answer.NONE) {
+                continueWithEnd(query, 1 - end);
+            }
+        } finally {
+            publishOutcome(query, end, true);
+        }
+    }
+
+    @Override
+    public void onMiss(LinkQuery query, int end, boolean isAwaited) {
+        LinkQuery.End asked = query.getEnd(end);
+        LinkState link = query.link;
+        asked.isLookingUp = false;
+        counters.endedQuestionCount++;
+        try {
+            if (asked.isInFlight
+                    || log.getDirectory().getEpoch(link.getIndex(end)) != asked.lookupEpoch
+                    || getAnswer(query, end) != Answer.NONE
+                    || (getRecentFailure(link, end, false) != Reason.NONE
+                            && !hasFailedForLackOfToken(link.getWord(end)))) {
+                return;
+            }
+            if (isAwaited && query.isBackground && mayAwaitBundle(link.getIndex(end), asked.lookupEpoch)) {
+                link.setWord(
+                        end,
+                        LinkEnd.addFailure(link.getWord(end), asked.lookupEpoch, Reason.TIMEOUT) | LinkEnd.AWAITED);
+                link.failureMillis = (int) log.getNowMillis();
+                return;
+            }
+            Reason failure = sendQuestion(query, end);
+            if (failure != Reason.NONE) {
+                storeFailure(query, end, failure);
+            } else if (getAnswer(query, 1 - end) == Answer.NONE
+                    && getRoundTripMillis(link.getIndex(0)) + getRoundTripMillis(link.getIndex(1))
+                            > query.maxTwoRoundsMillis) {
+                continueWithEnd(query, 1 - end);
+            }
+        } finally {
+            publishOutcome(query, end, !asked.isPending());
+        }
+    }
+
+    private boolean mayAwaitBundle(int index, int epoch) {
+        int nowMillis = (int) log.getNowMillis();
+        if (awaitedBundles.get(index) >>> 32 != epoch) {
+            awaitedBundles.put(index, (long) epoch << 32 | Integer.toUnsignedLong(nowMillis));
+        }
+        return Integer.toUnsignedLong(nowMillis - (int) awaitedBundles.get(index)) < MAX_BUNDLE_WAIT_MILLIS;
     }
 
     /** Sends the candidates unless they were refused. */
@@ -485,13 +609,21 @@ public final class AnswerFetcher implements AnswerListener {
         }
         if (other.hasClaim && other.epoch == asked.subjectEpoch && other.subjectEpoch == asked.epoch) {
             checker.openClaims(query);
-        } else if (!other.isInFlight
-                && other.isAllowed
-                && hasLeaf(query.link, 1 - end)
-                && getRecentFailure(query.link, 1 - end) == Reason.NONE) {
-            other.wereTokensRefused = false;
-            if (sendQuestion(query, 1 - end) == Reason.UNREACHABLE) {
-                storeFailure(query, 1 - end, Reason.UNREACHABLE);
+        } else {
+            continueWithEnd(query, 1 - end);
+        }
+    }
+
+    /** Requests the answer of {@code end} before any request has asked for it, if a route allows that. */
+    private void continueWithEnd(LinkQuery query, int end) {
+        LinkQuery.End next = query.getEnd(end);
+        if (!next.isPending()
+                && next.isAllowed
+                && hasLeaf(query.link, end)
+                && getRecentFailure(query.link, end, query.isBackground) == Reason.NONE) {
+            next.wereTokensRefused = false;
+            if (requestAnswer(query, end) == Reason.UNREACHABLE) {
+                storeFailure(query, end, Reason.UNREACHABLE);
             }
         }
     }
@@ -508,11 +640,11 @@ public final class AnswerFetcher implements AnswerListener {
         query.link.failureMillis = (int) log.getNowMillis();
     }
 
-    private void publishOutcome(LinkQuery query, int end) {
+    private void publishOutcome(LinkQuery query, int end, boolean resumesWaiters) {
         LinkQuery.End asked = query.getEnd(end);
         // A resumed request may reuse this query, so the waiters are moved out first.
         readyWaiters.clear();
-        if (!asked.isInFlight) {
+        if (resumesWaiters) {
             for (int index = 0; index < asked.waiterCount; index++) {
                 readyWaiters.add(asked.getWaiter(index));
             }

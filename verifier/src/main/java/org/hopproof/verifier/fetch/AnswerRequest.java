@@ -21,6 +21,12 @@ public class AnswerRequest {
 
     /** Whether it may also send one. */
     public boolean maySend;
+    /** Whether no router waits for the result. Background work limits itself, so it is neither queued nor refused. */
+    public boolean isBackground;
+    /** How often the request has had all the answers that it waited for. */
+    public int round;
+    /** If the round trips of a link's ends add up to more, a missed lookup is followed by questions to both. */
+    public int maxTwoRoundsMillis;
 
     // Set by the fetcher, and cleared by the caller.
 

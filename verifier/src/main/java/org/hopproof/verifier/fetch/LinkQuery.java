@@ -2,6 +2,7 @@ package org.hopproof.verifier.fetch;
 
 import java.util.Arrays;
 import org.hopproof.core.commitment.PeerClaimOpener;
+import org.hopproof.core.sealed.SealedAnswerCipher;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.transport.Question;
 import org.hopproof.verifier.cache.LinkState;
@@ -39,7 +40,18 @@ final class LinkQuery {
         /** Whether a route allows this question; see {@code NormalizedPath.isSubjectAllowed}. */
         boolean isAllowed;
 
+        /** The halves of one route's token, for a lookup that has not started. Without one, the second is 0. */
+        long firstHalf;
+
+        long secondHalf;
+        final byte[] idAndKey = new byte[SealedAnswerCipher.ID_LENGTH + SealedAnswerCipher.KEY_LENGTH];
+        int lookupEpoch;
+        boolean hasLookedUp;
+        /** A lookup may run beside a live question, so that a silent prover does not delay it. */
+        boolean isLookingUp;
+        /** Whether a live question is in flight. */
         boolean isInFlight;
+
         boolean requiresToken;
         boolean hasClaim;
         int epoch;
@@ -48,7 +60,13 @@ final class LinkQuery {
         /** Of the commitment of {@link #epoch}. Reading it again for the answer would be a cache miss. */
         int leafCount;
 
+        boolean isPending() {
+            return isInFlight || isLookingUp;
+        }
+
         void reset() {
+            secondHalf = 0;
+            hasLookedUp = false;
             linkTokenCount = 0;
             tokenHash = 0;
             wereTokensRefused = false;
@@ -96,6 +114,11 @@ final class LinkQuery {
     final int id;
     final LinkState link = new LinkState();
     Querier querier;
+    /** Whether only refreshes wait for this query, so that it need not ask live while a relay awaits the bundle. */
+    boolean isBackground;
+    /** See {@link AnswerRequest#maxTwoRoundsMillis}. */
+    int maxTwoRoundsMillis;
+
     private final End end0 = new End();
     private final End end1 = new End();
 
@@ -117,7 +140,7 @@ final class LinkQuery {
     }
 
     boolean isIdle() {
-        return !end0.isInFlight && !end1.isInFlight;
+        return !end0.isPending() && !end1.isPending();
     }
 
     void reset(Querier newQuerier, LinkState source) {
