@@ -93,7 +93,9 @@ public final class DeployCommand {
                 description = "This machine's data. The 'lab' and client commands work on it.")
         Path labDirectory;
 
-        @Option(names = "--wait", description = "Returns when every network is committed and all hosts are connected.")
+        @Option(
+                names = "--wait",
+                description = "Returns when every network is committed, all hosts are connected and the relay is full.")
         boolean isWaiting;
 
         @Option(names = "--jvm-option", paramLabel = "OPTION", description = "An extra JVM option for each process.")
@@ -134,10 +136,12 @@ public final class DeployCommand {
         LabOptions labOptions = new LabOptions();
         labOptions.jvmOptions = options.jvmOptions;
         labOptions.isDetached = true;
-        Lab lab = Deployment.load(common.directory)
-                .startMachine(common.directory, options.machineId, options.labDirectory, labOptions);
+        Deployment deployment = Deployment.load(common.directory);
+        Lab lab = deployment.startMachine(common.directory, options.machineId, options.labDirectory, labOptions);
         if (options.isWaiting) {
             lab.awaitAllReady(spec.commandLine().getErr()::println);
+            lab.awaitBundles(
+                    deployment.sealingNetworkCount(), spec.commandLine().getErr()::println);
         }
         ProcessTable.print(lab.getProcesses(), common.isJson, spec.commandLine().getOut());
     }

@@ -17,8 +17,8 @@ import picocli.CommandLine.Spec;
 /** The {@code lab up} command. */
 @Command(
         name = "up",
-        description = "Starts a lab on free loopback ports, and returns when every network is committed and every"
-                + " host is ready. A stopped lab in the directory is replaced.")
+        description = "Starts a lab on free loopback ports, and returns when every network is committed, every"
+                + " host is ready and the relays hold every bundle. A stopped lab in the directory is replaced.")
 final class LabUpCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec;
@@ -44,6 +44,9 @@ final class LabUpCommand implements Callable<Integer> {
             description = "Relay processes; with 0 each host runs its own (default: 2).")
     private int relayCount = 2;
 
+    @Option(names = "--no-sealing", description = "No network seals its answers, so every question is live.")
+    private boolean isLiveOnly;
+
     @Option(names = "--jvm-option", paramLabel = "OPTION", description = "An extra JVM option for every process.")
     private List<String> jvmOptions = new ArrayList<>();
 
@@ -62,6 +65,7 @@ final class LabUpCommand implements Callable<Integer> {
         options.relayCount = relayCount;
         options.jvmOptions = jvmOptions;
         options.isDetached = true;
+        options.isSealing = !isLiveOnly;
         options.progress = spec.commandLine().getErr()::println;
         Topology topology = topologyOptions.loadTopology();
         options.hostConfigurer =

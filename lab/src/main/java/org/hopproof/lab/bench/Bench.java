@@ -39,7 +39,7 @@ public final class Bench {
                     : Math.min(Continent.TOTAL_WEIGHT, topology.getSize());
         }
         options.relayCount = Objects.requireNonNullElse(parameters.relayCount, options.relayCount);
-        options.hostConfigurer = (host, config) -> parameters.condition.configureHost(config);
+        options.isSealing = parameters.condition.isSealing();
         options.jvmOptions = parameters.jvmOptions;
         options.progress = parameters.progress;
         try (Lab lab = Lab.createTemporary(topology, options)) {

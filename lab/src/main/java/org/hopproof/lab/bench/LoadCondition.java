@@ -2,7 +2,6 @@ package org.hopproof.lab.bench;
 
 import com.fasterxml.jackson.annotation.JsonValue;
 import org.hopproof.core.Labels;
-import org.hopproof.daemon.NodeConfig;
 import org.hopproof.lab.cluster.LinkToken;
 import org.hopproof.lab.topology.Topology;
 import org.hopproof.lab.topology.TopologyGenerator;
@@ -27,8 +26,9 @@ public enum LoadCondition {
         return this == STRIPPED ? StrippedRoutes.omitCustomers(topology, seed) : topology;
     }
 
-    /** Edits the configuration of a host of a new federation. */
-    public void configureHost(NodeConfig config) {}
+    public boolean isSealing() {
+        return this != LIVE_ONLY;
+    }
 
     /**
      * Returns the tokens that reach the verifiers. With {@link #LIVE_ONLY} no second half is the real one, so every

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import org.hopproof.relay.store.BundleSettings;
 
 /**
  * The JVM options of every daemon that a lab or a deployment starts: those of the release, and the share of the machine
@@ -70,6 +71,7 @@ public final class JvmOptions {
         }
         if (sharesMachine) {
             command.add("-Xmx" + heapBytes / MIB + "m");
+            command.add("-XX:MaxDirectMemorySize=" + (heapBytes / MIB + BundleSettings.DEFAULT_CAPACITY_MIB) + "m");
         }
         command.addAll(List.of(
                 "-XX:ActiveProcessorCount=" + coreCount,

@@ -56,7 +56,7 @@ public final class Lab implements Cluster, AutoCloseable {
     }
 
     /**
-     * Starts a lab and returns when every network is committed and every host is ready. A stopped lab in {@code
+     * Starts a lab and returns when every network is committed, every host is ready and the relays are full. A stopped lab in {@code
      * directory} is replaced. A failed or interrupted start leaves no process.
      */
     public static Lab create(Path directory, Topology topology, LabOptions options) throws IOException {
@@ -76,7 +76,7 @@ public final class Lab implements Cluster, AutoCloseable {
             Cleanup cleanup = new Cleanup(files, directory == null);
             try {
                 options.progress.accept("Creating the keys of " + topology.getMemberCount() + " networks");
-                installer.installTopology(topology, ports);
+                int sealingNetworkCount = installer.installTopology(topology, ports);
                 Lab lab = new Lab(files, topology, options.isDetached ? null : cleanup);
                 options.progress.accept("Starting " + lab.getHostCount() + " hosts, " + options.relayCount
                         + " relays and " + options.replicaCount + " log replicas");
@@ -84,6 +84,7 @@ public final class Lab implements Cluster, AutoCloseable {
                     cleanup.startProcess(control);
                 }
                 lab.awaitAllReady(options.progress);
+                lab.awaitBundles(sealingNetworkCount, options.progress);
                 if (options.spansContinents) {
                     lab.addContinentDelays();
                 }
@@ -311,6 +312,11 @@ public final class Lab implements Cluster, AutoCloseable {
     /** Waits until every process is ready and each host is connected to every host. Fails if a process exits. */
     public void awaitAllReady(Consumer<String> progress) throws IOException {
         group.awaitAllReady(progress);
+    }
+
+    /** Waits until each relay process holds the current bundles of {@code sealingNetworkCount} networks. */
+    public void awaitBundles(int sealingNetworkCount, Consumer<String> progress) throws IOException {
+        group.awaitBundles(sealingNetworkCount, progress);
     }
 
     /** Cuts each process off from every other process, in both directions. Routers still reach it. */

@@ -28,6 +28,8 @@ record LabFiles(Path directory) {
      *
      * @param leaderTerm 0 unless it is a log replica that leads
      * @param committedCount the networks that a host's mirror shows as committed
+     * @param bundleCount the networks whose current bundle a relay holds
+     * @param fillMillis the time from the end of a relay's warm-up to the last change of {@code bundleCount}
      * @param counters as of the moment at which it applied {@code faultGeneration}; null from version 0.2.0
      */
     record Report(
@@ -37,6 +39,8 @@ record LabFiles(Path directory) {
             int committedCount,
             int connectedHostCount,
             int connectedRelayCount,
+            int bundleCount,
+            long fillMillis,
             long faultGeneration,
             @Nullable Map<Counter, Long> counters) {}
 

@@ -85,7 +85,8 @@ record LabInstaller(LabFiles files, LabOptions options) {
         files.createControlDirectory();
     }
 
-    void installTopology(Topology topology, PortBlock ports) throws IOException {
+    /** Returns the number of networks that seal. */
+    int installTopology(Topology topology, PortBlock ports) throws IOException {
         int hostCount = getHostCount(topology, options);
         List<HostAddresses> hosts = Stream.generate(() -> new HostAddresses(
                         takeAddress(ports), takeAddress(ports), takeAddress(ports), takeAddress(ports)))
@@ -98,30 +99,29 @@ record LabInstaller(LabFiles files, LabOptions options) {
                 .limit(options.relayCount)
                 .toList();
         TopologyFiles.writePolicies(topology, files.getTopologyFile());
-        FederationLayout layout = new Provisioner(
-                        files.directory(),
-                        topology,
-                        options.standbyCount,
-                        null,
-                        (host, config) -> {
-                            config.threads = options.hostThreadCount;
-                            config.warmUpSeconds = !options.hasWarmUp
-                                    ? 0
-                                    : topology.getSize() < MIN_FULL_WARM_UP_SIZE
-                                            ? SHORT_WARM_UP_SECONDS
-                                            : config.warmUpSeconds;
-                            options.hostConfigurer.accept(host, config);
-                        },
-                        relay -> relay.warmUpSeconds = options.hasWarmUp && topology.getSize() >= MIN_FULL_WARM_UP_SIZE
-                                ? relay.warmUpSeconds
-                                : 0)
-                .provision(
-                        hosts,
-                        replicas,
-                        options.spansContinents
-                                ? RelayPlan.of(relays, listContinentNames(relays.size()), listContinentNames(hostCount))
-                                : RelayPlan.of(relays, hostCount));
+        Provisioner provisioner = new Provisioner(
+                files.directory(),
+                topology,
+                options.standbyCount,
+                options.isSealing,
+                null,
+                (host, config) -> {
+                    config.threads = options.hostThreadCount;
+                    config.warmUpSeconds = !options.hasWarmUp
+                            ? 0
+                            : topology.getSize() < MIN_FULL_WARM_UP_SIZE ? SHORT_WARM_UP_SECONDS : config.warmUpSeconds;
+                    options.hostConfigurer.accept(host, config);
+                },
+                relay -> relay.warmUpSeconds =
+                        options.hasWarmUp && topology.getSize() >= MIN_FULL_WARM_UP_SIZE ? relay.warmUpSeconds : 0);
+        FederationLayout layout = provisioner.provision(
+                hosts,
+                replicas,
+                options.spansContinents
+                        ? RelayPlan.of(relays, listContinentNames(relays.size()), listContinentNames(hostCount))
+                        : RelayPlan.of(relays, hostCount));
         saveManifest(layout, layout.listProcessNames());
+        return provisioner.countSealingNetworks(layout);
     }
 
     private static List<String> listContinentNames(int count) {

@@ -18,6 +18,8 @@ public final class LabOptions {
     /** The number of relay processes; with 0 each host runs its own relay. */
     public int relayCount = 2;
 
+    public boolean isSealing = true;
+
     /** Whether the processes are spread over the {@link Continent}s, with their round trips once the lab is ready. */
     public boolean spansContinents;
 

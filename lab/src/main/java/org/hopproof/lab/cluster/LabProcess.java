@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.hopproof.daemon.NodeConfig;
 import org.hopproof.daemon.NodeDaemon;
@@ -38,11 +39,14 @@ public final class LabProcess {
     private volatile @Nullable NodeDaemon daemon;
     private volatile @Nullable LogReplica replica;
     private volatile @Nullable RelayDaemon relay;
+    private volatile long relayStartNanos;
     private volatile boolean hasStarted;
     private Faults faults = Faults.NONE;
     private byte[] faultBytes = {};
     private Map<Counter, Long> counters = Map.of();
     private int committedCount;
+    private int bundleCount;
+    private long fillMillis;
     private boolean isHostReady;
 
     private LabProcess(LabFiles files, String name) throws IOException {
@@ -90,7 +94,9 @@ public final class LabProcess {
                 daemon = started;
                 started.whenReady().join();
             } else if (kind == ProcessKind.RELAY) {
-                relay = RelayDaemon.start(RelayConfig.load(directory.getConfigFile(kind)), environment);
+                RelayDaemon started = RelayDaemon.start(RelayConfig.load(directory.getConfigFile(kind)), environment);
+                relayStartNanos = System.nanoTime();
+                relay = started;
             } else {
                 LogReplica started = LogReplica.start(
                         ReplicaConfig.load(directory.getConfigFile(kind)),
@@ -162,17 +168,40 @@ public final class LabProcess {
                     .filter(RelayStatus::isConnected)
                     .count();
             return new Report(
-                    self, isHostReady, 0, committedCount, connectedCount, relayCount, faults.generation(), counters);
+                    self,
+                    isHostReady,
+                    0,
+                    committedCount,
+                    connectedCount,
+                    relayCount,
+                    0,
+                    0,
+                    faults.generation(),
+                    counters);
         }
         RelayDaemon relayDaemon = relay;
         if (relayDaemon != null) {
             int connectedCount = relayDaemon.getRelay().getStatistics().connectedRelays();
+            int currentCount = relayDaemon.getRelay().getBundleStatistics().currentBundles();
+            if (currentCount != bundleCount) {
+                bundleCount = currentCount;
+                fillMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - relayStartNanos);
+            }
             return new Report(
-                    self, relayDaemon.getRelay().isListed(), 0, 0, 0, connectedCount, faults.generation(), counters);
+                    self,
+                    relayDaemon.getRelay().isListed(),
+                    0,
+                    0,
+                    0,
+                    connectedCount,
+                    bundleCount,
+                    fillMillis,
+                    faults.generation(),
+                    counters);
         }
         boolean isReady = hasStarted && log != null && log.isReady();
         long leaderTerm = log != null && log.isLeader() ? log.getTerm() : 0;
-        return new Report(self, isReady, leaderTerm, 0, 0, 0, faults.generation(), counters);
+        return new Report(self, isReady, leaderTerm, 0, 0, 0, 0, 0, faults.generation(), counters);
     }
 
     /** A full disk is a fault for the daemon to handle, so it must not end the process here. */

@@ -9,6 +9,7 @@ import org.hopproof.node.HostStatistics;
 import org.hopproof.prover.budget.BudgetGroup;
 import org.hopproof.prover.budget.BudgetReport;
 import org.hopproof.relay.RelayDaemon;
+import org.hopproof.relay.store.BundleStatistics;
 
 /** Reads the {@link Counter}s of the daemon in this process. Thread-safe. */
 public final class ProcessCounters {
@@ -35,6 +36,14 @@ public final class ProcessCounters {
     static Map<Counter, Long> readRelay(RelayDaemon relay) {
         Map<Counter, Long> counters = new EnumMap<>(Counter.class);
         counters.put(Counter.RELAYS, 1L);
+        BundleStatistics bundles = relay.getRelay().getBundleStatistics();
+        counters.put(Counter.STORED_BUNDLES, (long) bundles.currentBundles());
+        counters.put(Counter.STORED_BUNDLE_BYTES, bundles.storedBytes());
+        counters.put(Counter.LOOKUP_HITS, bundles.hits());
+        counters.put(Counter.LOOKUP_MISSES, bundles.misses());
+        counters.put(Counter.AWAITED_LOOKUPS, bundles.awaitedLookups());
+        counters.put(Counter.RECEIVED_BUNDLE_BYTES, bundles.bytesFromHosts() + bundles.bytesFromRelays());
+        counters.put(Counter.SENT_BUNDLE_BYTES, bundles.sentBytes());
         counters.put(Counter.RELAY_GC_MILLIS, readGcMillis());
         counters.put(Counter.RELAY_COMPILATION_MILLIS, readCompilationMillis());
         return counters;

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.hopproof.core.BadInputException;
@@ -71,26 +72,52 @@ final class ProcessGroup {
 
     /** Waits until every process is ready and connected to its relays, and each host reaches every host of the layout. */
     void awaitAllReady(Consumer<String> progress) throws IOException {
+        waitWithProgress("the lab to be ready", progress, () -> {
+            List<ProcessControl> pending = new ArrayList<>();
+            for (ProcessControl control : controls.values()) {
+                if (!control.checkReady()
+                        || !checkRelaysConnected(control)
+                        || !control.checkConnected(layout.hosts().size())) {
+                    pending.add(control);
+                }
+            }
+            return pending.isEmpty() ? Optional.empty() : Optional.of(describeProgress(pending));
+        });
+    }
+
+    /** See {@link Lab#awaitBundles}. */
+    void awaitBundles(int expectedCount, Consumer<String> progress) throws IOException {
+        for (ProcessControl relay : findProcesses(ProcessKind.RELAY, State.values())) {
+            waitWithProgress(relay.getName() + " to hold " + expectedCount + " bundles", progress, () -> {
+                int count = relay.checkReady()
+                        ? relay.findReport().map(Report::bundleCount).orElse(0)
+                        : 0;
+                return count >= expectedCount
+                        ? Optional.empty()
+                        : Optional.of("%s holds %d of %d bundles".formatted(relay.getName(), count, expectedCount));
+            });
+            relay.findReport()
+                    .filter(report -> expectedCount > 0)
+                    .ifPresent(report -> progress.accept("%s had %d bundles %d ms after its warm-up"
+                            .formatted(relay.getName(), report.bundleCount(), report.fillMillis())));
+        }
+    }
+
+    /** Waits until {@code pendingWork} describes nothing. */
+    private void waitWithProgress(String subject, Consumer<String> progress, Polling.Query<String> pendingWork)
+            throws IOException {
         long startNanos = System.nanoTime();
         long[] progressCount = {0};
         Polling.waitUntil(
-                "the lab to be ready; the processes' output is in " + files.getControlDirectory(),
-                READY_TIMEOUT,
-                () -> {
-                    List<ProcessControl> pending = new ArrayList<>();
-                    for (ProcessControl control : controls.values()) {
-                        if (!control.checkReady()
-                                || !checkRelaysConnected(control)
-                                || !control.checkConnected(layout.hosts().size())) {
-                            pending.add(control);
-                        }
-                    }
+                subject + "; the processes' output is in " + files.getControlDirectory(), READY_TIMEOUT, () -> {
+                    Optional<String> description = pendingWork.find();
                     long elapsedNanos = System.nanoTime() - startNanos;
-                    if (!pending.isEmpty() && elapsedNanos / PROGRESS_INTERVAL_NANOS > progressCount[0]) {
+                    if (description.isPresent() && elapsedNanos / PROGRESS_INTERVAL_NANOS > progressCount[0]) {
                         progressCount[0] = elapsedNanos / PROGRESS_INTERVAL_NANOS;
-                        progress.accept(describeProgress(pending, Duration.ofNanos(elapsedNanos)));
+                        progress.accept(
+                                "%3d s: %s".formatted(TimeUnit.NANOSECONDS.toSeconds(elapsedNanos), description.get()));
                     }
-                    return pending.isEmpty();
+                    return description.isEmpty();
                 });
     }
 
@@ -107,10 +134,12 @@ final class ProcessGroup {
         return control.findReport().map(Report::connectedRelayCount).orElse(0) >= expectedCount;
     }
 
-    private String describeProgress(List<ProcessControl> pending, Duration elapsed) throws IOException {
-        String text = "%3d s: %d of %d processes ready"
-                .formatted(elapsed.toSeconds(), controls.size() - pending.size(), controls.size());
+    private String describeProgress(List<ProcessControl> pending) throws IOException {
+        String text = "%d of %d processes ready".formatted(controls.size() - pending.size(), controls.size());
         ProcessControl first = pending.get(0);
+        if (first.getKind() == ProcessKind.LOG) {
+            return text;
+        }
         Optional<Report> report = first.findReport().filter(found -> first.getKind() == ProcessKind.HOST);
         return report.map(found -> "%s; %s sees %d of %d networks committed and reaches %d of %d hosts"
                         .formatted(
@@ -120,7 +149,13 @@ final class ProcessGroup {
                                 layout.memberCount(),
                                 found.connectedHostCount(),
                                 layout.hosts().size()))
-                .orElse(text);
+                .orElse("%s; %s has links to %d relays"
+                        .formatted(
+                                text,
+                                first.getName(),
+                                first.findReport()
+                                        .map(Report::connectedRelayCount)
+                                        .orElse(0)));
     }
 
     /** See {@link Lab#awaitReady}. */

@@ -43,6 +43,7 @@ public record Provisioner(
         Path directory,
         Topology topology,
         int standbyCount,
+        boolean isSealing,
         @Nullable String listenHost,
         BiConsumer<HostSpec, NodeConfig> hostConfigurer,
         Consumer<RelayConfig> relayConfigurer) {
@@ -105,6 +106,18 @@ public record Provisioner(
         });
         new Enrollment(createDirectory(ProcessKind.LOG, 0)).write(federation, federationKey, topology, hosts, relays);
         return FederationLayout.of(topology, hosts, replicaAddresses, relayPlan.relays());
+    }
+
+    /** Returns the number of provisioned networks that will have a bundle. One with a disclosure limit has none. */
+    public int countSealingNetworks(FederationLayout layout) throws IOException {
+        int count = 0;
+        for (int index = 0; isSealing && index < layout.hosts().size(); index++) {
+            ProcessDirectory host = createDirectory(ProcessKind.HOST, index);
+            if (NodeConfig.load(host.getConfigFile(ProcessKind.HOST)).budget.disclosureLimit() == null) {
+                count += host.readHostSpec().asns().length;
+            }
+        }
+        return count;
     }
 
     private Federation provisionReplicas(SigningKey federationKey, List<Address> addresses) throws IOException {
@@ -200,7 +213,8 @@ public record Provisioner(
         for (HostSpec host : hosts) {
             List<StoredNetwork> ownNetworks = IntStream.of(host.asns())
                     .parallel()
-                    .mapToObj(asn -> host.createStoredNetwork(asn, topology.getPolicy(topology.findIndex(asn))))
+                    .mapToObj(asn -> host.createStoredNetwork(asn, topology.getPolicy(topology.findIndex(asn)))
+                            .withInitialSealing(isSealing))
                     .toList();
             for (StoredNetwork network : ownNetworks) {
                 host.listHosts(network.asn())

@@ -46,6 +46,7 @@ public record Deployment(
         int networkCount,
         long seed,
         LoadCondition condition,
+        int sealingNetworkCount,
         FederationLayout layout,
         Map<String, List<String>> processNames,
         Map<String, String> sites,
@@ -104,17 +105,18 @@ public record Deployment(
                 hosts.stream().map(Machine::site).toList());
         createEmptyDirectory(directory);
 
-        FederationLayout layout = new Provisioner(
-                        directory,
-                        topology,
-                        settings.standbyCount,
-                        settings.listenHost,
-                        settings.hostConfigurer.andThen((host, config) -> settings.condition.configureHost(config)),
-                        relay -> {})
-                .provision(
-                        hosts.stream().map(Machine::getHostAddresses).toList(),
-                        replicas.stream().map(Machine::getReplicaAddress).toList(),
-                        relayPlan);
+        Provisioner provisioner = new Provisioner(
+                directory,
+                topology,
+                settings.standbyCount,
+                settings.condition.isSealing(),
+                settings.listenHost,
+                settings.hostConfigurer,
+                relay -> {});
+        FederationLayout layout = provisioner.provision(
+                hosts.stream().map(Machine::getHostAddresses).toList(),
+                replicas.stream().map(Machine::getReplicaAddress).toList(),
+                relayPlan);
         LinkTokenFile.write(directory, topology, hosts.size());
         Map<String, List<String>> processNames = new LinkedHashMap<>();
         addProcessNames(processNames, ProcessKind.HOST, hosts);
@@ -136,6 +138,7 @@ public record Deployment(
                 settings.networkCount,
                 settings.seed,
                 settings.condition,
+                provisioner.countSealingNetworks(layout),
                 layout,
                 processNames,
                 sites,

@@ -20,6 +20,7 @@ import org.hopproof.lab.bench.PlannedFault;
 import org.hopproof.lab.bench.ReportFormat;
 import org.hopproof.lab.bench.Scenario;
 import org.hopproof.lab.bench.TrafficReport;
+import org.hopproof.lab.cluster.Counter;
 import org.hopproof.lab.cluster.Lab;
 import org.hopproof.lab.cluster.LabOptions;
 import org.hopproof.lab.cluster.PortBlock;
@@ -69,6 +70,7 @@ class DeploymentTest {
             }
             for (Lab lab : labs) {
                 lab.awaitAllReady(line -> {});
+                lab.awaitBundles(deployment.sealingNetworkCount(), line -> {});
             }
         }
         try (PortBlock ports = PortBlock.reserve(1)) {
@@ -94,6 +96,8 @@ class DeploymentTest {
         assertThat(run.missingMachines()).isEmpty();
         assertThat(run.report().sumWrongCounts()).isZero();
         assertThat(run.report().workerCount()).isEqualTo(2);
+        assertThat(run.report().phases().get(0).usage().getEndValue(Counter.STORED_BUNDLES))
+                .isEqualTo(2 * NETWORK_COUNT);
         assertThat(run.report().phases())
                 .extracting(PhaseReport::name)
                 .containsExactly("#1 steady 200/s", "#2 mass-reset 400/s, pause 1", "#3 mass-reset 200/s, external 1");
