@@ -625,4 +625,17 @@ class PageTest {
         assertThat(browser.readTexts("#network-status .valid, #budget-status .valid"))
                 .isEmpty();
     }
+
+    @Test
+    void anOperatorAddsAndRemovesAnExemption() throws Exception {
+        signIn(lab.getOperatorProfile(VERIFIER));
+        browser.pasteText("[name=origin]", "AS64500");
+        browser.clickElement("#add-exemption");
+        browser.awaitText("#enforcement-error", "is missing");
+        browser.pasteText("[name=comment]", "<b>ticket</b>");
+        browser.clickElement("#add-exemption");
+        browser.awaitText("#exemptions", "origin 64500: <b>ticket</b>");
+        browser.clickElement("#exemptions button");
+        browser.awaitCount("#exemptions li", 0);
+    }
 }

@@ -49,7 +49,18 @@ public final class HttpServer implements AutoCloseable {
         addResource("/", "index.html", "text/html");
         addResource("/page.css", "page.css", "text/css");
         for (String script : List.of(
-                "api", "budget", "dom", "evidence", "health", "leaks", "page", "ramps", "session", "verify", "view")) {
+                "api",
+                "budget",
+                "dom",
+                "enforcement",
+                "evidence",
+                "health",
+                "leaks",
+                "page",
+                "ramps",
+                "session",
+                "verify",
+                "view")) {
             addResource("/" + script + ".js", script + ".js", "text/javascript");
         }
         addResource("/icon.svg", "icon.svg", "image/svg+xml");

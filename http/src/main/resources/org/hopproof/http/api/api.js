@@ -15,19 +15,19 @@ export class RequestError extends Error {
 export const getMessage = (error) => (error instanceof Error ? error.message : String(error));
 
 /**
- * Sends a GET, or with `body` a POST, and returns the JSON response.
+ * Sends by default a GET, or with `body` a POST, and returns the JSON response.
  *
  * @param {Session} session
  * @param {string} path
  * @param {string} [body]
  * @returns {Promise<any>}
  */
-export async function requestHost(session, path, body) {
+export async function requestHost(session, path, body, method = body === undefined ? "GET" : "POST") {
   let response;
   let content;
   try {
     response = await fetch(path, {
-      method: body === undefined ? "GET" : "POST",
+      method,
       headers: { Authorization: `Bearer ${session.credential}` },
       body,
       signal: AbortSignal.timeout(1000 * REQUEST_TIMEOUT_SECONDS),

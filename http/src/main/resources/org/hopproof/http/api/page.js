@@ -3,6 +3,7 @@
 import { RequestError, getMessage, requestHost, requestNetwork } from "./api.js";
 import { loadBudget } from "./budget.js";
 import { formatSentence, getElement, getInput, setText } from "./dom.js";
+import { loadEnforcement } from "./enforcement.js";
 import { findHealthAlerts, renderAlerts, renderHealth } from "./health.js";
 import { refreshLeaks, renderLeakCounts, showLeaks } from "./leaks.js";
 import { clearSession, createSession, loadSession, parseAsn } from "./session.js";
@@ -17,15 +18,17 @@ let session = null;
 /** @param {Session} current */
 async function refreshHealth(current) {
   try {
-    const [host, network, renderBudget] = await Promise.all([
+    const [host, network, renderBudget, renderEnforcement] = await Promise.all([
       requestHost(current, "status"),
       requestNetwork(current, "status"),
       loadBudget(current),
+      loadEnforcement(current),
     ]);
     if (current === session) {
       getElement("dashboard").classList.remove("outdated");
       renderHealth(host, network);
       renderLeakCounts(network);
+      renderEnforcement();
       renderAlerts([...findHealthAlerts(host, network), ...renderBudget()]);
     }
   } catch (error) {
