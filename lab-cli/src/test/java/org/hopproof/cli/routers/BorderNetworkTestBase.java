@@ -87,6 +87,7 @@ abstract class BorderNetworkTestBase {
     void expectRoute(List<String> prefixes, Neighbor neighbor, String path) {
         Neighbor receiver = neighbor == CUSTOMER ? LINK_LOCAL_CUSTOMER : CUSTOMER;
         for (String prefix : prefixes) {
+            expected.keySet().removeIf(key -> key.startsWith(prefix + " "));
             expected.put(prefix + " at 0", neighbor.getLinkName(0));
             expected.put(prefix + " at 1", "internal");
             expected.put(prefix + " to " + receiver.getLinkName(0), "64510 " + path);

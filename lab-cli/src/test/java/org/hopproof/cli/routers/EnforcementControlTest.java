@@ -77,9 +77,6 @@ class EnforcementControlTest extends BorderNetworkTestBase {
                 List.of("prefix " + prefixes.get(0), "origin AS64500", "neighbor 64502", "leaker 64502")) {
             JsonNode report = lab.readJson("enforcement exempt --comment test --" + condition);
             expectRoute(prefixes, CUSTOMER, LEAK);
-            expected.entrySet()
-                    .removeIf(entry -> entry.getKey().startsWith(prefixes.get(0))
-                            && entry.getValue().equals(ABSENT));
             waitForExpectedState();
             waitForListing(prefixes, "exempt");
             assertThat(lab.runHopproof("routes --leaks --as 64510")).contains(prefixes);

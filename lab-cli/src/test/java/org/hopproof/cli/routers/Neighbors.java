@@ -67,7 +67,8 @@ final class Neighbors implements AutoCloseable {
     private static void appendSession(
             StringBuilder text, int routerIndex, Neighbor neighbor, Collection<Announcement> announcements) {
         String name = neighbor.getLinkName(routerIndex);
-        StringBuilder channels = new StringBuilder();
+        // FRR 10.3 does not resolve the next hops of a link-local neighbor that opened the connection.
+        StringBuilder channels = new StringBuilder(neighbor.isLinkLocal() ? "passive;" : "");
         for (int version : List.of(4, 6)) {
             text.append("ipv%1$d table %2$s_%1$d;\nprotocol static %2$s_static%1$d { ipv%1$d { table %2$s_%1$d; };\n"
                     .formatted(version, name));
