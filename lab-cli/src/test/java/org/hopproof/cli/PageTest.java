@@ -628,7 +628,7 @@ class PageTest {
 
     @Test
     void anOperatorAddsAndRemovesAnExemption() throws Exception {
-        signIn(lab.getOperatorProfile(VERIFIER));
+        signIn(lab.getProfile(VERIFIER));
         browser.pasteText("[name=origin]", "AS64500");
         browser.clickElement("#add-exemption");
         browser.awaitText("#enforcement-error", "is missing");

@@ -27,7 +27,7 @@ final class BorderNetwork implements AutoCloseable {
         this.kind = kind;
         this.spec = spec;
         directory = Files.createDirectory(parentDirectory.resolve(kind + "-" + spec.source()));
-        neighbors = new Neighbors(directory);
+        neighbors = new Neighbors(directory, kind);
     }
 
     void start(RouterLab lab) throws IOException {

@@ -16,9 +16,11 @@ final class Neighbors implements AutoCloseable {
     private static final Pattern ATTRIBUTE_LINE = Pattern.compile("\tBGP\\.(as_path|community|large_community): (.*)");
 
     private final Namespace namespace;
+    private final RouterKind routerKind;
     private int routerCount;
 
-    Neighbors(Path directory) throws IOException {
+    Neighbors(Path directory, RouterKind routerKind) throws IOException {
+        this.routerKind = routerKind;
         namespace = new Namespace(directory);
     }
 
@@ -64,11 +66,12 @@ final class Neighbors implements AutoCloseable {
     }
 
     /** As a route server the session prepends nothing, so an announcement states its whole path. */
-    private static void appendSession(
+    private void appendSession(
             StringBuilder text, int routerIndex, Neighbor neighbor, Collection<Announcement> announcements) {
         String name = neighbor.getLinkName(routerIndex);
         // FRR 10.3 does not resolve the next hops of a link-local neighbor that opened the connection.
-        StringBuilder channels = new StringBuilder(neighbor.isLinkLocal() ? "passive;" : "");
+        StringBuilder channels =
+                new StringBuilder(neighbor.isLinkLocal() && routerKind == RouterKind.CURRENT_FRR ? "passive;" : "");
         for (int version : List.of(4, 6)) {
             text.append("ipv%1$d table %2$s_%1$d;\nprotocol static %2$s_static%1$d { ipv%1$d { table %2$s_%1$d; };\n"
                     .formatted(version, name));
