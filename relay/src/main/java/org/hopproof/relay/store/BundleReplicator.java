@@ -68,6 +68,11 @@ final class BundleReplicator implements Downloader.Listener {
             super(header);
             this.startNanos = startNanos;
         }
+
+        /** A fetch that has had a failure keeps looking, because its remaining holders may all lie. */
+        boolean needsSource() {
+            return holders.isEmpty() || !excludedParents.isEmpty() || (!isRunning() && parent == RelayTopology.NONE);
+        }
     }
 
     private record Destination(int peerId, int operation) {}
@@ -234,6 +239,7 @@ final class BundleReplicator implements Downloader.Listener {
             counters.refusedBundles.increment();
             if (isCurrent) {
                 store.endAwaiting(asn, header.getEpoch());
+                queries.addNetwork(directory.findIndex(asn));
             }
             return null;
         }
@@ -380,6 +386,9 @@ final class BundleReplicator implements Downloader.Listener {
             } else if (!fetch.isRunning()) {
                 chooseSource(fetch);
             }
+            if (fetch.needsSource()) {
+                queries.addNetwork(directory.findIndex(fetch.header.getProver()));
+            }
         }
         queries.sendQueries(directory, newRelays, index -> needsSource(directory, index));
     }
@@ -401,7 +410,6 @@ final class BundleReplicator implements Downloader.Listener {
         }
     }
 
-    /** A fetch that has had a failure keeps looking, because its remaining holders may all lie. */
     private boolean needsSource(Directory directory, int index) {
         int asn = directory.getAsn(index);
         if (directory.getEpoch(index) == 0 || store.findCurrent(asn) != null) {
@@ -409,12 +417,10 @@ final class BundleReplicator implements Downloader.Listener {
         }
         for (Fetch fetch : getFetches(asn)) {
             if (fetch.header.getEpoch() == directory.getEpoch(index)) {
-                return fetch.holders.isEmpty()
-                        || !fetch.excludedParents.isEmpty()
-                        || (!fetch.isRunning() && fetch.parent == RelayTopology.NONE);
+                return fetch.needsSource();
             }
         }
-        return !store.quota.isRateExceeded(asn, true);
+        return true;
     }
 
     private List<Fetch> listFetches() {

@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
@@ -32,6 +33,7 @@ final class QuerySchedule {
     private final Ticker ticker;
 
     // By network index.
+    private final BitSet pendingNetworks = new BitSet();
     private int[] attemptCounts = new int[0];
     private long[] attemptNanos = new long[0];
 
@@ -44,8 +46,14 @@ final class QuerySchedule {
         this.ticker = ticker;
     }
 
+    /** Schedules queries for a network until it needs no source. */
+    void addNetwork(int index) {
+        pendingNetworks.set(index);
+    }
+
     /** Starts over for a network that has a new epoch, or whose bundle has lost its sources. */
     void resetNetwork(int index) {
+        addNetwork(index);
         if (index < attemptCounts.length) {
             attemptCounts[index] = 0;
         }
@@ -54,6 +62,7 @@ final class QuerySchedule {
     /** {@code needsSource} takes a network index. */
     void sendQueries(Directory directory, IntSet newRelays, IntPredicate needsSource) {
         if (attemptCounts.length < directory.getSize()) {
+            pendingNetworks.set(attemptCounts.length, directory.getSize());
             attemptCounts = Arrays.copyOf(attemptCounts, directory.getSize());
             attemptNanos = Arrays.copyOf(attemptNanos, directory.getSize());
         }
@@ -66,20 +75,26 @@ final class QuerySchedule {
         Int2ObjectOpenHashMap<IntList> queries = new Int2ObjectOpenHashMap<>();
         tickCount++;
         int networkCount = 0;
-        for (int step = 0; step < directory.getSize() && networkCount < MAX_NETWORK_COUNT; step++) {
-            int index = nextIndex;
-            nextIndex = (index + 1) % directory.getSize();
-            if (nowNanos - attemptNanos[index] >= getPauseNanos(attemptCounts[index]) || attemptCounts[index] == 0) {
-                if (needsSource.test(index)) {
-                    choosePeers(
-                            directory,
-                            index,
-                            peerId -> queries.computeIfAbsent(peerId, unused -> new IntArrayList())
-                                    .add(directory.getAsn(index)));
-                    attemptCounts[index]++;
-                    attemptNanos[index] = nowNanos;
-                    networkCount++;
-                }
+        for (int remaining = pendingNetworks.cardinality();
+                remaining > 0 && networkCount < MAX_NETWORK_COUNT;
+                remaining--) {
+            int following = pendingNetworks.nextSetBit(nextIndex);
+            int index = following >= 0 ? following : pendingNetworks.nextSetBit(0);
+            nextIndex = index + 1;
+            if (attemptCounts[index] > 0 && nowNanos - attemptNanos[index] < getPauseNanos(attemptCounts[index])) {
+                continue;
+            }
+            if (needsSource.test(index)) {
+                choosePeers(
+                        directory,
+                        index,
+                        peerId -> queries.computeIfAbsent(peerId, unused -> new IntArrayList())
+                                .add(directory.getAsn(index)));
+                attemptCounts[index]++;
+                attemptNanos[index] = nowNanos;
+                networkCount++;
+            } else {
+                pendingNetworks.clear(index);
             }
         }
         queries.forEach((peerId, asns) -> BundleFrames.writeQuery(asns, frame -> peers.sendFrame(peerId, frame)));
