@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.hopproof.relay.bundle.Bundle;
@@ -148,7 +149,7 @@ final class BundleOffers implements BundlePublisher {
 
     private @Nullable BundleOffer findOffer(BundleHeader header) {
         for (BundleOffer offer : offersByAsn.getOrDefault(header.getProver(), List.of())) {
-            if (header.equals(offer.header)) {
+            if (Objects.equals(header, offer.header)) {
                 return offer;
             }
         }
@@ -236,7 +237,7 @@ final class BundleOffers implements BundlePublisher {
 
     private void recordStored(RelayLink link, BundleHeader header) {
         for (BundleOffer offer : List.copyOf(offersByAsn.getOrDefault(header.getProver(), List.of()))) {
-            if (header.equals(offer.header)) {
+            if (Objects.equals(header, offer.header)) {
                 offer.setStored(link, true);
                 if (offer.storingLinks.size() == links.size()) {
                     evictBundle(offer);
@@ -293,7 +294,7 @@ final class BundleOffers implements BundlePublisher {
                 evictBundle(cache.first());
             }
             markUsed(offer);
-            if (!bundle.getHeader().equals(offer.header)) {
+            if (!Objects.equals(bundle.getHeader(), offer.header)) {
                 offer.header = bundle.getHeader();
                 links.forEach(link -> sendOffers(link, List.of(offer)));
             }

@@ -47,7 +47,7 @@ final class TransportFixture implements AutoCloseable {
 
     final RelayNetwork network = new RelayNetwork();
     private final Transport relayTransport = new Transport("test-relay", 2, Transport.Interceptor.NONE);
-    private final Map<Integer, NetworkKeys> keysByAsn = new ConcurrentHashMap<>();
+    final Map<Integer, NetworkKeys> keysByAsn = new ConcurrentHashMap<>();
     private final List<TestHost> hosts = new ArrayList<>();
 
     TransportFixture(int relayCount) throws IOException {
