@@ -1,0 +1,39 @@
+# Deleting transport mechanisms
+
+## Problem
+
+Many timers shaped the latency of a live question. With sealed answers most questions never leave the verifier's relay, so each mechanism was tried for deletion.
+
+| Commit | Change |
+|---|---|
+| bd235f7 | Deletes the avoidance of slow relays |
+| 8e9671a | Deletes the announcement of outcomes for prefetching |
+| 590af26 | Merges timeouts into `Timing`, and starts each destination at a fixed event loop instead of a random one |
+| 1da2415 | Deletes advance probes and advance sessions |
+
+The module's named timeouts and intervals went from 27 to 15, the new lookup timeout included. The goal was half.
+
+## Measurement
+
+`bench mass-reset --condition live-only --seed 7301 --rate 300000,1000000,1500000 --duration 3 --warm-up 2`, on a VM of 32 cores, with 40,000 networks,
+cold verifiers, link tokens and no sealing. The builds ran alternately, three times each, with no wrong verdict. "After" is 14458de, "before" is that without the
+four commits, and "unpaced" is 14458de without `PacedIoHandler`.
+
+| | Before | After | Unpaced |
+|---|---|---|---|
+| 300,000/s, % in time | 100, 100, 100 | 100, 99.26, 100 | 99.91, 97.41, 100 |
+| There, median in ms | 6.6, 5.2, 5.1 | 17, 39, 19 | 23, 21, 13 |
+| There, p99.9 in ms | 89, 39, 38 | 113, 226, 99 | 168, 270, 136 |
+| 1,000,000/s, % in time | 38.3, 95.2, 98.9 | 47.1, 36.5, 48.8 | 50.4, 51.1, 59.0 |
+| There, µs of CPU for each question | 27.5, 19.7, 19.2 | 23.8, 25.3, 24.2 | 22.6, 22.8, 22.7 |
+| 1,500,000/s, % in time | 39.9, 67.4, 71.8 | 38.2, 14.7, 20.9 | 23.4, 25.4, 37.3 |
+
+The VM was contended: its CPUs waited 128 to 198 s for the physical ones in a run of "before", and 224 to 361 s on average in a run of the other two.
+
+## Findings
+
+- **The guess that the deletions cost nothing is not supported.** Together they lose in every run at 300,000/s and 1,500,000/s. No commit was timed by itself, so the cause is not known,
+  and neither is the contention's share. Each commit needs its own run on a quiet machine. Stripped routes were not measured.
+- **Paced polling stays.** It has the lower p99.9 at 300,000/s in each of the three pairs, although the ranges overlap, and [critical-path.md](critical-path.md) has its earlier gain.
+  At 1,000,000/s, which was past capacity, unpaced polling decided more.
+- No build met 1,500,000/s with live questions alone.
