@@ -54,6 +54,10 @@ function renderEnforcement(session, report) {
 
 /** Returns the function that shows the settings. @param {Session} session */
 export async function loadEnforcement(session) {
-  const report = await requestNetwork(session, "enforcement");
-  return () => renderEnforcement(session, report);
+  try {
+    const report = await requestNetwork(session, "enforcement");
+    return () => renderEnforcement(session, report);
+  } catch (error) {
+    return () => setText(getElement("enforcement-mode"), getMessage(error));
+  }
 }
