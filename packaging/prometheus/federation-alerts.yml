@@ -41,3 +41,27 @@ groups:
         annotations:
           summary: "Relay {{ $labels.instance }} does not respond"
           description: Its hosts depend on their other relay. Start it, or run "hopproof federation remove-relay".
+
+      - alert: HopproofRelayBundlesAwaited
+        expr: hopproof_relay_awaited_bundles > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Relay {{ $labels.instance }} lacks bundles"
+          description: Verifiers ask their provers instead. Check the links to other relays.
+
+      - alert: HopproofRelayBundlesUnsaved
+        expr: hopproof_relay_unsaved_bundles > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Relay {{ $labels.instance }} cannot save bundles"
+          description: A restart must fetch them again. Check the disk of bundle_directory.
+
+      - alert: HopproofRelayBundlesRefused
+        expr: increase(hopproof_relay_refused_bundles_total[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Relay {{ $labels.instance }} refuses bundles"
+          description: A network exceeds its rate, or bundle_memory_mib is too small.

@@ -81,3 +81,48 @@ tests:
             exp_annotations:
               summary: Relay a does not respond
               description: Its hosts depend on their other relay. Start it, or run "hopproof federation remove-relay".
+
+  - name: HopproofRelayBundlesAwaited
+    interval: 1m
+    input_series:
+      - {series: 'hopproof_relay_awaited_bundles{instance="a"}', values: 1x20}
+      - {series: 'hopproof_relay_awaited_bundles{instance="b"}', values: 0+0x20}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: HopproofRelayBundlesAwaited, exp_alerts: []}
+      - eval_time: 15m
+        alertname: HopproofRelayBundlesAwaited
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations:
+              summary: Relay a lacks bundles
+              description: Verifiers ask their provers instead. Check the links to other relays.
+
+  - name: HopproofRelayBundlesUnsaved
+    interval: 1m
+    input_series:
+      - {series: 'hopproof_relay_unsaved_bundles{instance="a"}', values: 1x20}
+      - {series: 'hopproof_relay_unsaved_bundles{instance="b"}', values: 0+0x20}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: HopproofRelayBundlesUnsaved, exp_alerts: []}
+      - eval_time: 15m
+        alertname: HopproofRelayBundlesUnsaved
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations:
+              summary: Relay a cannot save bundles
+              description: A restart must fetch them again. Check the disk of bundle_directory.
+
+  - name: HopproofRelayBundlesRefused
+    interval: 1m
+    input_series:
+      - {series: 'hopproof_relay_refused_bundles_total{instance="a"}', values: 0+1x20}
+      - {series: 'hopproof_relay_refused_bundles_total{instance="b"}', values: 0+0x20}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: HopproofRelayBundlesRefused, exp_alerts: []}
+      - eval_time: 15m
+        alertname: HopproofRelayBundlesRefused
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations:
+              summary: Relay a refuses bundles
+              description: A network exceeds its rate, or bundle_memory_mib is too small.

@@ -55,10 +55,6 @@ final class Outbox {
     private final QueueBudget budget;
     private final FairQueue backlog;
     private final Runnable flushTask = this::flushFrames;
-    private final Runnable replyTask = () -> {
-        this.isReplyScheduled = false;
-        flushFrames();
-    };
     private boolean isReplyScheduled;
     private List<ByteBuf> chunks = new ArrayList<>();
     private List<ByteBuf> spareChunks = new ArrayList<>();
@@ -204,7 +200,7 @@ final class Outbox {
             if (canReply() && !isReplyScheduled) {
                 // A scheduled task lets the event loop poll its sockets first, so its links take turns.
                 isReplyScheduled = true;
-                channel.eventLoop().schedule(replyTask, 0, TimeUnit.NANOSECONDS);
+                channel.eventLoop().schedule(this::resumeReplies, 0, TimeUnit.NANOSECONDS);
             }
         } finally {
             isFlushing = false;
@@ -214,6 +210,11 @@ final class Outbox {
     /** Has each flush answer some of {@code queue}, while the connection keeps up. Runs on the connection's event loop. */
     void setRequests(RequestQueue queue) {
         requests = queue;
+    }
+
+    private void resumeReplies() {
+        isReplyScheduled = false;
+        flushFrames();
     }
 
     private boolean hasRequests() {
