@@ -56,9 +56,10 @@ class ManualSnippetsTest {
     /** Returns one test for the first group of each match of {@code pattern} in the manual. */
     private static List<DynamicTest> createTests(String pattern, ThrowingConsumer<String> check) throws IOException {
         List<DynamicTest> tests = new ArrayList<>();
-        try (Stream<Path> files =
-                Stream.concat(Stream.of(ROOT.resolve("README.md")), Files.list(ROOT.resolve("docs")))) {
-            for (Path page : files.filter(Files::isRegularFile).toList()) {
+        try (Stream<Path> files = Files.list(ROOT.resolve("docs"))) {
+            for (Path page : Stream.concat(Stream.of(ROOT.resolve("README.md")), files)
+                    .filter(Files::isRegularFile)
+                    .toList()) {
                 Pattern.compile(pattern)
                         .matcher(Files.readString(page))
                         .results()

@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.hopproof.relay.bundle.Bundle;
 import org.hopproof.relay.bundle.BundleFrames;
@@ -165,7 +166,7 @@ final class Downloader {
         }
     }
 
-    private static <T> T removeFirst(LinkedHashSet<T> set) {
+    private static <T> T removeFirst(Set<T> set) {
         T first = set.iterator().next();
         set.remove(first);
         return first;
