@@ -3,6 +3,9 @@ package org.hopproof.lab.history;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.hopproof.core.path.Asn;
+import org.hopproof.core.policy.Policy;
 
 /**
  * One line of a history's event file: everything but the routers' traffic. Times are milliseconds on the recorder's
@@ -44,7 +47,21 @@ public sealed interface Event {
      * @param epoch the acknowledged epoch, or 0 if the attempt failed: it may then take effect at any later time
      */
     record Commit(long asn, long[] providers, long[] peers, int sentMillis, int receivedMillis, int epoch)
-            implements Event {}
+            implements Event {
+        public static Commit of(Policy policy, int sentMillis, int receivedMillis, int epoch) {
+            return new Commit(
+                    Asn.toLong(policy.asn()),
+                    toLongs(policy.providers()),
+                    toLongs(policy.peers()),
+                    sentMillis,
+                    receivedMillis,
+                    epoch);
+        }
+
+        private static long[] toLongs(int[] asns) {
+            return IntStream.of(asns).mapToLong(Asn::toLong).toArray();
+        }
+    }
 
     /**
      * A linearizable read through one replica.

@@ -16,6 +16,7 @@ public enum FaultKind {
     EMPTY_DISK,
     LOG_PARTITION,
     LYING_PROVER,
+    WITHHOLDING_PROVER,
     FLOOD,
     LOG_OUTAGE,
     MAJORITY_RESTART,

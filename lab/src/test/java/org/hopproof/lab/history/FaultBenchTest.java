@@ -28,6 +28,15 @@ class FaultBenchTest {
     }
 
     @Test
+    void memberThatChangesItsPolicyAndWithholdsItsAnswersKeepsNoOldVerdict() throws IOException {
+        HistoryReport report = runAndCheck(createParameters(6, FaultKind.WITHHOLDING_PROVER));
+
+        assertNoViolation(report);
+        assertThat(report.faults()).containsKey("host withholding_prover");
+        assertThat(report.results().get("unknown timeout")).isGreaterThan(1_000);
+    }
+
+    @Test
     void fiveReplicasKeepEveryPromise() throws IOException {
         FaultParameters parameters = createParameters(2, FaultKind.LOG_OUTAGE, FaultKind.ONE_WAY_PARTITION);
         parameters.lab.replicaCount = 5;

@@ -25,6 +25,11 @@ enum PlantedFault {
                 }
             }
             """),
+    UNCHECKED_APEX(
+            "core",
+            "core/verdict/VerdictRules",
+            "type == HopType.DOWN || type == HopType.PEER",
+            "type != HopType.UNPROVEN"),
     EARLY_ACKNOWLEDGEMENT(
             "prover",
             "prover/NetworkState",

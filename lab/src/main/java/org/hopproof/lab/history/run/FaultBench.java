@@ -20,8 +20,10 @@ import org.hopproof.lab.history.FaultTimeline;
 import org.hopproof.lab.history.HistoryWriter;
 import org.hopproof.lab.history.Promise;
 import org.hopproof.lab.topology.RoutePlanner;
+import org.hopproof.lab.topology.Topology;
 import org.hopproof.lab.topology.TrafficPatterns;
 import org.hopproof.lab.topology.UpdatePlan;
+import org.hopproof.lab.workload.LinkTokenSource;
 import org.hopproof.lab.workload.LinkTokenWorkload;
 import org.hopproof.lab.workload.Workload;
 import org.hopproof.prover.budget.BudgetSettings;
@@ -70,10 +72,13 @@ public final class FaultBench implements FaultPlayer.HostActions {
         parameters.checkValues();
         HistoryWriter.checkUnused(outputDirectory);
         Population population = Population.create(parameters.networkCount, parameters.lab.hostCount, parameters.seed);
-        UpdatePlan plan = new TrafficPatterns(new RoutePlanner(population.topology(), parameters.seed, LEAK_SHARE))
-                .planChurn(population.topology().getMemberIndices(), RouterLoad.countUpdates(parameters.rate), 0);
+
         try (Lab lab = Lab.createTemporary(population.createLabTopology(), parameters.lab)) {
-            Workload updates = new LinkTokenWorkload(new UnscheduledPlan(plan), lab::findLinkToken);
+            Workload updates = planUpdates(
+                    population.topology(),
+                    parameters.seed,
+                    RouterLoad.countUpdates(parameters.rate),
+                    lab::findLinkToken);
             HistoryWriter history = new HistoryWriter(
                     outputDirectory,
                     population.topology(),
@@ -106,6 +111,27 @@ public final class FaultBench implements FaultPlayer.HostActions {
                         StandardCopyOption.REPLACE_EXISTING);
             }
         }
+    }
+
+    /** Returns the distinct updates of a run, with their link tokens. */
+    public static Workload planUpdates(Topology topology, long seed, int updateCount, LinkTokenSource tokens) {
+        UpdatePlan plan = new TrafficPatterns(new RoutePlanner(topology, seed, LEAK_SHARE))
+                .planChurn(topology.getMemberIndices(), updateCount, 0);
+        return new LinkTokenWorkload(new UnscheduledPlan(plan), tokens);
+    }
+
+    /** Returns {@code policy} without one of its providers and one of its peers. */
+    public static Policy removeNeighbors(Policy policy, SplittableRandom random) {
+        return new Policy(
+                policy.asn(),
+                removeOne(policy.providers(), random),
+                removeOne(policy.peers(), random),
+                policy.customers());
+    }
+
+    private static int[] removeOne(int[] asns, SplittableRandom random) {
+        int removed = asns.length == 0 ? 0 : asns[random.nextInt(asns.length)];
+        return IntStream.of(asns).filter(asn -> asn != removed).toArray();
     }
 
     private void runClients() throws IOException, InterruptedException {
@@ -168,10 +194,27 @@ public final class FaultBench implements FaultPlayer.HostActions {
 
     @Override
     public void startChange(HostSpec host) {
-        operators.startChange(population.changing().stream()
+        operators.startChange(findLargestNetwork(host));
+    }
+
+    private Policy findLargestNetwork(HostSpec host) {
+        return population.changing().stream()
                 .filter(policy -> lab.getHostName(policy.asn()).equals(host.name()))
                 .findFirst()
-                .orElseThrow());
+                .orElseThrow();
+    }
+
+    @Override
+    public void withholdAnswers(HostSpec host, int durationMillis) throws IOException, InterruptedException {
+        try (WithholdingProver prover = new WithholdingProver(lab, host)) {
+            // A change needs the standbys, which would then answer for it.
+            if (parameters.lab.standbyCount == 0) {
+                Policy initial = findLargestNetwork(host);
+                prover.changePolicy(initial.asn(), current -> operators.getOtherPolicy(initial, current), history);
+            }
+            lab.getHosts().forEach(this::startChange);
+            Thread.sleep(durationMillis);
+        }
     }
 
     @Override

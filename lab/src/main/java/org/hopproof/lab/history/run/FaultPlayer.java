@@ -44,6 +44,8 @@ final class FaultPlayer {
         void serveLies(HostSpec host, int durationMillis, SplittableRandom random)
                 throws IOException, InterruptedException;
 
+        void withholdAnswers(HostSpec host, int durationMillis) throws IOException, InterruptedException;
+
         void floodHost(HostSpec host, int durationMillis) throws InterruptedException;
     }
 
@@ -157,6 +159,11 @@ final class FaultPlayer {
             case LYING_PROVER -> {
                 lab.kill(process);
                 actions.serveLies(getHost(process), durationMillis, random);
+                restartProcesses(List.of(process));
+            }
+            case WITHHOLDING_PROVER -> {
+                lab.kill(process);
+                actions.withholdAnswers(getHost(process), durationMillis);
                 restartProcesses(List.of(process));
             }
             case FLOOD -> actions.floodHost(getHost(process), durationMillis);

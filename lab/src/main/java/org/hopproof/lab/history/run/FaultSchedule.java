@@ -17,7 +17,8 @@ final class FaultSchedule {
 
     private static final int MIN_SHORT_MILLIS = 500;
     private static final int MAX_SHORT_MILLIS = 5_000;
-    private static final Set<FaultKind> LONG_KINDS = EnumSet.of(FaultKind.LONG_PAUSE, FaultKind.LOG_PARTITION);
+    private static final Set<FaultKind> LONG_KINDS =
+            EnumSet.of(FaultKind.LONG_PAUSE, FaultKind.LOG_PARTITION, FaultKind.WITHHOLDING_PROVER);
     private static final FaultKind[] REPLICA_KINDS = {
         FaultKind.KILL,
         FaultKind.PAUSE,

@@ -3,7 +3,6 @@ package org.hopproof.lab.history.run;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -65,13 +64,7 @@ final class Operators implements AutoCloseable {
         for (int index = 0; index < policies.size(); index++) {
             Policy initial = policies.get(index);
             SplittableRandom ownRandom = random.split();
-            reducedPolicies.put(
-                    initial.asn(),
-                    new Policy(
-                            initial.asn(),
-                            removeOne(initial.providers(), ownRandom),
-                            removeOne(initial.peers(), ownRandom),
-                            initial.customers()));
+            reducedPolicies.put(initial.asn(), FaultBench.removeNeighbors(initial, ownRandom));
             boolean isFrequent = index % 2 == 0;
             tasks.startTask(() -> {
                 int delayMillis = ownRandom.nextInt(isFrequent ? 3_000 : 50_000);
@@ -91,14 +84,14 @@ final class Operators implements AutoCloseable {
     private void togglePolicy(Policy initial) throws IOException, InterruptedException {
         AtomicReference<Policy> intended = getIntended(initial.asn());
         synchronized (intended) {
-            intended.set(initial.equals(intended.get()) ? reducedPolicies.get(initial.asn()) : initial);
+            intended.set(getOtherPolicy(initial, Objects.requireNonNull(intended.get())));
             commitIntended(initial.asn());
         }
     }
 
-    private static int[] removeOne(int[] asns, SplittableRandom random) {
-        int removed = asns.length == 0 ? 0 : asns[random.nextInt(asns.length)];
-        return IntStream.of(asns).filter(asn -> asn != removed).toArray();
+    /** Returns the other of the two policies of a network that was given to {@link #startChanges}. */
+    Policy getOtherPolicy(Policy initial, Policy current) {
+        return initial.equals(current) ? Objects.requireNonNull(reducedPolicies.get(initial.asn())) : initial;
     }
 
     private AtomicReference<Policy> getIntended(int asn) {
@@ -116,13 +109,7 @@ final class Operators implements AutoCloseable {
                 try {
                     epoch = client.changePolicy(PolicyChange.replaceAll(policy));
                 } finally {
-                    history.writeEvent(new Event.Commit(
-                            Asn.toLong(asn),
-                            toLongs(policy.providers()),
-                            toLongs(policy.peers()),
-                            sentMillis,
-                            history.getNowMillis(),
-                            epoch));
+                    history.writeEvent(Event.Commit.of(policy, sentMillis, history.getNowMillis(), epoch));
                 }
             });
         }
@@ -145,10 +132,6 @@ final class Operators implements AutoCloseable {
                 Thread.sleep(RETRY_DELAY_MILLIS);
             }
         }
-    }
-
-    private static long[] toLongs(int[] asns) {
-        return Arrays.stream(asns).mapToLong(Asn::toLong).toArray();
     }
 
     /** Sets the intended policy of every network of {@code host}, as its status asks after a lost or old disk. */
