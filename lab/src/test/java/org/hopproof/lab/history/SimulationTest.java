@@ -8,10 +8,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.hopproof.lab.simulation.FaultSimulation;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -20,14 +22,16 @@ class SimulationTest {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
 
-    static IntStream listSeeds() {
-        return IntStream.rangeClosed(1, Integer.getInteger("simulation.seeds", 3));
+    static Stream<Arguments> listSeeds() {
+        return IntStream.rangeClosed(1, Integer.getInteger("simulation.seeds", 3))
+                .boxed()
+                .flatMap(seed -> Stream.of(Arguments.of(seed, false), Arguments.of(seed, true)));
     }
 
     @ParameterizedTest
     @MethodSource("listSeeds")
-    void everyPromiseHolds(int seed) throws IOException {
-        FaultSimulation.recordHistory(seed, directory);
+    void everyPromiseHolds(int seed, boolean isSealing) throws IOException {
+        FaultSimulation.recordHistory(seed, isSealing, directory);
 
         HistoryReport report = HistoryChecker.checkHistory(directory, true);
         assertThat(report.violations()).as(String.join("\n", report.toLines())).isEmpty();
@@ -43,8 +47,8 @@ class SimulationTest {
 
         new MutantLoader(classes)
                 .loadClass(FaultSimulation.class.getName())
-                .getMethod("recordHistory", long.class, Path.class)
-                .invoke(null, 1, directory);
+                .getMethod("recordHistory", long.class, boolean.class, Path.class)
+                .invoke(null, 1, false, directory);
 
         assertThat(HistoryChecker.checkHistory(directory, true).violations()).containsKey(expected);
     }

@@ -66,14 +66,14 @@ public final class FaultSimulation {
         routers = new SimulatedRouters(cluster, updates, history);
     }
 
-    public static void recordHistory(long seed, Path directory) throws IOException {
+    public static void recordHistory(long seed, boolean isSealing, Path directory) throws IOException {
         try (SimulatedCluster cluster =
-                new SimulatedCluster(TopologyGenerator.generate(NETWORK_COUNT, seed), seed, directory)) {
-            new FaultSimulation(cluster, seed, directory).runFaults();
+                new SimulatedCluster(TopologyGenerator.generate(NETWORK_COUNT, seed), seed, isSealing, directory)) {
+            new FaultSimulation(cluster, seed, directory).runFaults(isSealing ? NETWORK_COUNT : 0);
         }
     }
 
-    private void runFaults() throws IOException {
+    private void runFaults(int expectedBundleCount) throws IOException {
         startPolicyChanges();
         List<FaultKind> kinds = new ArrayList<>(SHORT_KINDS);
         kinds.addAll(LONG_KINDS);
@@ -92,6 +92,7 @@ public final class FaultSimulation {
         cluster.relays.forEach(relay -> relay.lossRate = 0);
         cluster.hosts.forEach(host -> recordFault(FaultKind.DELAY, host, startMillis));
         simulator.advanceTime(QUIET_MILLIS);
+        simulator.waitUntil(QUIET_MILLIS, () -> cluster.countStoredBundles() >= expectedBundleCount);
         routers.recordMissingResults();
         history.finishHistory(cluster.getHistoryMillis());
     }

@@ -20,7 +20,7 @@ final class SimulatedCluster implements AutoCloseable {
     final List<SimulatedHost> hosts = new ArrayList<>();
     final List<SimulatedRelay> relays = new ArrayList<>();
 
-    SimulatedCluster(Topology topology, long seed, Path directory) throws IOException {
+    SimulatedCluster(Topology topology, long seed, boolean isSealing, Path directory) throws IOException {
         this.topology = topology;
         simulator = new Simulator(seed);
         InMemoryLog log = new InMemoryLog();
@@ -33,7 +33,7 @@ final class SimulatedCluster implements AutoCloseable {
                     .filter(policy -> topology.getHostIndex(policy.asn(), HOST_COUNT) == hosts.size())
                     .toList();
             int[] relayIndexes = {index % RELAY_COUNT, (index + 1) % RELAY_COUNT};
-            hosts.add(new SimulatedHost(simulator, log, index, directory, policies, relayIndexes));
+            hosts.add(new SimulatedHost(simulator, log, index, directory, policies, relayIndexes, isSealing));
         }
         hosts.forEach(SimulatedMachine::startProcess);
         relays.forEach(SimulatedMachine::startProcess);
@@ -46,6 +46,14 @@ final class SimulatedCluster implements AutoCloseable {
 
     LinkToken findLinkToken(int asn, int neighborAsn) {
         return getHost(asn).findLinkToken(asn, neighborAsn);
+    }
+
+    /** Returns the number of current bundles at the relay that has fewest. */
+    int countStoredBundles() {
+        return relays.stream()
+                .mapToInt(relay -> relay.relay.getBundleStatistics().currentBundles())
+                .min()
+                .orElseThrow();
     }
 
     /** Returns the time since the constructor returned. */

@@ -42,11 +42,12 @@ final class SimulatedHost extends SimulatedMachine {
             int index,
             Path parentDirectory,
             List<Policy> policies,
-            int[] relayIndexes)
+            int[] relayIndexes,
+            boolean isSealing)
             throws IOException {
         super(simulator, log, ProcessKind.HOST.formatName(index), parentDirectory);
         this.relayIndexes = relayIndexes;
-        log.admit(Provisioning.provisionHost(dataDirectory, policies).stream()
+        log.admit(Provisioning.provisionHost(dataDirectory, policies, isSealing).stream()
                 .map(Provisioning.ProvisionedNetwork::admission)
                 .toList());
     }
@@ -62,6 +63,7 @@ final class SimulatedHost extends SimulatedMachine {
         provers =
                 ProverGroup.start(dataDirectory, identity.getFingerprint(), BudgetSettings.DEFAULT, mirror, simulator);
         resources.push(provers);
+        provers.startPublishing(endpoint.getBundlePublisher());
         provers.whenReady().join();
         endpoint.setHandler((question, writer) -> {
             if (!withholdsAnswers) {

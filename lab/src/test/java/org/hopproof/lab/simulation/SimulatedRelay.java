@@ -11,8 +11,10 @@ import org.hopproof.log.directory.HostRecord;
 import org.hopproof.relay.Relay;
 import org.hopproof.relay.link.QueueBudget;
 
-/** A real shared {@link Relay}. */
+/** A real shared {@link Relay}. It loses its bundles in a crash. */
 final class SimulatedRelay extends SimulatedMachine {
+    Relay relay;
+
     SimulatedRelay(Simulator simulator, InMemoryLog log, int index, Path parentDirectory) {
         super(simulator, log, ProcessKind.RELAY.formatName(index), parentDirectory);
         List<HostRecord> records = List.of(new HostRecord(address, identity.getFingerprint()));
@@ -22,7 +24,7 @@ final class SimulatedRelay extends SimulatedMachine {
 
     @Override
     void createProcess(Deque<AutoCloseable> resources) throws IOException {
-        resources.push(
-                new Relay(getTransport(), address, identity, () -> getView().directory(), QueueBudget.createDefault()));
+        relay = new Relay(getTransport(), address, identity, () -> getView().directory(), QueueBudget.createDefault());
+        resources.push(relay);
     }
 }
