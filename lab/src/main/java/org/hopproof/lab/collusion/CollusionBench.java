@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.lab.cluster.Lab;
 import org.hopproof.lab.cluster.LabOptions;
+import org.hopproof.lab.collusion.CollusionReport.BundleAnalysis;
 import org.hopproof.lab.collusion.CollusionReport.Inference;
 import org.hopproof.lab.collusion.CollusionReport.LockOut;
 import org.hopproof.lab.collusion.CollusionReport.LoopedRoute;
@@ -87,6 +88,10 @@ public final class CollusionBench {
                 .forEach(timing ->
                         violations.add("G2: latency distinguishes a " + timing.name() + " from a non-neighbor"));
         checkService(strippedLeaks, lockOut);
+        progress.accept("Collecting the bundles of three epochs");
+        BundleAnalysis bundles =
+                BundleExperiment.collectBundles(testbed).analyzeBundles(testbed.topology, testbed.lab::findLinkToken);
+        violations.addAll(bundles.findViolations());
         return new CollusionReport(
                 CollusionReport.FORMAT_VERSION,
                 testbed.topology.getSize(),
@@ -97,6 +102,7 @@ public final class CollusionBench {
                 baseline,
                 strippedLeaks,
                 lockOut,
+                bundles,
                 violations);
     }
 

@@ -1,5 +1,6 @@
 package org.hopproof.lab.collusion;
 
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -19,10 +20,42 @@ public record CollusionReport(
         Outcome baseline,
         Outcome strippedLeaks,
         LockOut lockOut,
+        BundleAnalysis bundles,
         List<String> violations) {
     public static final int FORMAT_VERSION = 2;
 
     public record Share(long count, long total) {}
+
+    /**
+     * What the bundles of several epochs show. The last three counts must be 0.
+     *
+     * @param foundWithoutTokenCount the sealed answers that one half of the token, or another link's token, identifies
+     * @param repeatedBlockCount the blocks that occur twice in one network's bundles
+     * @param revealingSizeCount the bundles whose size is no power of two, or is below that of an earlier epoch
+     */
+    public record BundleAnalysis(
+            int bundleCount,
+            int foundWithTokenCount,
+            int foundWithoutTokenCount,
+            int repeatedBlockCount,
+            int revealingSizeCount) {
+        List<String> findViolations() {
+            List<String> violations = new ArrayList<>();
+            if (foundWithTokenCount == 0) {
+                violations.add("no link token identified its sealed answer; the experiment is too weak");
+            }
+            if (foundWithoutTokenCount > 0) {
+                violations.add("G1: " + foundWithoutTokenCount + " sealed answers were found without their token");
+            }
+            if (repeatedBlockCount > 0) {
+                violations.add("G2: " + repeatedBlockCount + " blocks of the bundles repeat");
+            }
+            if (revealingSizeCount > 0) {
+                violations.add("G2: " + revealingSizeCount + " bundles have a size that follows the neighbor count");
+            }
+            return violations;
+        }
+    }
 
     /** What coalitions learned from one kind of provers. */
     public record Privacy(String name, List<Mapping> mappings, Inference policyChanges, LoopedRoute loopedRoute) {}

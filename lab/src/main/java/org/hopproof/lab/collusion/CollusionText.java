@@ -28,6 +28,7 @@ public final class CollusionText {
         text.addLoopedRoutes();
         text.addTimings();
         text.addService();
+        text.addBundles();
         text.lines.add("");
         report.violations().forEach(violation -> text.lines.add("VIOLATION: " + violation));
         text.lines.add("collusion: " + report.violations().size() + " violations");
@@ -58,6 +59,19 @@ public final class CollusionText {
                                                 List.of(formatShare(mapping.providersConfirmed())))
                                         .flatMap(List::stream)
                                         .toList())));
+    }
+
+    private void addBundles() {
+        CollusionReport.BundleAnalysis bundles = report.bundles();
+        addTable(
+                "A relay's archive of every bundle, with three epochs of the largest networks",
+                List.of("bundles", "found with the token", "found without", "repeated blocks", "revealing sizes"),
+                Stream.of(List.of(
+                        bundles.bundleCount(),
+                        bundles.foundWithTokenCount(),
+                        bundles.foundWithoutTokenCount(),
+                        bundles.repeatedBlockCount(),
+                        bundles.revealingSizeCount())));
     }
 
     private void addPolicyChanges() {

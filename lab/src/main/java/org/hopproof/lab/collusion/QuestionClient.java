@@ -59,8 +59,9 @@ final class QuestionClient implements AutoCloseable {
         sender = endpoint.createSender(listener);
     }
 
-    void syncDirectory() {
+    Directory syncDirectory() {
         directory = endpoint.getMirror().syncNow().join().directory();
+        return directory;
     }
 
     /** Returns a question without tokens for the current epochs. */
