@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.lab.cluster.LinkToken;
 import org.hopproof.lab.cluster.ProcessKind;
@@ -12,13 +14,13 @@ import org.hopproof.log.client.InMemoryLog;
 import org.hopproof.log.client.LogMirror;
 import org.hopproof.log.directory.Commands;
 import org.hopproof.log.directory.HostRoute;
-import org.hopproof.prover.Prover;
 import org.hopproof.prover.ProverGroup;
 import org.hopproof.prover.budget.Budget;
 import org.hopproof.prover.budget.BudgetGroup;
 import org.hopproof.prover.budget.BudgetSettings;
 import org.hopproof.prover.store.Provisioning;
 import org.hopproof.relay.link.QueueBudget;
+import org.hopproof.transport.BundlePublisher;
 import org.hopproof.transport.Endpoint;
 import org.hopproof.verifier.Verifier;
 import org.hopproof.verifier.VerifierGroup;
@@ -63,7 +65,7 @@ final class SimulatedHost extends SimulatedMachine {
         provers =
                 ProverGroup.start(dataDirectory, identity.getFingerprint(), BudgetSettings.DEFAULT, mirror, simulator);
         resources.push(provers);
-        provers.startPublishing(endpoint.getBundlePublisher());
+        provers.startPublishing(new UnawaitedPublisher(endpoint.getBundlePublisher()));
         provers.whenReady().join();
         endpoint.setHandler((question, writer) -> {
             if (!withholdsAnswers) {
@@ -97,14 +99,37 @@ final class SimulatedHost extends SimulatedMachine {
         return new LinkToken(budget.findLinkToken(neighborAsn), budget.findSecondHalf(neighborAsn));
     }
 
-    long countReceivedQuestions() {
-        return provers.getProvers().stream()
-                .mapToLong(Prover::getReceivedQuestionCount)
-                .sum();
-    }
-
     /** Returns a verifier with an empty cache, which ends with the present process. */
     Verifier createVerifier(int asn) {
         return verifiers.createVerifier(asn, provers.findProver(asn)::findCommitted);
+    }
+
+    /** Lets a commit go ahead of its bundle, which cannot be sent while virtual time stands still. */
+    private record UnawaitedPublisher(BundlePublisher publisher) implements BundlePublisher {
+        @Override
+        public Offer offerBundle(int asn, byte[] root, Supplier<byte[]> builder) {
+            Offer offer = publisher.offerBundle(asn, root, builder);
+            return new Offer() {
+                @Override
+                public CompletableFuture<Void> whenSent() {
+                    return CompletableFuture.completedFuture(null);
+                }
+
+                @Override
+                public int getStoredRelayCount() {
+                    return offer.getStoredRelayCount();
+                }
+
+                @Override
+                public void withdraw() {
+                    offer.withdraw();
+                }
+            };
+        }
+
+        @Override
+        public int getRelayCount() {
+            return publisher.getRelayCount();
+        }
     }
 }

@@ -1,13 +1,11 @@
 package org.hopproof.lab.simulation;
 
-import io.netty.channel.Channel;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Random;
-import java.util.function.Consumer;
 import org.hopproof.log.client.InMemoryLog;
 import org.hopproof.log.client.LogView;
 import org.hopproof.net.Address;
@@ -32,9 +30,6 @@ abstract class SimulatedMachine {
 
     /** False for a power loss, after which the other ends notice only silence. */
     boolean resetsConnectionsOnCrash = true;
-
-    /** Sees each outbound connection after the process has added its handlers. */
-    Consumer<Channel> connectionInterceptor = channel -> {};
 
     private final Deque<AutoCloseable> resources = new ArrayDeque<>();
     private final Random delays;

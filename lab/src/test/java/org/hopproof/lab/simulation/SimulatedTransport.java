@@ -51,7 +51,7 @@ final class SimulatedTransport extends Transport {
     @Override
     public ChannelFuture connect(EventLoop eventLoop, Address target, Consumer<Channel> initializer) {
         SimulatedChannel channel = new SimulatedChannel(machine, machine.simulator.getMachine(target));
-        return registerChannel(eventLoop, channel, initializer.andThen(machine.connectionInterceptor))
+        return registerChannel(eventLoop, channel, initializer)
                 .connect(target.resolve())
                 .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
     }
