@@ -72,7 +72,7 @@ final class SimulatedHost extends SimulatedMachine {
                 provers.handleQuestion(question, writer);
             }
         });
-        verifiers = new VerifierGroup(eventLoops, endpoint, this::getView, simulator);
+        verifiers = new VerifierGroup(eventLoops, endpoint, endpoint, this::getView, simulator);
         BudgetGroup.Signer signer = provers.findSigner(log.getDirectory()).orElseThrow();
         HostRoute route = new HostRoute(endpoint.getMessageKey(), relayIndexes);
         log.appendAll(List.of(Commands.setHostRoute(
