@@ -49,7 +49,7 @@ public final class AnswerFetcher implements AnswerListener, SealedAnswerOpener.L
     private static final int OWN_LEAF_REFUSAL_MILLIS = 30_000;
 
     /** How long refreshes wait for a bundle that the relay awaits, before they ask its prover. */
-    private static final int MAX_BUNDLE_WAIT_MILLIS = 3_000;
+    private static final int MAX_BUNDLE_WAIT_MILLIS = 900;
 
     /** By directory index: the epoch of the last awaited bundle (upper half), and when it was first awaited. */
     private final Int2LongOpenHashMap awaitedBundles = new Int2LongOpenHashMap();
