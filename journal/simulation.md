@@ -12,7 +12,7 @@ No run broke P1, P2 or P4.
 
 | Finding | Runs | State |
 |---|---|---|
-| With one relay cut off, a refresh waited 3 s for an awaited bundle, and watched routes were Unknown although their provers were up | 1 of 3 sealed | The wait is now 900 ms. A bundle that takes longer to spread costs its prover live questions; that cost is not measured |
+| With one relay cut off, two watched routes were Unknown for 2.9 s although their provers were up | 1 of 3 sealed | The likely cause, not traced, is the 3 s wait for an awaited bundle. With 900 ms, 6 of 6 sealed runs were free of it. A bundle that takes longer to spread costs its prover live questions; that cost is not measured |
 | One silent relay of three costs 1 to 3 updates in its first 2 s, which exceeds 0.1% of that step | 6 of 24, and 1 of 12 with the later transport | Open. With `BATCHING_MILLIS` 16 in place of 48 it was 2 of 24. A retry takes about 85 ms, and each event loop finds the silent relay by itself |
 
 Keys and the verifier's retry jitter are random, so a seed does not replay exactly: seed 1 showed the second finding in one of three early runs.
