@@ -34,7 +34,7 @@ public final class PrivateFederation implements Closeable {
     public PrivateFederation(List<Policy> policies, int nonMemberCount, Environment environment) throws IOException {
         directory = Files.createTempDirectory("hopproof-private-");
         try {
-            networks = Provisioning.provisionHost(directory, policies);
+            networks = Provisioning.provisionHost(directory, policies, true);
             log.listAsns(IntStream.range(FIRST_NON_MEMBER_ASN, FIRST_NON_MEMBER_ASN + nonMemberCount)
                     .toArray());
             log.admit(networks.stream().map(ProvisionedNetwork::admission).toList());

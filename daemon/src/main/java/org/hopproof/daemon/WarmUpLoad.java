@@ -31,6 +31,8 @@ final class WarmUpLoad implements AutoCloseable {
     /** Indexed by a network's ASN minus 1, then by its neighbor's ASN. */
     private final long[][] tokens;
 
+    private final long[][] secondHalves;
+
     private final List<ClientProfile> profiles;
     private List<StreamSession> sessions = List.of();
     private int pendingCount;
@@ -39,6 +41,10 @@ final class WarmUpLoad implements AutoCloseable {
         int[] neighbors = IntStream.rangeClosed(0, WarmUpTopology.MEMBER_COUNT).toArray();
         tokens = federation.getNetworks().stream()
                 .map(network -> BudgetState.derive(network.keys().toBytes()).createLinkTokens(network.asn(), neighbors))
+                .toArray(long[][]::new);
+        secondHalves = federation.getNetworks().stream()
+                .map(network ->
+                        BudgetState.derive(network.keys().toBytes()).createSecondHalves(network.asn(), neighbors))
                 .toArray(long[][]::new);
         profiles = federation.getProfiles();
         reconnect();
@@ -72,7 +78,7 @@ final class WarmUpLoad implements AutoCloseable {
             update.clear();
             StreamSession session = sessions.get(WarmUpTopology.drawRoute(random, update) - 1);
             if (random.nextInt(32) > 0) {
-                attachTokens();
+                attachTokens(random.nextInt(3) > 0);
             }
             int operation = random.nextInt(16);
             if (operation == 0) {
@@ -88,13 +94,20 @@ final class WarmUpLoad implements AutoCloseable {
         }
     }
 
-    private void attachTokens() {
+    /** Without {@code hasSecondHalves}, the route causes live questions. */
+    private void attachTokens(boolean hasSecondHalves) {
         for (int index = 1; index < update.pathLength; index++) {
             int sender = update.path[index];
             int receiver = update.path[index - 1];
             if (sender != receiver && sender >= 1 && sender <= tokens.length) {
                 LinkTokens.attachToken(update, sender, LinkTokens.EXPORT_MARKER, tokens[sender - 1][receiver]);
                 LinkTokens.attachToken(update, receiver, LinkTokens.IMPORT_MARKER, tokens[receiver - 1][sender]);
+                if (hasSecondHalves) {
+                    LinkTokens.attachToken(
+                            update, sender, LinkTokens.EXPORT_SECOND_MARKER, secondHalves[sender - 1][receiver]);
+                    LinkTokens.attachToken(
+                            update, receiver, LinkTokens.IMPORT_SECOND_MARKER, secondHalves[receiver - 1][sender]);
+                }
             }
         }
     }
