@@ -39,6 +39,7 @@ final class SimulatedFederation implements Clock {
     final InMemoryLog log = new InMemoryLog();
     final Map<Integer, SimulatedProver> provers = new HashMap<>();
     final List<Question> questions = new ArrayList<>();
+    final SimulatedRelay relay = new SimulatedRelay(this);
     final VerifierGroup group;
     boolean recordsQuestions = true;
     boolean isLogReachable = true;
@@ -73,11 +74,7 @@ final class SimulatedFederation implements Clock {
         policies.forEach(this::commitPolicy);
         channels.forEach(EmbeddedChannel::freezeTime);
         group = new VerifierGroup(
-                channels.stream().map(EmbeddedChannel::eventLoop).toList(),
-                Sender::new,
-                (eventLoop, listener) -> (prover, epoch, idHigh, idLow, tag) -> false,
-                () -> view,
-                this);
+                channels.stream().map(EmbeddedChannel::eventLoop).toList(), Sender::new, relay, () -> view, this);
     }
 
     /** Returns an observed path, neighbor first, with the tokens of both ends of each hop. */

@@ -1,0 +1,93 @@
+package org.hopproof.verifier;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import org.hopproof.core.path.LinkTokens;
+import org.hopproof.core.path.Update;
+import org.hopproof.core.policy.Policy;
+import org.hopproof.core.verdict.Verdict;
+import org.hopproof.verifier.SimulatedProver.Behavior;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SealedAnswerTest extends SimulationTestBase {
+    @Test
+    void routesWithBothHalvesReachNoProver() {
+        assertThat(router.verifyUpdate(createSealedPath(PEERING_PATH)).verdict).isEqualTo(Verdict.VALID);
+        assertThat(router.verifyUpdate(createSealedPath(LEAKED_PATH)).verdict).isEqualTo(Verdict.INVALID);
+        router.session.verify(1, createSealedPath(PEERING_PATH), true);
+        assertThat(router.waitForResult(1).evidence)
+                .filteredOn(proof -> proof.peerKey() != null)
+                .hasSize(2);
+        assertThat(federation.questions).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"provider byte", "peer key", "length", "missing", "awaited"})
+    void relayFaultCausesOnlyLiveQuestions(String fault) {
+        federation.relay.isAwaited = fault.equals("awaited");
+        federation.relay.answerFilter = answer -> switch (fault) {
+            case "provider byte" -> flipBit(answer, 0);
+            case "peer key" -> flipBit(answer, answer.length - 1);
+            case "length" -> Arrays.copyOf(answer, 100_000);
+            default -> null;
+        };
+        assertThat(router.verifyUpdate(createSealedPath(PEERING_PATH)).verdict).isEqualTo(Verdict.VALID);
+        assertThat(router.verifyUpdate(createSealedPath(LEAKED_PATH)).verdict).isEqualTo(Verdict.INVALID);
+        assertThat(federation.questions).isNotEmpty().allMatch(SimulatedProver::hasValidToken);
+        assertThat(federation.group.getStatistics(0).failedQuestions().values()).containsOnly(0L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {LinkTokens.EXPORT_MARKER, LinkTokens.EXPORT_SECOND_MARKER})
+    void ambiguousHalfIsNeverLookedUp(int marker) {
+        Update update = createSealedPath(WEST, ORIGIN);
+        LinkTokens.attachToken(update, ORIGIN, marker, 7);
+        assertThat(router.verifyUpdate(update).verdict).isEqualTo(Verdict.VALID);
+        assertThat(federation.relay.lookupCount).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"DOWN, 0", "DOWN, 7", "STALLS, 0", "STALLS, 7"})
+    void earlierRouteWithoutValidTokensDoesNotPreventALookup(Behavior behavior, long forgedToken) {
+        federation.provers.values().forEach(prover -> prover.behavior = behavior);
+        Update earlier = createPath(PEERING_PATH);
+        LinkTokens.attachToken(earlier, ORIGIN, LinkTokens.EXPORT_MARKER, forgedToken);
+        LinkTokens.attachToken(earlier, ORIGIN, LinkTokens.EXPORT_SECOND_MARKER, forgedToken);
+        assertThat(router.verifyUpdate(earlier).verdict).isEqualTo(Verdict.UNKNOWN);
+        assertThat(router.verifyUpdate(createSealedPath(PEERING_PATH)).verdict).isEqualTo(Verdict.VALID);
+    }
+
+    @Test
+    void refreshWaitsForAnAwaitedBundleAndThenAsksLive() {
+        router.announceRoute(1, createSealedPath(PEERING_PATH));
+        federation.relay.isAwaited = true;
+        federation.relay.answerFilter = answer -> null;
+        federation.commitPolicy(new Policy(ORIGIN, NONE, NONE, NONE));
+        federation.advanceTime(2_000);
+        assertThat(federation.questions).isEmpty();
+        assertThat(router.changeCount).isZero();
+        waitUntil(4_000, () -> router.results.get(1L).leakProven);
+    }
+
+    private static byte[] flipBit(byte[] answer, int index) {
+        answer[index] ^= 1;
+        return answer;
+    }
+
+    private static Update createSealedPath(int... path) {
+        Update update = SimulatedFederation.createTaggedPath(path);
+        for (int index = 1; index < path.length; index++) {
+            int sender = path[index];
+            int receiver = path[index - 1];
+            LinkTokens.attachToken(
+                    update, sender, LinkTokens.EXPORT_SECOND_MARKER, SimulatedRelay.getSecondHalf(sender, receiver));
+            LinkTokens.attachToken(
+                    update, receiver, LinkTokens.IMPORT_SECOND_MARKER, SimulatedRelay.getSecondHalf(receiver, sender));
+        }
+        return update;
+    }
+}

@@ -1,0 +1,82 @@
+package org.hopproof.verifier;
+
+import io.netty.channel.EventLoop;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
+import org.hopproof.core.commitment.OwnCommitment;
+import org.hopproof.core.sealed.SealedAnswerCipher;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.transport.SealedAnswerSource;
+
+/** Serves every member's sealed answers of its current epoch, after a millisecond. */
+final class SimulatedRelay implements SealedAnswerSource.Factory {
+    /** Applied to each sealed answer. Null is a miss. */
+    UnaryOperator<byte[]> answerFilter = UnaryOperator.identity();
+
+    boolean isAwaited;
+    int lookupCount;
+    private final SimulatedFederation federation;
+
+    SimulatedRelay(SimulatedFederation federation) {
+        this.federation = federation;
+    }
+
+    static long getSecondHalf(int asn, int neighbor) {
+        return SimulatedProver.getLinkToken(asn, neighbor) | 1L << 55;
+    }
+
+    @Override
+    public SealedAnswerSource createSource(EventLoop eventLoop, SealedAnswerSource.Listener listener) {
+        return (prover, epoch, idHigh, idLow, tag) -> {
+            lookupCount++;
+            byte[] answer = findAnswer(
+                    prover,
+                    epoch,
+                    ByteBuffer.allocate(SealedAnswerCipher.ID_LENGTH)
+                            .putLong(idHigh)
+                            .putLong(idLow)
+                            .array());
+            eventLoop.schedule(() -> deliverOutcome(listener, tag, answer), 1, TimeUnit.MILLISECONDS);
+            return true;
+        };
+    }
+
+    private void deliverOutcome(SealedAnswerSource.Listener listener, int tag, byte[] answer) {
+        if (answer == null) {
+            listener.onSealedMiss(tag, isAwaited);
+        } else {
+            listener.onSealedAnswer(tag, answer, 0, answer.length);
+        }
+        listener.onSealedBatchEnd();
+    }
+
+    private byte[] findAnswer(int prover, int epoch, byte[] id) {
+        Directory directory = federation.log.getDirectory();
+        OwnCommitment commitment = federation.provers.get(prover).findCommitment(epoch, directory);
+        SealedAnswerCipher cipher = new SealedAnswerCipher();
+        byte[] idAndKey = new byte[id.length + SealedAnswerCipher.KEY_LENGTH];
+        for (int index = 0; index < commitment.getLeafCount(); index++) {
+            int subject = directory.getAsn(index);
+            cipher.deriveIdAndKey(
+                    SimulatedProver.getLinkToken(prover, subject),
+                    getSecondHalf(prover, subject),
+                    prover,
+                    subject,
+                    directory.getRoot(directory.findIndex(prover)),
+                    idAndKey,
+                    0);
+            if (Arrays.equals(id, Arrays.copyOf(idAndKey, id.length))) {
+                byte[] sealed = new byte[SealedAnswerCipher.getSealedLength(commitment.getLeafCount())];
+                byte[] peerKey = commitment.findPeerKey(index);
+                ByteBuffer plaintext = ByteBuffer.allocate(sealed.length)
+                        .put(commitment.createOpening(index))
+                        .put(peerKey == null ? new byte[0] : peerKey);
+                cipher.applyKeyStream(idAndKey, id.length, plaintext.array(), 0, sealed.length, sealed, 0);
+                return answerFilter.apply(sealed);
+            }
+        }
+        return null;
+    }
+}
