@@ -14,7 +14,8 @@ import org.hopproof.verifier.cache.LinkEnd;
 import org.hopproof.verifier.cache.LinkState;
 
 /**
- * Sends hop questions and stores their outcomes in the querier's cache. Confined to one event loop.
+ * Looks up sealed answers, asks the prover after a miss, and stores the outcomes in the querier's cache.
+ * Confined to one event loop.
  *
  * <p>The event loop that first needs a link claims it and opens a {@link LinkQuery}; requests on other loops wait for
  * that query. A not_provider answer leaves its hop unproven, so the query asks the other end at once.
@@ -617,7 +618,9 @@ public final class AnswerFetcher implements AnswerListener, SealedAnswerOpener.L
     /** Requests the answer of {@code end} before any request has asked for it, if a route allows that. */
     private void continueWithEnd(LinkQuery query, int end) {
         LinkQuery.End next = query.getEnd(end);
-        if (!next.isPending()
+        if (next.isInFlight && !next.isLookingUp) {
+            startLookup(query, end);
+        } else if (!next.isPending()
                 && next.isAllowed
                 && hasLeaf(query.link, end)
                 && getRecentFailure(query.link, end, query.isBackground) == Reason.NONE) {
