@@ -11,6 +11,7 @@ import java.util.function.Function;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.lab.cluster.Cluster;
+import org.hopproof.lab.cluster.Counter;
 import org.hopproof.lab.cluster.Lab;
 import org.hopproof.lab.cluster.LabOptions;
 import org.hopproof.lab.topology.Topology;
@@ -79,6 +80,14 @@ class BenchTest {
         return report;
     }
 
+    private static void assertSealedAnswers(PhaseReport phase) {
+        assertThat(phase.usage().getEndValue(Counter.STORED_BUNDLES)).isEqualTo(2L * TOPOLOGY.getSize());
+        assertThat(phase.usage().getIncrease(Counter.LOOKUP_HITS)).isPositive();
+        assertThat(phase.shares().get(PhaseReport.PROVER_SHARE))
+                .as(phase.name())
+                .matches(share -> share.total() > 0 && share.computeRatio() < 0.001);
+    }
+
     @Test
     void steadyOffersEachRateWithLinkTokens() throws IOException {
         BenchParameters parameters = createParameters(Scenario.STEADY, 400, 1_000);
@@ -103,6 +112,7 @@ class BenchTest {
         TrafficReport merged =
                 reports[0].merge(reports[1]).phases().get(0).traffic().get(0);
         assertThat(reports[0].phases().get(0).sumOfferedCounts()).isBetween(500L, 1_500L);
+        assertSealedAnswers(reports[0].phases().get(0));
         assertThat(merged.offeredCount()).isEqualTo(whole.offeredCount()).isEqualTo(2_000);
         assertThat(merged.newHopCount()).isEqualTo(whole.newHopCount());
     }
@@ -121,7 +131,7 @@ class BenchTest {
         parameters.variants = Scenario.QUESTION_FLOOD.getVariants();
         assertThat(runScenario(lab, parameters).phases()).hasSize(2).allSatisfy(phase -> {
             assertThat(phase.traffic().get(0).newHopCount()).isEqualTo(phase.sumOfferedCounts());
-            assertThat(phase.usage().questionCount()).isPositive();
+            assertSealedAnswers(phase);
         });
     }
 
@@ -138,11 +148,13 @@ class BenchTest {
     @Test
     void hubChangeFindsAffectedRoutesAndCountsTheHubsQuestions() throws IOException {
         BenchParameters parameters = createParameters(Scenario.HUB_CHANGE, 200);
+
         List<PhaseReport> phases = runScenario(lab, parameters).phases();
         Map<String, Long> sums = phases.get(2).sums();
         assertThat(phases.get(0).sumOfferedCounts()).isGreaterThanOrEqualTo(15_000);
         assertThat(sums.get("affected_routes")).isPositive();
         assertThat(sums).containsKey("hub_questions");
+        assertSealedAnswers(phases.get(0));
     }
 
     @Test

@@ -1,14 +1,9 @@
 package org.hopproof.lab.history;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import javax.tools.ToolProvider;
+import org.hopproof.lab.cluster.SourceMutation;
 
 /** A defect to compile into a copy of a product class. If the class changes, the replaced text must follow it. */
 enum PlantedFault {
@@ -54,31 +49,16 @@ enum PlantedFault {
             "int hostIndex = directory.getHostIndex(proverIndex, slot);",
             "int hostIndex = slot == 0 ? directory.getHostIndex(proverIndex, slot) : -1;");
 
-    private final Path sourceFile;
-    private final String original;
-    private final String replacement;
+    @SuppressWarnings("ImmutableEnumChecker") // A record of strings.
+    private final SourceMutation mutation;
 
     PlantedFault(String module, String className, String original, String replacement) {
-        sourceFile = Path.of("..", module, "src/main/java/org/hopproof", className + ".java");
-        this.original = original;
-        this.replacement = replacement;
+        mutation = new SourceMutation(module, className, original, replacement);
     }
 
     /** Compiles the mutated classes into {@code directory}, which then goes before {@code classPath}. */
     static void compileFaults(List<PlantedFault> faults, Path directory, String classPath) throws IOException {
-        Files.createDirectories(directory);
-        List<String> arguments = new ArrayList<>(List.of("-proc:none", "-cp", classPath, "-d", directory.toString()));
-        for (PlantedFault fault : faults) {
-            String source = Files.readString(fault.sourceFile);
-            assertThat(source.contains(fault.original))
-                    .as("%s contains '%s'", fault.sourceFile, fault.original)
-                    .isTrue();
-            Path copy = directory.resolve(fault.sourceFile.getFileName());
-            arguments.add(Files.writeString(copy, source.replace(fault.original, fault.replacement))
-                    .toString());
-        }
-        ByteArrayOutputStream output = new ByteArrayOutputStream();
-        int exitCode = ToolProvider.getSystemJavaCompiler().run(null, output, output, arguments.toArray(String[]::new));
-        assertThat(exitCode).as("javac: %s", output).isZero();
+        SourceMutation.compileClasses(
+                faults.stream().map(fault -> fault.mutation).toList(), directory, classPath);
     }
 }
