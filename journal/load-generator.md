@@ -55,3 +55,20 @@ everybody whenever a prover fails. So the host reports its own state in the hear
 | Cut it off | 100% | 850 ms |
 | Kill a relay | 100% | |
 | Pause a relay | 99.987% | |
+
+## The generator alone
+
+Against a responder in its own process that verifies nothing, with both token halves, no citation checks, and other work on the machine. The CPU time is that of the driver threads.
+
+| Load | µs an update | p99.9 | In time |
+|---|---|---|---|
+| Mass reset, 3,000,000/s (under a profiler) | 1.17 | 7.6 ms | All |
+| Mass reset, 6,000,000/s (the same) | 0.92 | 12.3 ms | All |
+| One table, 3,000,000/s, three sessions | 0.77, 0.74 | 11.5, 2.7 ms | All |
+
+Its profile stays flat, with 30% in TLS and socket writes. `-XX:CompileThresholdScaling=0.2` gave 1.08 and 0.77 µs without the profiler, and a p99.9 of 48 and 2.4 ms: no clear gain, so it is not used.
+
+## The start barrier
+
+A start time chosen in advance either idles every core of a large cluster or comes before a slow machine is ready. Workers now poll one of them.
+There is no barrier before later phases, because a partition would block it.

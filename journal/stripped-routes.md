@@ -1,0 +1,16 @@
+# Stripped routes and the default budget
+
+`bench mass-reset --condition stripped` at 40,000 networks, two phases a run, each run with its own seed. No verdict was wrong.
+Other work overloaded the machine in the last two runs, so their shares are no measure of the budget alone.
+
+| Build | Updates a phase | Decided in time | Leaks proven | Exhausted budgets |
+|---|---|---|---|---|
+| Live answers, no provider claim | 1,000,000 | 99.9%, 100% | 93.2%, 93.3% (a) | 0, 0 |
+| Live answers, with the claim | 2,000,000 | 60.5%, 37.2% | 95.7%, 65.8% | 0, 1 |
+| Sealed answers | 2,000,000 | 23.8%, 98.5% | 54.9%, 99.5% | 1, 1 |
+
+(a) With the routes that have an invented ASN, about 700 of the 10,600 leaks. Later runs count those apart; the last phase proved 1,378 of 1,379.
+
+In that phase one exhausted budget left 23,103 updates Unknown. The likely cause, not confirmed: a verifier whose first question is slow asks the other end too, so under overload
+a hub is asked about its omitted customers. The largest omits about 64, of which 16 cost a charge, and the default pays 8. By that calculation such a hub needs a `guess_limit` of about 128,
+or a verifier that does not ask the likely provider early. Neither has been measured.
