@@ -46,6 +46,7 @@ class DifferentialTest {
     private static final String RESTART_ROUTER = "restart router";
     private static final List<RouterKind> KINDS = RouterKind.listAvailableKinds();
 
+    @SuppressWarnings("ImmutableEnumChecker") // No field is modified after construction.
     enum Scenario {
         NODE_FAULTS(Topology.FULL_MESH, "--hosts 2", false, false, NODE_FAULT_STEPS),
         TWO_NODES(

@@ -6,6 +6,7 @@ import java.util.List;
  * The links and the iBGP sessions of a {@link BorderNetwork}. Sessions join loopback addresses, and a packet for a router
  * that is not adjacent goes through the one that is linked to both.
  */
+@SuppressWarnings("ImmutableEnumChecker") // No field is modified after construction.
 enum Topology {
     /** Two routers with a plain session. */
     FULL_MESH(2, List.of("01"), List.of("01"), List.of()),

@@ -56,7 +56,10 @@ class LabTest {
 
     @BeforeAll
     static void startLab() throws IOException {
-        lab = Lab.createTemporary(ExampleTopology.create(), LabOptions.createLightweight());
+        LabOptions options = LabOptions.createLightweight();
+        // The relays' sealed answers would hide a prover's fault.
+        options.isSealing = false;
+        lab = Lab.createTemporary(ExampleTopology.create(), options);
         client = new VerifyClient();
         coldVerifiers = UNRELATED.stream()
                 .filter(asn -> !lab.getHostName(asn).equals(lab.getHostName(LEFT_TRANSIT)))

@@ -122,6 +122,8 @@ class FaultBenchTest {
     private static FaultParameters createStandbyParameters() {
         FaultParameters parameters = createParameters(5, FaultKind.RELAY_KILL, FaultKind.EMPTY_DISK);
         parameters.lab.standbyCount = 1;
+        // Only live questions reach a standby.
+        parameters.lab.isSealing = false;
         return parameters;
     }
 
