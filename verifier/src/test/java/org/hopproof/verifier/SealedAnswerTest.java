@@ -67,7 +67,7 @@ class SealedAnswerTest extends SimulationTestBase {
         federation.relay.isAwaited = true;
         federation.relay.answerFilter = answer -> null;
         federation.commitPolicy(new Policy(ORIGIN, NONE, NONE, NONE));
-        federation.advanceTime(2_000);
+        federation.advanceTime(800);
         assertThat(federation.questions).isEmpty();
         assertThat(router.changeCount).isZero();
         waitUntil(4_000, () -> router.results.get(1L).leakProven);

@@ -113,6 +113,9 @@ class SingleRouterTest {
 
     @Test
     void birdRejectsTheLeakOfANonMemberAndOfASilentBlockingOrRevokedMember() throws IOException {
+        // A member that seals can neither block a querier nor stay silent.
+        lab.runHopproof("sealing disable --as 64531");
+        lab.runHopproof("sealing disable --as 64532");
         lab.runHopproof("budget block --as 64532 64510");
         lab.runHopproof("policy add --as 64532 --peers 64520");
         lab.revokeMember(64533);
