@@ -54,7 +54,8 @@ final class SimulatedChannel extends AbstractChannel {
     }
 
     private void handleConnectionRequest(ChannelPromise promise) {
-        SimulatedChannel accepted = new SimulatedChannel(remoteMachine, localMachine);
+        SimulatedChannel accepted =
+                new SimulatedChannel(/* localMachine= */ remoteMachine, /* remoteMachine= */ localMachine);
         accepted.peer = this;
         if (!remoteMachine.isRunning() || !remoteMachine.getTransport().acceptChannel(accepted)) {
             eventLoop().execute(() -> promise.tryFailure(new ConnectException("connection refused")));
