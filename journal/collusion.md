@@ -1,6 +1,6 @@
 # Which budget to ship, and how it was tested
 
-Figures are from `bench collusion` at 12,000 networks, seeds 20270108 and 7. docs/threat-model.md has the tables.
+Figures are from `bench collusion` at 12,000 networks, seeds 20270108 and 7. docs/reference/threat-model.md has the tables.
 
 ## Problem
 
@@ -39,7 +39,7 @@ lab's hosts, so 10,000 of them share four connections to a target.
 ## Second benchmark: inference, not proofs
 
 The benchmark above counted a link as learned only when the coalition held its proof, so it passed while one querier could
-list a network's neighbors from refusals. Its tables were in docs/threat-model.md up to release 0.1.0.
+list a network's neighbors from refusals. Its tables were in docs/reference/threat-model.md up to release 0.1.0.
 
 | Option for the score | Decision |
 |---|---|

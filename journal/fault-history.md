@@ -28,7 +28,7 @@ None found a violation of P1 to P5 in the product.
 
 | Run | Outcome |
 |---|---|
-| Seeds 102 to 107 and 109 to 115, on separate 8-core machines | No violation and no miss: docs/fault-testing.md |
+| Seeds 102 to 107 and 109 to 115, on separate 8-core machines | No violation and no miss: docs/developer/fault-testing.md |
 | Seed 101, the same | Failed: a restarted host could not bind its port. The lab chose ports from 16384 to 32767 and assumed that ephemeral ports start at 32768. That machine's log shows outbound connections from ports 21552 and 24932, so one probably held the port. `PortBlock` now reads the kernel's range. With that fix the seed passes (53 faults, 19,179,278 results), but on a machine whose range starts at 32768, so only `PortBlockTest` covers the lower range |
 | Seed 1, 30,000/s, on a shared 32-core machine with a load average near 55 | Failed on progress: 3,192 of 622,390 required updates were decided late in one step. The cause was not isolated; no run on a quiet machine had a late verdict |
 | Seed 5, 5 replicas, loaded machine | Passed: 103 faults, 22,066,032 results |

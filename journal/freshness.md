@@ -31,4 +31,4 @@ Tables are what can flood a hub, so only they are staggered.
   would cost memory for each route, and a scan of a full table's paths takes about a millisecond (estimated).
 - A failed refresh keeps the old verdict until its epochs expire. Otherwise a slow hub would flap every route.
 
-`refresh_at_once` turns both windows off, and is the control of `bench hub-change`. docs/performance.md has the figures.
+`refresh_at_once` turns both windows off, and is the control of `bench hub-change`. docs/reference/performance.md has the figures.

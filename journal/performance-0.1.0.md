@@ -1,6 +1,6 @@
 # Performance of release 0.1.0 (019f7bf)
 
-Figures for one machine. [scale.md](../docs/scale.md) has those for many, and [benchmarks.md](../docs/benchmarks.md) the scenarios and the
+Figures for one machine. [scale.md](../docs/reference/scale.md) has those for many, and [benchmarks.md](../docs/developer/benchmarks.md) the scenarios and the
 method. No run had a wrong verdict.
 
 The machine is a VM with 32 cores (AMD EPYC), 128 GiB and JDK 17. It runs 40,000 networks on 4 hosts, 3 log replicas and the

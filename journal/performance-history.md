@@ -1,6 +1,6 @@
 # Performance of commit 605fa24
 
-Superseded by [docs/performance.md](../docs/performance.md). Figures for one machine, of commit `605fa24` unless noted. [benchmarks.md](../docs/benchmarks.md) has
+Superseded by [docs/reference/performance.md](../docs/reference/performance.md). Figures for one machine, of commit `605fa24` unless noted. [benchmarks.md](../docs/developer/benchmarks.md) has
 the scenarios and the method. No run had a wrong verdict.
 
 The machine is a VM with 32 cores (AMD EPYC) and JDK 17. It runs 40,000 networks on 4 hosts, 2 relays, 3 log replicas and the

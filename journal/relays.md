@@ -61,7 +61,7 @@ Leaving C2 out on one core was worse at the start: building the commitment trees
 ## Runs on many machines
 
 All are `mass-reset` for 5 s with 40,000 networks, cold verifiers and link tokens, one run each. No verdict was wrong.
-Shares are of updates decided within 200 ms. [docs/scale.md](../docs/scale.md) has the final figures.
+Shares are of updates decided within 200 ms. [docs/reference/scale.md](../docs/reference/scale.md) has the final figures.
 
 ### Rehearsals
 
@@ -130,7 +130,7 @@ The socket options of [questioning.md](questioning.md) were kept, and not measur
 
 ### 1,000 machines
 
-One attempt, at commit `605fa24`; [docs/scale.md](../docs/scale.md) has the figures. Each host held connections to two relays, and
+One attempt, at commit `605fa24`; [docs/reference/scale.md](../docs/reference/scale.md) has the figures. Each host held connections to two relays, and
 all 1,000 machines were ready within 100 s. The mesh had decided 84% and 90% of 300,000/s there, on hosts of twice the cores, and 0.5% of
 5,000,000/s.
 

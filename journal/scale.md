@@ -2,7 +2,7 @@
 
 Every run is listed, in order. All used VMs (AMD EPYC, JDK 17) whose network runs through tunnels on their own cores, 40,000
 networks unless noted, 5 log replicas and no link tokens. No collected report had a wrong verdict. Shares are of updates decided within
-200 ms. These runs are of the mesh, which [relays](relays.md) replaced. [docs/scale.md](../docs/scale.md) has the current figures, and [questioning.md](questioning.md) the runs with delay.
+200 ms. These runs are of the mesh, which [relays](relays.md) replaced. [docs/reference/scale.md](../docs/reference/scale.md) has the current figures, and [questioning.md](questioning.md) the runs with delay.
 
 ## 16 hosts of 2 cores
 

@@ -56,9 +56,9 @@ class ManualSnippetsTest {
     /** Returns one test for the first group of each match of {@code pattern} in the manual. */
     private static List<DynamicTest> createTests(String pattern, ThrowingConsumer<String> check) throws IOException {
         List<DynamicTest> tests = new ArrayList<>();
-        try (Stream<Path> files = Files.list(ROOT.resolve("docs"))) {
+        try (Stream<Path> files = Files.walk(ROOT.resolve("docs"))) {
             for (Path page : Stream.concat(Stream.of(ROOT.resolve("README.md")), files)
-                    .filter(Files::isRegularFile)
+                    .filter(file -> file.toString().endsWith(".md"))
                     .toList()) {
                 Pattern.compile(pattern)
                         .matcher(Files.readString(page))

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.CorruptedFrameException;
 
-/** The framing and the constants of the stream protocol. docs/protocol.md is the specification. */
+/** The framing and the constants of the stream protocol. docs/reference/protocol.md is the specification. */
 public final class Frames {
     public static final int MAGIC = 'H' << 24 | 'P' << 16 | 'R' << 8 | 'S';
 

@@ -1,7 +1,7 @@
 package org.hopproof.daemon.stream;
 
 /**
- * The server's limits, as docs/protocol.md states them. Tests use smaller ones.
+ * The server's limits, as docs/reference/protocol.md states them. Tests use smaller ones.
  *
  * @param maxConnectionCount connections on which a session has been opened
  * @param maxUnauthenticatedCount connections on which no session has been opened yet

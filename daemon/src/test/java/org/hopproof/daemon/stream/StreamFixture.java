@@ -49,7 +49,7 @@ final class StreamFixture implements AutoCloseable {
         return loops;
     }
 
-    /** A client that is written from docs/protocol.md on the JDK's TLS, and shares no code with the server. */
+    /** A client that is written from docs/reference/protocol.md on the JDK's TLS, and shares no code with the server. */
     final class RawClient implements AutoCloseable {
         record Frame(int type, ByteBuf body) {}
 

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The server as a client written from docs/protocol.md sees it. */
+/** The server as a client written from docs/reference/protocol.md sees it. */
 class StreamServerTest {
     private static final String UPDATE = "00030418 00000000 00020000 c0000200 0000fbf5 0000fbf4";
     private static final String VERIFY = "03000020 00000007 0000002a " + UPDATE;

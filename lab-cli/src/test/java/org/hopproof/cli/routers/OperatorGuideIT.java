@@ -19,7 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class OperatorGuideIT {
     private static final Path ARCHIVE = Path.of(System.getProperty("hopproof.archive"));
-    private static final Path GUIDE = Path.of(System.getProperty("hopproof.root"), "docs", "operations.md");
+    private static final Path GUIDE = Path.of(System.getProperty("hopproof.root"), "docs/operator/operations.md");
 
     @TempDir
     private Path directory;

@@ -7,7 +7,7 @@ import org.hopproof.lab.topology.Topology;
 import org.hopproof.lab.topology.TopologyGenerator;
 import org.hopproof.lab.workload.LinkTokenSource;
 
-/** What the federation and its routes are like during a benchmark. docs/benchmarks.md describes each. */
+/** What the federation and its routes are like during a benchmark. docs/developer/benchmarks.md describes each. */
 public enum LoadCondition {
     DEFAULT,
     LIVE_ONLY,

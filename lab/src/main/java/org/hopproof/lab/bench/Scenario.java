@@ -3,7 +3,7 @@ package org.hopproof.lab.bench;
 import java.util.List;
 import org.hopproof.core.Labels;
 
-/** The load scenarios and their defaults. docs/benchmarks.md describes each. */
+/** The load scenarios and their defaults. docs/developer/benchmarks.md describes each. */
 public enum Scenario {
     STEADY(20_000, 60, List.of()),
     MASS_RESET(300_000, 5, List.of()),

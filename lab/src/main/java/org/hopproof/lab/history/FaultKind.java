@@ -3,7 +3,7 @@ package org.hopproof.lab.history;
 import com.fasterxml.jackson.annotation.JsonValue;
 import org.hopproof.core.Labels;
 
-/** The faults of a history. docs/fault-testing.md describes each. */
+/** The faults of a history. docs/developer/fault-testing.md describes each. */
 public enum FaultKind {
     KILL,
     PAUSE,

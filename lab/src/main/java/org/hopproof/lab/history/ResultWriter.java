@@ -24,7 +24,7 @@ import org.hopproof.lab.workload.Workload;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes the routers' traffic in the format that docs/fault-testing.md gives. Each thread fills its own block, and a
+ * Writes the routers' traffic in the format that docs/developer/fault-testing.md gives. Each thread fills its own block, and a
  * background thread compresses the full ones. All results of one update must come from one thread.
  */
 public final class ResultWriter {

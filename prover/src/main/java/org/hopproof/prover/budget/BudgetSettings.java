@@ -8,7 +8,7 @@ import org.hopproof.core.BadInputException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The limits of one network's privacy budget; see docs/privacy-budget.md.
+ * The limits of one network's privacy budget; see docs/operator/privacy-budget.md.
  *
  * @param guessLimit the expected number of distinct non-neighbors that all queriers together may ask about without a
  *     token; 0 refuses every question without a link token
