@@ -48,6 +48,10 @@ public final class LogReplica implements AutoCloseable {
     final DirectoryFeed feed;
     final ExecutorService reader = Executors.newFixedThreadPool(2, new DefaultThreadFactory("log-reader", true));
 
+    /** Reads of blocks wait for the disk and for each other, so they must not occupy the threads that encode responses. */
+    final ExecutorService historyReader =
+            Executors.newSingleThreadExecutor(new DefaultThreadFactory("log-history-reader", true));
+
     private final ExecutorService verifier =
             Executors.newFixedThreadPool(2, new DefaultThreadFactory("log-verifier", true));
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
@@ -292,6 +296,7 @@ public final class LogReplica implements AutoCloseable {
         replicaTransport.close();
         consensus.close();
         reader.shutdown();
+        historyReader.shutdown();
         verifier.shutdown();
         try (data) {
             backgroundThread.join(TimeUnit.SECONDS.toMillis(5));

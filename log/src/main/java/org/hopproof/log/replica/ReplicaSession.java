@@ -105,7 +105,7 @@ final class ReplicaSession implements RpcServer.Session {
     private CompletableFuture<ByteBuf> readBlocks(byte[] payload) {
         long height = Binary.decode(payload, ByteBuf::readLong);
         return encodeResponse(
-                CompletableFuture.supplyAsync(() -> readStoredBlocks(height), replica.reader),
+                CompletableFuture.supplyAsync(() -> readStoredBlocks(height), replica.historyReader),
                 (blocks, output) -> Binary.writeList(output, blocks, Block::writeTo));
     }
 

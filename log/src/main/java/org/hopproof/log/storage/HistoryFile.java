@@ -34,7 +34,7 @@ public final class HistoryFile implements Closeable {
     private final FileChannel index;
     private final ChainHead genesis;
     private final byte[] header;
-    private ChainHead head;
+    private volatile ChainHead head;
     private long endOffset;
 
     public HistoryFile(Path dataDirectory, byte[] federationKey) throws IOException {
@@ -64,7 +64,8 @@ public final class HistoryFile implements Closeable {
         return FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
     }
 
-    public synchronized long getHeight() {
+    /** Takes no lock, so the Raft thread can report the height during a slow read. */
+    public long getHeight() {
         return head.height();
     }
 
@@ -143,15 +144,16 @@ public final class HistoryFile implements Closeable {
 
     /** Makes the newest readable block at or below {@code maxHeight} the last indexed one. */
     private void truncateAfter(long maxHeight) throws IOException {
-        head = genesis;
+        ChainHead newHead = genesis;
         endOffset = header.length;
-        for (long height = maxHeight; height > 0 && head.height() == 0; height--) {
+        for (long height = maxHeight; height > 0 && newHead.height() == 0; height--) {
             Block block = readBlockAt(readOffset(height));
             if (block != null && block.head().height() == height) {
-                head = block.head();
+                newHead = block.head();
                 endOffset = readOffset(height) + HistoryFormat.encodeBlock(block).length;
             }
         }
+        head = newHead;
         index.truncate(head.height() * Long.BYTES);
     }
 

@@ -2,13 +2,17 @@ package org.hopproof.log.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.hopproof.log.directory.Binary;
 import org.hopproof.log.storage.HistoryFile;
 import org.hopproof.log.storage.RaftFile;
+import org.hopproof.log.wire.Method;
+import org.hopproof.log.wire.ReplicaStatus;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -65,6 +69,25 @@ class HistoryDurabilityTest {
             group.readFrom(2);
 
             assertThat(group.getReplica(2).history.getHeight()).isEqualTo(45);
+        }
+    }
+
+    @Test
+    void statusDoesNotWaitForBlockedReadsOfTheHistory() throws Exception {
+        try (TestGroup group = new TestGroup(root, 1)) {
+            group.listAsns(1, 3);
+            LogReplica replica = group.getReplica(0);
+            ReplicaSession session =
+                    new ReplicaSession(replica, group.records.get(0).fingerprint());
+
+            synchronized (replica.history) {
+                for (int count = 0; count < 4; count++) {
+                    session.handleRequest(Method.READ_BLOCKS, Binary.encode(output -> output.writeLong(1)));
+                }
+                ByteBuf response =
+                        session.handleRequest(Method.STATUS, new byte[0]).get(30, TimeUnit.SECONDS);
+                assertThat(ReplicaStatus.readFrom(response).historyHeight()).isEqualTo(3);
+            }
         }
     }
 
