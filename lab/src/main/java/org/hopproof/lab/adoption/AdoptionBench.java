@@ -64,21 +64,21 @@ public final class AdoptionBench {
 
     private static Curve computeCurve(Topology topology, Order order, List<PlantedLeak> leaks, long seed) {
         SplittableRandom random = new SplittableRandom(~seed);
-        List<int[]> sortings = Stream.generate(() -> order.sortNetworks(topology, random))
+        List<int[]> orderings = Stream.generate(() -> order.sortNetworks(topology, random))
                 .limit(order == Order.RANDOM ? RANDOM_ORDER_COUNT : 1)
                 .toList();
         return new Curve(
                 Labels.format(order),
                 MEMBER_SHARES.parallelStream()
-                        .map(share -> computePoint(topology, sortings, share, leaks))
+                        .map(share -> computePoint(topology, orderings, share, leaks))
                         .toList());
     }
 
-    private static Point computePoint(Topology topology, List<int[]> sortings, double share, List<PlantedLeak> leaks) {
+    private static Point computePoint(Topology topology, List<int[]> orderings, double share, List<PlantedLeak> leaks) {
         long provenCount = 0;
         long invalidCount = 0;
         long aspaCount = 0;
-        for (int[] sortedNetworks : sortings) {
+        for (int[] sortedNetworks : orderings) {
             AdoptionModel model = AdoptionModel.ofShare(topology, sortedNetworks, share);
             for (PlantedLeak leak : leaks) {
                 Result result = model.decideRoute(leak);
@@ -87,7 +87,7 @@ public final class AdoptionBench {
                 aspaCount += model.isInvalidUnderAspa(leak) ? 1 : 0;
             }
         }
-        double totalCount = (double) sortings.size() * leaks.size();
+        double totalCount = (double) orderings.size() * leaks.size();
         return new Point(share, provenCount / totalCount, invalidCount / totalCount, aspaCount / totalCount);
     }
 
