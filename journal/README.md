@@ -35,7 +35,7 @@ the [manual](../docs/README.md) describes the present.
 ## Relays and transport
 
 - [scale](scale.md): A full mesh of hosts, from 16 to 1,000 machines. **Superseded** by [relays](relays.md).
-- [relays](relays.md): Relays carry encrypted messages between hosts. Its avoidance of slow relays is **superseded** by [transport-deletions](transport-deletions.md).
+- [relays](relays.md): Relays carry encrypted messages between hosts.
 - [relay-sizing](relay-sizing.md): How many relays 40,000 hosts need, and a comparison with NATS.
 - [wide-area](wide-area.md): Distant relays exchange datagrams with parity.
 - [graceful-restart](graceful-restart.md): A stopping process completes its questions.
@@ -65,7 +65,7 @@ the [manual](../docs/README.md) describes the present.
 - [stream-memory](stream-memory.md): One memory bound for all stream clients.
 - [http-access](http-access.md): TLS, credentials and what needs none.
 - [http-batch](http-batch.md): A batch is parsed off the event loop, and spools its input.
-- [input-detection](input-detection.md): How ambiguous binary and typed input is read.
+- [input-detection](input-detection.md): How ADD-PATH identifiers and table rows are recognized.
 - [router-output](router-output.md): A line of router output is read or refused, never skipped.
 - [leak-index](leak-index.md): An index of current leaks replaces a ring of results.
 - [leak-attribution](leak-attribution.md): The citations show when a policy may be incomplete.
