@@ -168,6 +168,7 @@ final class Committer {
         List<Command> commands = new ArrayList<>(signCommands(tasks, round));
         try {
             savePromotedSecrets();
+            deleteFinishedRequests();
             List<NetworkState> changed = saveChanges(tasks, round);
             commands.addAll(signCommands(
                     changed.stream()
@@ -231,7 +232,7 @@ final class Committer {
             if (step != Step.NONE && step != Step.WAIT) {
                 tasks.add(new Task(network, step));
             }
-            return step == Step.NONE && !network.isUnsaved();
+            return step == Step.NONE && !network.isUnsaved() && !network.hasFinishedRequests();
         });
         return tasks;
     }
@@ -242,6 +243,17 @@ final class Committer {
                 .filter(NetworkState::isUnsaved)
                 .forEach(network -> rows.put(network, network.getProver().getNetwork()));
         saveNetworks(rows);
+    }
+
+    private void deleteFinishedRequests() throws IOException {
+        List<NetworkState> finished =
+                active.stream().filter(NetworkState::hasFinishedRequests).toList();
+        if (!finished.isEmpty()) {
+            store.deleteRequests(finished.stream()
+                    .map(network -> network.getProver().getNetwork())
+                    .toList());
+            finished.forEach(NetworkState::removeFinishedRequests);
+        }
     }
 
     /** Returns the networks that have changed. */

@@ -158,7 +158,8 @@ record LoggedNetwork(Directory directory, int index) {
      * Adds to {@code local} what another host's copy has and it lacks, or returns an equal object. The result does not
      * depend on the order in which copies arrive, so an old copy changes nothing.
      *
-     * @param isCommitter whether this host is the committer, whose own pending change always stands
+     * @param isCommitter whether this host is the committer, which adopts no pending change: it has forgotten one that it
+     *     lacks, and may have acknowledged a later change since
      * @param hasCurrentTree false if a local commitment with the log's root does not rebuild
      */
     StoredNetwork mergeCopy(StoredNetwork local, StoredNetwork remote, boolean isCommitter, boolean hasCurrentTree) {
@@ -178,8 +179,7 @@ record LoggedNetwork(Directory directory, int index) {
             merged = replacePending(
                     merged.withCommitments(List.of(current)), findPendingRow(promoted), findPendingSecrets(promoted));
         }
-        if (hasPendingChange(remote)
-                && !(hasPendingChange(merged) && (isCommitter || hasSamePending(merged, remote)))) {
+        if (!isCommitter && hasPendingChange(remote) && !hasSamePending(merged, remote)) {
             merged = replacePending(merged, findPendingRow(remote), findPendingSecrets(remote));
         }
         return merged.withCustomerEdits(

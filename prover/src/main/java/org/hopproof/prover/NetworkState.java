@@ -2,7 +2,6 @@ package org.hopproof.prover;
 
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.hopproof.core.BadInputException;
@@ -15,6 +14,7 @@ import org.hopproof.log.directory.Commands;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.net.Fingerprint;
+import org.hopproof.prover.CustomerChangeAttempt.Decision;
 import org.hopproof.prover.ProverStatus.State;
 import org.hopproof.prover.replication.CustomerChange;
 import org.hopproof.prover.store.CommitmentMetadata;
@@ -70,9 +70,6 @@ final class NetworkState {
             @Nullable CommittedPolicy tree,
             @Nullable ChangeRequest request) {}
 
-    /** A change that this standby has sent to the committer. */
-    private record Forwarding(ChangeRequest request, CustomerChange change, CompletableFuture<Boolean> isSaved) {}
-
     private final Prover prover;
     private final CommitmentPlanner planner;
     private final NetworkBundles bundles = new NetworkBundles();
@@ -81,13 +78,12 @@ final class NetworkState {
     private final RecommitTimer recommitTimer = new RecommitTimer();
     private List<SecretsRequest.Queued> queuedRequests = List.of();
     private boolean isMoveRequested;
-    private boolean isTakeoverNeeded;
     private boolean isUnsaved;
     private @Nullable Long pendingSinceNanos;
     private @Nullable Long rotationSeenNanos;
     private int epochAtRotation;
     private @Nullable Long revokedSinceNanos;
-    private @Nullable Forwarding forwarding;
+    private boolean isPendingUnknownToCommitter;
 
     NetworkState(Prover prover) {
         this.prover = prover;
@@ -108,6 +104,19 @@ final class NetworkState {
     void setStoreRequests(List<SecretsRequest.Queued> queued, boolean isMove) {
         queuedRequests = queued;
         isMoveRequested = isMove;
+    }
+
+    /** Returns whether the store holds a request that is in effect, with the epoch that replaces a revoked bundle. */
+    boolean hasFinishedRequests() {
+        return revokedSinceNanos == null
+                && !queuedRequests.isEmpty()
+                && queuedRequests.get(0).isIncludedIn(prover.getNetwork().secrets());
+    }
+
+    void removeFinishedRequests() {
+        queuedRequests = queuedRequests.stream()
+                .filter(queued -> !queued.isIncludedIn(prover.getNetwork().secrets()))
+                .toList();
     }
 
     void finishMove() {
@@ -140,6 +149,9 @@ final class NetworkState {
         if (logged == null || (!logged.isHostedBy(sender) && local.secrets().findHostPosition(sender) < 0)) {
             return local;
         }
+        isPendingUnknownToCommitter |= sender.equals(logged.findCommitter())
+                && logged.hasPendingChange(local)
+                && !logged.hasPendingChange(copy);
         return logged.mergeCopy(local, copy, isCommitter(logged, round), trees.hasRoot(logged.getRoot()));
     }
 
@@ -215,6 +227,11 @@ final class NetworkState {
         boolean isCommitter = isCommitter(logged, round);
         boolean isPending = logged.hasPendingChange(network);
         pendingSinceNanos = isPending ? Objects.requireNonNullElse(pendingSinceNanos, round.nowNanos()) : null;
+        if (isPendingUnknownToCommitter && !isPending) {
+            // The log may have accepted an append that the committer sent before it lost its disk.
+            isPendingUnknownToCommitter = false;
+            prover.copyToPartners();
+        }
         CommittedPolicy current = logged.isOutdated(network) ? null : trees.getCurrent();
         boolean isRevoked = current != null && planner.isBundleRevoked(current.getMetadata());
         revokedSinceNanos = isRevoked ? Objects.requireNonNullElse(revokedSinceNanos, round.nowNanos()) : null;
@@ -238,7 +255,6 @@ final class NetworkState {
         if (revokedSinceNanos != null) {
             return prover.isWaitingForCommitter(round.nowNanos() - revokedSinceNanos) ? Step.WAIT : Step.TAKE_OVER;
         }
-        isTakeoverNeeded &= !isCommitter && !requests.isEmpty();
         boolean isOutdated = logged.isOutdated(network);
         if (findQueuedRequest(isOutdated) != null) {
             return isCommitter ? Step.APPLY_QUEUED_REQUEST : Step.TAKE_OVER;
@@ -247,12 +263,13 @@ final class NetworkState {
         if (step != Step.NONE && step != Step.WAIT) {
             return step;
         }
-        if (!requests.isEmpty()) {
-            if (requests.needsNewerSync(round)
-                    || (forwarding != null && !forwarding.isSaved().isDone())) {
+        RequestQueue.Waiting next = requests.peek();
+        if (next != null) {
+            if (requests.needsNewerSync(round) || next.attempt.isWaiting(round)) {
                 return Step.WAIT;
             }
-            return isTakeoverNeeded ? Step.TAKE_OVER : Step.SERVE_REQUEST;
+            next.needsTakeover &= !isCommitter;
+            return next.needsTakeover ? Step.TAKE_OVER : Step.SERVE_REQUEST;
         }
         if (recommitTimer.isDue(trees.getCurrent(), round, isCommitter)) {
             return isCommitter ? Step.COMMIT_POLICY : Step.TAKE_OVER;
@@ -302,6 +319,7 @@ final class NetworkState {
         ProverStatus status = ProverStatus.of(state, 0);
         prover.publish(status, null, List.of());
         bundles.withdrawOffers();
+        revokedSinceNanos = null;
         requests.failAll(status.describeCause());
         return Step.NONE;
     }
@@ -331,14 +349,15 @@ final class NetworkState {
     }
 
     private @Nullable Change prepareRequest(LoggedNetwork logged, Round round) {
-        ChangeRequest request = requests.peek();
-        if (request == null) {
+        RequestQueue.Waiting next = requests.peek();
+        if (next == null) {
             return null;
         }
+        ChangeRequest request = next.request;
         try {
             StoredNetwork network = prover.getNetwork();
             if (request instanceof ChangeRequest.OfPolicy change) {
-                return preparePolicy(change, logged, round);
+                return preparePolicy(change, next, logged, round);
             }
             if (request instanceof ChangeRequest.Forwarded forwarded) {
                 return prepareForwarded(forwarded, logged, round);
@@ -346,8 +365,8 @@ final class NetworkState {
             if (request instanceof ChangeRequest.OfMetadata change) {
                 Policy policy = prover.getPolicy();
                 CommitmentMetadata metadata = change.update().apply(planner.inheritMetadata(logged));
-                isTakeoverNeeded = !isCommitter(logged, round);
-                return isTakeoverNeeded ? null : prepareTree(metadata, policy, round, request);
+                next.needsTakeover = !isCommitter(logged, round);
+                return next.needsTakeover ? null : prepareTree(metadata, policy, round, request);
             }
             NetworkSecrets updated =
                     ((ChangeRequest.OfSecrets) request).update().apply(network.secrets());
@@ -359,8 +378,8 @@ final class NetworkState {
                         null,
                         request);
             }
-            isTakeoverNeeded = !isCommitter(logged, round);
-            return isTakeoverNeeded ? null : prepareSecrets(updated, 0, logged, request);
+            next.needsTakeover = !isCommitter(logged, round);
+            return next.needsTakeover ? null : prepareSecrets(updated, 0, logged, request);
         } catch (RuntimeException e) {
             request.result().completeExceptionally(e);
             return null;
@@ -369,19 +388,13 @@ final class NetworkState {
 
     /**
      * The committer orders every change, also one that repeats the policy. A standby has it order one that keeps the
-     * epoch, so that the log shows nothing. Only a takeover fences a committer that does not reply.
+     * epoch, so that the log shows nothing.
      */
-    private @Nullable Change preparePolicy(ChangeRequest.OfPolicy request, LoggedNetwork logged, Round round) {
-        Forwarding finished = forwarding;
-        forwarding = null;
-        if (finished != null && finished.request().equals(request)) {
-            isTakeoverNeeded = finished.isSaved().isCompletedExceptionally();
-            if (isTakeoverNeeded) {
-                return null;
-            }
-            if (finished.isSaved().join()) {
-                return prepareCustomers(finished.change(), request);
-            }
+    private @Nullable Change preparePolicy(
+            ChangeRequest.OfPolicy request, RequestQueue.Waiting next, LoggedNetwork logged, Round round) {
+        CustomerChange forwarded = next.attempt.takeForwardedChange();
+        if (forwarded != null) {
+            return prepareCustomers(forwarded, request);
         }
         Policy policy = request.policy().get();
         if (policy.asn() != prover.getAsn()) {
@@ -398,19 +411,17 @@ final class NetworkState {
                 ? base.recordReplacement(before, policy, network.isUpgraded(), fence, round.wallMillis())
                 : base.recordChange(before, policy, IntStream.of(namedCustomers), fence, round.wallMillis());
         if (current == null || !current.policy().hasSameCommittedLists(policy)) {
-            isTakeoverNeeded = !isCommitter(logged, round);
-            return isTakeoverNeeded
+            next.needsTakeover = !isCommitter(logged, round);
+            return next.needsTakeover
                     ? null
                     : prepareTree(planner.inheritMetadata(logged).withCustomerEdits(edits), policy, round, request);
         }
         CustomerChange change =
                 new CustomerChange(policy.asn(), fence, current.getEpoch(), base.getLatestTime(), edits);
-        if (isCommitter(logged, round)) {
-            return prepareCustomers(change, request);
-        }
-        forwarding = new Forwarding(request, change, prover.forwardChange(change));
-        forwarding.isSaved().whenComplete((isSaved, failure) -> round.wakeUp().run());
-        return null;
+        boolean isRepeat = before.equals(policy) && (namedCustomers == null || namedCustomers.length == 0);
+        Decision decision = next.attempt.advance(change, isRepeat, isCommitter(logged, round), round);
+        next.needsTakeover = decision == Decision.TAKE_OVER;
+        return decision == Decision.SAVE ? prepareCustomers(change, request) : null;
     }
 
     private @Nullable Change prepareForwarded(ChangeRequest.Forwarded request, LoggedNetwork logged, Round round) {

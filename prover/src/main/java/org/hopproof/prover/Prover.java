@@ -180,7 +180,8 @@ public final class Prover {
 
     /**
      * Commits {@code policy} and returns its epoch once a majority of the log's replicas have it. If only customers
-     * differ, the epoch stays. A standby takes over for any other change, and whenever it cannot reach the committer.
+     * differ, the epoch stays. A standby takes over for any other change. If it cannot ask the committer, it refuses a
+     * change of customers alone, and takes over to repeat the policy.
      * The future fails with a {@link BadInputException} or a {@link ProverUnavailableException}; after a timeout the
      * change may take effect until a later one is acknowledged.
      */
@@ -234,13 +235,13 @@ public final class Prover {
                 .thenApply(epoch -> epoch > 0);
     }
 
-    /** Completes with whether the committer has saved {@code change}, and fails if it cannot be asked. */
-    CompletableFuture<Boolean> forwardChange(CustomerChange change) {
+    /** Returns null if this host is the committer, or the secrets no longer list the committer. */
+    @Nullable
+    Partner findCommitterPartner() {
         return partners.stream()
                 .filter(partner -> partner.getHost().fingerprint().equals(committerHost))
                 .findFirst()
-                .map(partner -> partner.forwardChange(change))
-                .orElseGet(() -> CompletableFuture.failedFuture(createFailure("the committer is not a partner")));
+                .orElse(null);
     }
 
     /** Returns whether no host runs version 0.2.0. The store answers for a host that has not been heard yet. */
@@ -346,9 +347,8 @@ public final class Prover {
 
     /** Returns whether the committer still has time to finish a change that it began {@code elapsedNanos} ago. */
     boolean isWaitingForCommitter(long elapsedNanos) {
-        return partners.stream()
-                .anyMatch(partner ->
-                        partner.getHost().fingerprint().equals(committerHost) && partner.isAwaited(elapsedNanos));
+        Partner partner = findCommitterPartner();
+        return partner != null && partner.isAwaited(elapsedNanos);
     }
 
     void recordReplication() {

@@ -7,7 +7,19 @@ import org.jspecify.annotations.Nullable;
 
 /** The operator's changes of one network: those that wait, and the one that is saved but not acknowledged. */
 final class RequestQueue {
-    private record Waiting(ChangeRequest request, long arrivalNanos) {}
+    /** A request that is not saved yet. Its progress ends with it, so that no later request inherits a takeover. */
+    static final class Waiting {
+        final ChangeRequest request;
+        final CustomerChangeAttempt attempt;
+        boolean needsTakeover;
+        private final long arrivalNanos;
+
+        private Waiting(ChangeRequest request, CustomerChangeAttempt attempt, long arrivalNanos) {
+            this.request = request;
+            this.attempt = attempt;
+            this.arrivalNanos = arrivalNanos;
+        }
+    }
 
     /**
      * Both {@code tree} and {@code secrets} are null for a change of customers and for a budget reset.
@@ -31,15 +43,15 @@ final class RequestQueue {
     }
 
     void add(ChangeRequest request, long nowNanos) {
-        waiting.add(new Waiting(request, nowNanos));
+        waiting.add(new Waiting(request, new CustomerChangeAttempt(prover), nowNanos));
     }
 
     @Nullable
-    ChangeRequest peek() {
-        while (!waiting.isEmpty() && waiting.getFirst().request().result().isDone()) {
+    Waiting peek() {
+        while (!waiting.isEmpty() && waiting.getFirst().request.result().isDone()) {
             waiting.removeFirst();
         }
-        return waiting.isEmpty() ? null : waiting.getFirst().request();
+        return waiting.peekFirst();
     }
 
     boolean isEmpty() {
@@ -48,7 +60,7 @@ final class RequestQueue {
 
     /** Returns whether another host may have changed the network between the round's sync and the oldest request. */
     boolean needsNewerSync(Round round) {
-        return prover.hasPartners() && round.syncNanos() - waiting.getFirst().arrivalNanos() < 0;
+        return prover.hasPartners() && round.syncNanos() - waiting.getFirst().arrivalNanos < 0;
     }
 
     /** Starts to track {@code request}, whose change is on disk. */
@@ -58,13 +70,17 @@ final class RequestQueue {
             @Nullable CommittedPolicy tree,
             @Nullable NetworkSecrets secrets,
             Round round) {
-        waiting.removeIf(entry -> entry.request().equals(request));
+        long startNanos = round.nowNanos();
+        if (!waiting.isEmpty() && waiting.getFirst().request.equals(request)) {
+            Waiting saved = waiting.removeFirst();
+            startNanos = tree == null ? saved.attempt.getStartNanos(startNanos) : startNanos;
+        }
         if (request instanceof ChangeRequest.Forwarded) {
             // The standby waits for the copies.
             request.result().complete(epoch);
             return;
         }
-        active = new Active(request, tree, secrets, epoch, round.nowNanos());
+        active = new Active(request, tree, secrets, epoch, startNanos);
         isInEffect = tree == null && secrets == null;
     }
 
@@ -123,7 +139,7 @@ final class RequestQueue {
 
     void failAll(String cause) {
         failActive(cause);
-        waiting.forEach(entry -> entry.request().result().completeExceptionally(prover.createFailure(cause)));
+        waiting.forEach(entry -> entry.request.result().completeExceptionally(prover.createFailure(cause)));
         waiting.clear();
     }
 }

@@ -20,6 +20,8 @@ import org.hopproof.core.sealed.SealedAnswerCipher;
 import org.hopproof.prover.ProverFixture.TestHost;
 import org.hopproof.prover.budget.BudgetSettings;
 import org.hopproof.prover.budget.BudgetState;
+import org.hopproof.prover.store.NodeStore;
+import org.hopproof.prover.store.SecretsRequest;
 import org.hopproof.relay.bundle.Bundle;
 import org.hopproof.transport.BundlePublisher;
 import org.junit.jupiter.api.BeforeEach;
@@ -152,6 +154,28 @@ class SealingTest extends ProverTestBase implements BundlePublisher {
         prover.setSealing(true).join();
         assertThat(buildBundle().getEntryCount()).isEqualTo(128);
         assertThat(builders).hasSize(1);
+    }
+
+    @Test
+    void revocationStaysRequestedUntilTheLogHoldsItsEpoch() throws IOException {
+        CompletableFuture<Void> appendOfRoot = new CompletableFuture<>();
+        CompletableFuture<Void> release = new CompletableFuture<>();
+        host.appender = commands -> {
+            if (prover.findCommitted(3) == null) {
+                return fixture.log.append(commands);
+            }
+            appendOfRoot.complete(null);
+            return release.thenCompose(unused -> fixture.log.append(commands));
+        };
+        try (NodeStore store = NodeStore.open(host.dataDirectory)) {
+            SecretsRequest.Queued queued = store.addRequest(1, SecretsRequest.revokeAll("router", "operator"));
+            appendOfRoot.join();
+            assertThat(queued.isIncludedIn(store.loadNetwork(1).secrets())).isTrue();
+            assertThat(store.hasRequest(queued)).isTrue();
+            release.complete(null);
+            waitUntil(() -> !store.hasRequest(queued));
+            assertThat(fixture.getLoggedEpoch(1)).isEqualTo(3);
+        }
     }
 
     @Test

@@ -8,150 +8,31 @@ import static org.hopproof.prover.ProverFixture.QUERIER;
 import static org.hopproof.prover.ProverFixture.asns;
 import static org.hopproof.prover.ProverFixture.withProviders;
 
-import io.netty.channel.Channel;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.log.directory.Directory;
-import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.directory.NetworkKeys;
-import org.hopproof.net.Address;
-import org.hopproof.net.Clock;
-import org.hopproof.net.FileTrees;
-import org.hopproof.net.Identity;
-import org.hopproof.net.Transport;
 import org.hopproof.prover.ProverFixture.TestHost;
 import org.hopproof.prover.ProverStatus.State;
 import org.hopproof.prover.budget.BudgetReport;
 import org.hopproof.prover.budget.BudgetSettings;
-import org.hopproof.prover.replication.RejoinFile;
-import org.hopproof.prover.replication.Replicator;
-import org.hopproof.prover.replication.SharedSettings;
 import org.hopproof.prover.store.Access;
-import org.hopproof.prover.store.NodeStore;
 import org.hopproof.prover.store.SecretsRequest;
 import org.hopproof.transport.Refusal;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Hosts of AS1 that replicate over real TLS connections. */
-class StandbyTest extends ProverTestBase {
-    private final List<Channel> channels = new CopyOnWriteArrayList<>();
-    private final List<HostRecord> hostList = new ArrayList<>();
-    private volatile boolean isPartitioned;
-    private TestHost first;
-    private TestHost second;
-    private Path diskWithoutStandby;
-
-    @BeforeEach
-    void startTwoHosts() throws IOException {
-        first = fixture.provisionHost(withProviders(1, 2));
-        configureReplication(first);
-        fixture.admitNetworks(1);
-        first.start();
-        diskWithoutStandby = copyDisk(first);
-        second = addStandby();
-    }
-
-    private void configureReplication(TestHost host) throws IOException {
-        Identity identity = Identity.generate();
-        host.fingerprint = identity.getFingerprint();
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            hostList.add(new HostRecord(new Address("127.0.0.1", socket.getLocalPort()), identity.getFingerprint()));
-        }
-        host.replication = new Replicator.Settings(
-                identity,
-                (target, pipeline) -> {
-                    channels.add(pipeline.channel());
-                    if (isPartitioned) {
-                        pipeline.close();
-                    }
-                },
-                null,
-                Path.of(host.dataDirectory + "-" + RejoinFile.FILE_NAME),
-                new SharedSettings(host.dataDirectory, Clock.SYSTEM));
-    }
-
-    private TestHost addStandby() throws IOException {
-        List<HostRecord> partners = List.copyOf(hostList);
-        TestHost standby = fixture.createHost();
-        configureReplication(standby);
-        RejoinFile.create(standby.replication.identity(), hostList.get(partners.size()), partners, 1)
-                .save(standby.replication.rejoinFile());
-        submitRequest(first, SecretsRequest.addHosts(hostList));
-        restartOn(standby, null);
-        waitUntil(
-                () -> first.getProver(1).getHosts().stream().allMatch(host -> host.isReachable() && host.isCurrent()));
-        return standby;
-    }
-
-    private static void submitRequest(TestHost host, SecretsRequest request) throws IOException {
-        try (NodeStore store = NodeStore.open(host.dataDirectory)) {
-            SecretsRequest.Queued queued = store.addRequest(1, request);
-            waitUntil(() -> queued.isIncludedIn(host.getProver(1).getNetwork().secrets()));
-        }
-    }
-
-    private void setPartitioned(boolean isCutOff) {
-        isPartitioned = isCutOff;
-        if (isCutOff) {
-            channels.stream()
-                    .filter(Channel::isOpen)
-                    .forEach(channel -> channel.close().awaitUninterruptibly());
-        }
-    }
-
-    private static Path copyDisk(TestHost host) throws IOException {
-        host.stop();
-        Path copy = Files.createTempDirectory(host.dataDirectory.getParent(), "disk")
-                .resolve("data");
-        FileTrees.copySecret(host.dataDirectory, copy);
-        host.start();
-        return copy;
-    }
-
-    /** A null {@code disk} is an empty one. */
-    private static void restartOn(TestHost host, Path disk) throws IOException {
-        host.stop();
-        if (Files.exists(host.dataDirectory)) {
-            FileTrees.delete(host.dataDirectory);
-        }
-        if (disk != null) {
-            FileTrees.copySecret(disk, host.dataDirectory);
-        }
-        RejoinFile.restoreIfEmpty(
-                host.replication.rejoinFile(),
-                host.dataDirectory,
-                host.dataDirectory.resolve("host.pem"),
-                Transport.Interceptor.NONE);
-        host.start();
-    }
-
-    private void waitUntilProves(TestHost host, Policy policy) {
-        waitUntil(() -> host.getProver(1).getStatus().epoch() == fixture.getLoggedEpoch(1)
-                && host.getProver(1).getPolicy().equals(policy)
-                && host.getProver(1).getBudget().createReport().parseStatus() != BudgetReport.Status.LEDGER_LOST);
-        assertThat(fixture.verifyReply(host.sendQuestion(1, policy.providers()[0])))
-                .isTrue();
-    }
-
+/** Replication, takeovers and shared budgets. */
+class StandbyTest extends StandbyTestBase {
     private static int getSpentCount(TestHost host) {
         return host.getProver(1).getBudget().createReport().spentGuessCount();
     }
@@ -247,137 +128,6 @@ class StandbyTest extends ProverTestBase {
 
         fixture.log.setAvailable(true);
         waitUntil(() -> second.group.isSecretsVersionConfirmed(second.getProver(1)));
-    }
-
-    @Test
-    void keepsCustomerChangesAndRepeatedPoliciesOfBothHostsOutOfTheLog() {
-        long height = fixture.log.getDirectory().getHeight();
-        for (int step = 0; step < 8; step++) {
-            Policy policy = new Policy(1, asns(2), NONE, asns(5 + step / 3));
-            assertThat((step % 2 == 0 ? first : second)
-                            .getProver(1)
-                            .setPolicy(policy)
-                            .join())
-                    .isEqualTo(1);
-            assertThat(List.of(
-                            first.getProver(1).getPolicy(), second.getProver(1).getPolicy()))
-                    .containsOnly(policy);
-        }
-        assertThat(fixture.log.getDirectory().getHeight()).isEqualTo(height);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void ordersTheCustomerChangesOfBothSidesOfAPartition(boolean isReplacement) {
-        first.getProver(1).setPolicy(new Policy(1, asns(2), NONE, asns(5, 6))).join();
-        long height = fixture.log.getDirectory().getHeight();
-        setPartitioned(true);
-        first.getProver(1).setPolicy(new Policy(1, asns(2), NONE, asns(6, 7))).join();
-        assertThat(fixture.log.getDirectory().getHeight()).isEqualTo(height);
-        second.getProver(1)
-                .updatePolicy(policy -> new Policy(1, asns(2), NONE, asns(5, 6, 8)), isReplacement ? null : asns(8))
-                .join();
-        setPartitioned(false);
-        for (TestHost host : List.of(first, second)) {
-            waitUntilProves(host, new Policy(1, asns(2), NONE, isReplacement ? asns(5, 6, 8) : asns(6, 7, 8)));
-        }
-        assertThat(fixture.getLoggedEpoch(1)).isEqualTo(1);
-    }
-
-    /** Leaves {@code policy} on the committer's disk, and in neither the log nor the standby. */
-    private void saveWithoutCommit(Policy policy) {
-        setPartitioned(true);
-        first.appender = commands -> new CompletableFuture<>();
-        first.getProver(1).setPolicy(policy);
-        waitUntil(() -> policy.equals(first.getProver(1).getNetwork().findLatestPolicy()));
-    }
-
-    @ParameterizedTest
-    @CsvSource({"true, 3", "true, 2", "false, 3", "false, 2"})
-    void acknowledgementFencesTheSavedChangeOfADeadCommitter(boolean changesTree, int provider) throws IOException {
-        Policy original = new Policy(1, asns(2), NONE, asns(11));
-        first.getProver(1).setPolicy(original).join();
-        saveWithoutCommit(
-                changesTree ? new Policy(1, asns(4), asns(11), NONE) : new Policy(1, asns(2), NONE, asns(12)));
-        if (changesTree) {
-            assertThat(first.getProver(1).getPolicy()).isEqualTo(original);
-        }
-        first.stop();
-        Policy expected = new Policy(1, asns(provider), NONE, asns(11));
-        second.getProver(1).setPolicy(expected).join();
-        setPartitioned(false);
-        first.restartFrom(first.readStoreFile());
-        waitUntil(() -> first.getProver(1).hasAllCopies() && second.getProver(1).hasAllCopies());
-        waitUntilProves(first, expected);
-        waitUntilProves(second, expected);
-    }
-
-    @Test
-    void hostWithAVoidedTreeSendsTheQuerierToItsStandby() {
-        saveWithoutCommit(withProviders(1, 3));
-        waitUntil(() -> first.getProver(1).findCommitted(2) != null);
-        first.syncFailure = new IOException("the log is unreachable");
-        assertThat(second.getProver(1).setPolicy(withProviders(1, 3, 4)).join()).isEqualTo(2);
-        assertThat(first.sendQuestion(1, 3).refusal()).isEqualTo(Refusal.UNAVAILABLE);
-        assertThat(fixture.verifyReply(second.sendQuestion(1, 3))).isTrue();
-    }
-
-    /** Each round writes to both hosts at once under a fault, and then reads through the committer's order. */
-    @Test
-    void concurrentChangesUnderCrashesAndPartitionsAreLinearizable() throws Exception {
-        List<TestHost> hosts = List.of(first, second);
-        Random random = new Random(19);
-        Map<Integer, Integer> providerByEpoch = new HashMap<>(Map.of(1, 2));
-        AtomicReference<Policy> lastRead = new AtomicReference<>(withProviders(1, 2));
-        for (int round = 0; round < 16; round++) {
-            int startEpoch = fixture.getLoggedEpoch(1);
-            setPartitioned(round % 4 >= 2);
-            Map<Policy, CompletableFuture<Integer>> writes = new HashMap<>();
-            for (TestHost host : hosts) {
-                int unique = 10 + 2 * round + writes.size();
-                Policy policy = new Policy(
-                        1, random.nextBoolean() ? asns(unique) : lastRead.get().providers(), NONE, asns(100 + unique));
-                writes.put(policy, host.getProver(1).setPolicy(policy).exceptionally(failure -> 0));
-                Thread.sleep(random.nextInt(30));
-            }
-            TestHost crashed = round % 2 == 1 ? hosts.get(random.nextInt(2)) : null;
-            if (crashed != null) {
-                crashed.stop();
-            }
-            int maxEpoch = writes.values().stream()
-                    .mapToInt(CompletableFuture::join)
-                    .max()
-                    .orElseThrow();
-            List<Policy> allowed = new ArrayList<>(maxEpoch == 0 ? List.of(lastRead.get()) : List.of());
-            writes.forEach((policy, result) -> {
-                int epoch = result.join();
-                if (epoch == 0 || epoch == maxEpoch) {
-                    allowed.add(policy);
-                }
-                if (epoch > 0) {
-                    assertThat(epoch).isGreaterThanOrEqualTo(startEpoch);
-                    assertThat(providerByEpoch.computeIfAbsent(epoch, key -> policy.providers()[0]))
-                            .isEqualTo(policy.providers()[0]);
-                }
-            });
-            setPartitioned(false);
-            if (crashed != null) {
-                crashed.start();
-            }
-            waitUntil(() -> hosts.stream().allMatch(host -> host.getProver(1).hasAllCopies()));
-            for (TestHost host : hosts) {
-                waitUntil(() -> host.getProver(1)
-                                .updatePolicy(policy -> {
-                                    lastRead.set(policy);
-                                    return policy;
-                                })
-                                .exceptionally(failure -> 0)
-                                .join()
-                        > 0);
-                assertThat(lastRead.get()).as("round %d", round).isIn(allowed);
-            }
-            hosts.forEach(host -> waitUntilProves(host, lastRead.get()));
-        }
     }
 
     @Test

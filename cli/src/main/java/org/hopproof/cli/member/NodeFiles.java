@@ -82,7 +82,7 @@ record NodeFiles(NodeConfig config) {
     }
 
     /**
-     * Leaves {@code request} for the node. If that runs, it waits until the log holds the change and returns true.
+     * Leaves {@code request} for the node. If that runs, it waits until the log holds the change, with any new epoch, and returns true.
      *
      * @param isApplied whether secrets show the change
      */
@@ -92,26 +92,26 @@ record NodeFiles(NodeConfig config) {
         if (!DataDirectoryLock.isHeld(getDataDirectory())) {
             return false;
         }
-        if (!isApplied.test(waitForSecrets(store, asn, queued::isIncludedIn, REQUEST_TIMEOUT))) {
+        if (!isApplied.test(waitForRequest(store, queued, secrets -> true, REQUEST_TIMEOUT))) {
             throw new IOException("a change on another host of the network replaced this one; run the command again");
         }
         return true;
     }
 
-    static NetworkSecrets waitForSecrets(
-            NodeStore store, int asn, Predicate<NetworkSecrets> condition, Duration timeout)
+    /** Returns the secrets once the node has finished {@code queued} and they meet {@code condition}. */
+    static NetworkSecrets waitForRequest(
+            NodeStore store, SecretsRequest.Queued queued, Predicate<NetworkSecrets> condition, Duration timeout)
             throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
-        NetworkSecrets secrets = store.loadNetwork(asn).secrets();
-        while (!condition.test(secrets)) {
+        while (store.hasRequest(queued)
+                || !condition.test(store.loadNetwork(queued.asn()).secrets())) {
             if (System.nanoTime() - startNanos > timeout.toNanos()) {
                 throw new IOException("the node did not finish the change in " + timeout.toSeconds()
                         + " s. It stays requested, and takes effect once the node is admitted and reaches the log");
             }
             Thread.sleep(POLL_INTERVAL_MILLIS);
-            secrets = store.loadNetwork(asn).secrets();
         }
-        return secrets;
+        return store.loadNetwork(queued.asn()).secrets();
     }
 
     /** Ends the sentence that reports a change from {@link #submitRequest}. */

@@ -54,11 +54,8 @@ public final class RotateCommand {
             SecretsRequest.Queued queued = store.addRequest(asn, SecretsRequest.rotateKeys(NetworkKeys.generate()));
             if (timeoutSeconds > 0) {
                 report.printProgress("Waiting for the node to publish the new keys, which takes about 10 s...");
-                NodeFiles.waitForSecrets(
-                        store,
-                        asn,
-                        secrets -> queued.isIncludedIn(secrets) && secrets.nextKeys() == null,
-                        Duration.ofSeconds(timeoutSeconds));
+                NodeFiles.waitForRequest(
+                        store, queued, secrets -> secrets.nextKeys() == null, Duration.ofSeconds(timeoutSeconds));
             }
             report.printReport(
                     new KeyReport(Asn.toLong(asn), timeoutSeconds > 0),

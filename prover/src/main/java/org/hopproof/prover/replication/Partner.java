@@ -111,9 +111,8 @@ public final class Partner {
     /** Completes with whether the host has saved {@code change}, and fails if it cannot be asked. */
     public CompletableFuture<Boolean> forwardChange(CustomerChange change) {
         PartnerLink open = link;
-        return open == null || isDown() || !isUpgraded(true)
-                ? CompletableFuture.failedFuture(
-                        RpcException.createUnavailable("the host is down or runs version 0.2.0"))
+        return open == null
+                ? CompletableFuture.failedFuture(RpcException.createUnavailable("the host has no connection yet"))
                 : open.forwardChange(change);
     }
 

@@ -17,7 +17,8 @@ import org.hopproof.log.directory.Binary;
  * between hosts, and their clocks do not.
  *
  * @param stamps for each changed ASN, twice the time of its latest change, plus 1 if it is a customer. The stamp of AS0
- *     marks the latest replacement of the whole list, which voids all earlier stamps
+ *     marks the latest replacement of the whole list, which voids all earlier stamps. That of the network's own ASN,
+ *     which is never a customer, marks the latest change of any kind
  */
 public record CustomerEdits(Map<Integer, Long> stamps) {
     static final CustomerEdits NONE = new CustomerEdits(Map.of());
@@ -67,7 +68,7 @@ public record CustomerEdits(Map<Integer, Long> stamps) {
         IntStream differing = IntStream.concat(IntStream.of(before.customers()), IntStream.of(after.customers()))
                 .filter(asn -> hasCustomer(before, asn) != hasCustomer(after, asn));
         Map<Integer, Long> changed = new HashMap<>(stamps);
-        IntStream.concat(differing, namedAsns)
+        IntStream.concat(IntStream.of(after.asn()), IntStream.concat(differing, namedAsns))
                 .forEach(asn -> changed.put(asn, 2 * time + (hasCustomer(after, asn) ? 1 : 0)));
         return new CustomerEdits(changed);
     }

@@ -160,8 +160,7 @@ public final class NodeStore implements Closeable {
     }
 
     /**
-     * Adds or replaces {@code networks} in one transaction, and deletes the requests that their secrets include. While
-     * a node runs, only that node may call it.
+     * Adds or replaces {@code networks} in one transaction. While a node runs, only that node may call it.
      */
     public void saveNetworks(List<StoredNetwork> networks) throws IOException {
         database.runTransaction(() -> writeNetworks(networks));
@@ -173,14 +172,24 @@ public final class NodeStore implements Closeable {
                 networks.stream()
                         .map(network -> new Object[] {Asn.toLong(network.asn()), Binary.encode(network::writeTo)})
                         .toList());
-        database.updateRows(
+    }
+
+    /** Deletes the requests that the secrets of {@code networks} include, which tells their commands that they are done. */
+    public void deleteRequests(List<StoredNetwork> networks) throws IOException {
+        database.runTransaction(() -> database.updateRows(
                 "DELETE FROM secrets_requests WHERE asn = ? AND time_millis <= ?",
                 networks.stream()
                         .map(network -> new Object[] {
                             Asn.toLong(network.asn()),
                             network.secrets().version().requestMillis()
                         })
-                        .toList());
+                        .toList()));
+    }
+
+    /** Returns whether {@code queued} is still to take effect. */
+    public boolean hasRequest(SecretsRequest.Queued queued) throws IOException {
+        return loadRequests().stream()
+                .anyMatch(row -> row.asn() == queued.asn() && row.timeMillis() == queued.timeMillis());
     }
 
     /** Queues {@code request} behind the network's earlier ones. The node executes it once it runs and reaches the log. */

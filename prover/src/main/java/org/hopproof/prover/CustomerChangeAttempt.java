@@ -1,0 +1,101 @@
+package org.hopproof.prover;
+
+import java.util.concurrent.CompletableFuture;
+import org.hopproof.prover.replication.CustomerChange;
+import org.hopproof.prover.replication.Partner;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The progress of one request that keeps the epoch, until it is saved. The log neither orders nor voids such a change,
+ * and a host that has saved it cannot tell after a crash whether it was acknowledged. So the wait for an unreachable
+ * host comes before the write, and the committer is sent the change at most once unless it reports a conflict.
+ */
+final class CustomerChangeAttempt {
+    enum Decision {
+        WAIT,
+        SAVE,
+        TAKE_OVER
+    }
+
+    private record Forwarding(CustomerChange change, boolean isRepeat, CompletableFuture<Boolean> isSaved) {}
+
+    private final Prover prover;
+    private @Nullable Long probeNanos;
+    private @Nullable Forwarding forwarding;
+    private boolean hasForwardingFailed;
+
+    CustomerChangeAttempt(Prover prover) {
+        this.prover = prover;
+    }
+
+    /** Returns when the wait for the other hosts began, or {@code nowNanos} if it has not. */
+    long getStartNanos(long nowNanos) {
+        return probeNanos == null ? nowNanos : probeNanos;
+    }
+
+    boolean isWaiting(Round round) {
+        if (forwarding != null) {
+            return !forwarding.isSaved().isDone();
+        }
+        return probeNanos != null && prover.isWaitingForCopies(round.nowNanos() - probeNanos);
+    }
+
+    /**
+     * Returns the change that the committer has saved, or null if the request must be evaluated. Raises {@link
+     * ProverUnavailableException} if the reply is lost, since a second evaluation could apply the request twice.
+     */
+    @Nullable
+    CustomerChange takeForwardedChange() {
+        Forwarding finished = forwarding;
+        forwarding = null;
+        if (finished == null) {
+            return null;
+        }
+        if (!finished.isSaved().isCompletedExceptionally()) {
+            return finished.isSaved().join() ? finished.change() : null;
+        }
+        if (finished.isRepeat()) {
+            hasForwardingFailed = true;
+            return null;
+        }
+        throw prover.createIndeterminate("the committer did not confirm the change of customers");
+    }
+
+    /**
+     * Takes the next step for {@code change}. Raises {@link ProverUnavailableException} if only a takeover could order
+     * it and it concerns customers.
+     *
+     * @param isRepeat whether the request neither changes nor names a customer
+     */
+    Decision advance(CustomerChange change, boolean isRepeat, boolean isCommitter, Round round) {
+        Partner committer = isCommitter ? null : prover.findCommitterPartner();
+        if (!isCommitter
+                && (committer == null || hasForwardingFailed || committer.isDown() || !committer.isUpgraded(true))) {
+            if (isRepeat) {
+                return Decision.TAKE_OVER;
+            }
+            throw createRefusal(committer);
+        }
+        if (probeNanos == null && prover.hasPartners()) {
+            probeNanos = round.nowNanos();
+            prover.copyToPartners();
+            return Decision.WAIT;
+        }
+        if (committer == null) {
+            return Decision.SAVE;
+        }
+        forwarding = new Forwarding(change, isRepeat, committer.forwardChange(change));
+        forwarding.isSaved().whenComplete((isSaved, failure) -> round.wakeUp().run());
+        return Decision.WAIT;
+    }
+
+    private ProverUnavailableException createRefusal(@Nullable Partner committer) {
+        String cause = committer == null
+                ? "the committer is being removed"
+                : "the committer at " + committer.getHost().address()
+                        + (committer.isUpgraded(true) ? " is unreachable" : " runs version 0.2.0");
+        return prover.createFailure(cause
+                + ", and a takeover would show the change of customers in the log. Nothing has changed; try again,"
+                + " send the change to the committer, or remove that host with 'hopproof standby remove'");
+    }
+}

@@ -1,0 +1,160 @@
+package org.hopproof.prover;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.hopproof.net.Polling.waitUntil;
+import static org.hopproof.prover.ProverFixture.withProviders;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+import org.hopproof.core.policy.Policy;
+import org.hopproof.log.directory.HostRecord;
+import org.hopproof.net.Address;
+import org.hopproof.net.Clock;
+import org.hopproof.net.FileTrees;
+import org.hopproof.net.Identity;
+import org.hopproof.net.Transport;
+import org.hopproof.prover.ProverFixture.TestHost;
+import org.hopproof.prover.budget.BudgetReport;
+import org.hopproof.prover.replication.RejoinFile;
+import org.hopproof.prover.replication.Replicator;
+import org.hopproof.prover.replication.SharedSettings;
+import org.hopproof.prover.store.NodeStore;
+import org.hopproof.prover.store.SecretsRequest;
+import org.junit.jupiter.api.BeforeEach;
+
+/** Hosts of AS1 that replicate over real TLS connections. */
+abstract class StandbyTestBase extends ProverTestBase {
+    private final List<Channel> channels = new CopyOnWriteArrayList<>();
+    private final List<HostRecord> hostList = new ArrayList<>();
+    private volatile boolean isPartitioned;
+
+    /** While it is set, the connections that this host has opened deliver no replies. */
+    volatile TestHost hostWithoutReplies;
+
+    TestHost first;
+    TestHost second;
+    Path diskWithoutStandby;
+
+    @BeforeEach
+    void startTwoHosts() throws IOException {
+        first = fixture.provisionHost(withProviders(1, 2));
+        configureReplication(first);
+        fixture.admitNetworks(1);
+        first.start();
+        diskWithoutStandby = copyDisk(first);
+        second = addStandby();
+    }
+
+    private void configureReplication(TestHost host) throws IOException {
+        Identity identity = Identity.generate();
+        host.fingerprint = identity.getFingerprint();
+        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            hostList.add(new HostRecord(new Address("127.0.0.1", socket.getLocalPort()), identity.getFingerprint()));
+        }
+        host.replication = new Replicator.Settings(
+                identity,
+                (target, pipeline) -> {
+                    channels.add(pipeline.channel());
+                    pipeline.addFirst(new ChannelInboundHandlerAdapter() {
+                        @Override
+                        public void channelRead(ChannelHandlerContext context, Object message) {
+                            if (host == hostWithoutReplies) {
+                                ReferenceCountUtil.release(message);
+                            } else {
+                                context.fireChannelRead(message);
+                            }
+                        }
+                    });
+                    if (isPartitioned) {
+                        pipeline.close();
+                    }
+                },
+                null,
+                Path.of(host.dataDirectory + "-" + RejoinFile.FILE_NAME),
+                new SharedSettings(host.dataDirectory, Clock.SYSTEM));
+    }
+
+    TestHost addStandby() throws IOException {
+        List<HostRecord> partners = List.copyOf(hostList);
+        TestHost standby = fixture.createHost();
+        configureReplication(standby);
+        RejoinFile.create(standby.replication.identity(), hostList.get(partners.size()), partners, 1)
+                .save(standby.replication.rejoinFile());
+        submitRequest(first, SecretsRequest.addHosts(hostList));
+        restartOn(standby, null);
+        waitUntil(
+                () -> first.getProver(1).getHosts().stream().allMatch(host -> host.isReachable() && host.isCurrent()));
+        return standby;
+    }
+
+    static void submitRequest(TestHost host, SecretsRequest request) throws IOException {
+        try (NodeStore store = NodeStore.open(host.dataDirectory)) {
+            SecretsRequest.Queued queued = store.addRequest(1, request);
+            waitUntil(() -> queued.isIncludedIn(host.getProver(1).getNetwork().secrets()));
+        }
+    }
+
+    void setPartitioned(boolean isCutOff) {
+        isPartitioned = isCutOff;
+        if (isCutOff) {
+            channels.stream()
+                    .filter(Channel::isOpen)
+                    .forEach(channel -> channel.close().awaitUninterruptibly());
+        }
+    }
+
+    static Path copyDisk(TestHost host) throws IOException {
+        host.stop();
+        Path copy = Files.createTempDirectory(host.dataDirectory.getParent(), "disk")
+                .resolve("data");
+        FileTrees.copySecret(host.dataDirectory, copy);
+        host.start();
+        return copy;
+    }
+
+    /** A null {@code disk} is an empty one. */
+    static void restartOn(TestHost host, Path disk) throws IOException {
+        host.stop();
+        if (Files.exists(host.dataDirectory)) {
+            FileTrees.delete(host.dataDirectory);
+        }
+        if (disk != null) {
+            FileTrees.copySecret(disk, host.dataDirectory);
+        }
+        RejoinFile.restoreIfEmpty(
+                host.replication.rejoinFile(),
+                host.dataDirectory,
+                host.dataDirectory.resolve("host.pem"),
+                Transport.Interceptor.NONE);
+        host.start();
+    }
+
+    void waitUntilProves(TestHost host, Policy policy) {
+        waitUntil(() -> host.getProver(1).getStatus().epoch() == fixture.getLoggedEpoch(1)
+                && host.getProver(1).getPolicy().equals(policy)
+                && host.getProver(1).getBudget().createReport().parseStatus() != BudgetReport.Status.LEDGER_LOST);
+        assertThat(fixture.verifyReply(host.sendQuestion(1, policy.providers()[0])))
+                .isTrue();
+    }
+
+    int getLoggedFence() {
+        return LoggedNetwork.find(fixture.log.getDirectory(), 1).getFence();
+    }
+
+    void waitUntilReplicated() {
+        waitUntil(() -> Stream.of(first, second)
+                .flatMap(host -> host.getProver(1).getHosts().stream())
+                .allMatch(host -> host.isReachable() && host.isCurrent()));
+    }
+}
