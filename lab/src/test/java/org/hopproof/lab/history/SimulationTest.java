@@ -2,22 +2,24 @@ package org.hopproof.lab.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.hopproof.lab.simulation.FaultSimulation;
+import org.hopproof.lab.simulation.SimulationClassLoader;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Virtual time, so deadlines are checked on any machine. {@code -Dsimulation.seeds=N} runs N seeds. */
+@Execution(ExecutionMode.CONCURRENT)
 class SimulationTest {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
@@ -30,54 +32,42 @@ class SimulationTest {
 
     @ParameterizedTest
     @MethodSource("listSeeds")
-    void everyPromiseHolds(int seed, boolean isSealing) throws IOException {
-        FaultSimulation.recordHistory(seed, isSealing, directory);
+    void everyPromiseHolds(int seed, boolean isSealing) throws Exception {
+        HistoryReport report = HistoryChecker.checkHistory(recordHistory(seed, isSealing, "run"), true);
 
-        HistoryReport report = HistoryChecker.checkHistory(directory, true);
         assertThat(report.violations()).as(String.join("\n", report.toLines())).isEmpty();
         assertThat(report.results()).containsKeys("valid", "invalid", "unknown stale_log");
         assertThat(report.pushedCount()).isPositive();
     }
 
     @ParameterizedTest
-    @CsvSource({"UNCHECKED_APEX, P1", "MIXED_EPOCHS, P2", "SKIPPED_USABILITY_CHECK, P4", "NO_RELAY_FAILOVER, PROGRESS"})
-    void plantedFaultIsReported(PlantedFault fault, Promise expected) throws Exception {
-        Path classes = directory.resolve("classes");
-        PlantedFault.compileFaults(List.of(fault), classes, System.getProperty("java.class.path"));
+    @ValueSource(booleans = {false, true})
+    void seedReplaysTheSameHistory(boolean isSealing) throws Exception {
+        Path first = recordHistory(4, isSealing, "first");
+        Path second = recordHistory(4, isSealing, "second");
 
-        new MutantLoader(classes)
-                .loadClass(FaultSimulation.class.getName())
-                .getMethod("recordHistory", long.class, boolean.class, Path.class)
-                .invoke(null, 1, false, directory);
-
-        assertThat(HistoryChecker.checkHistory(directory, true).violations()).containsKey(expected);
+        for (String name : List.of(History.EVENT_FILE_NAME, History.RESULT_FILE_NAME)) {
+            assertThat(second.resolve(name)).hasSameBinaryContentAs(first.resolve(name));
+        }
     }
 
-    /** Defines the project's classes again, and prefers the copies in a directory. Libraries stay shared. */
-    private static final class MutantLoader extends ClassLoader {
-        private final Path classDirectory;
+    @ParameterizedTest
+    @CsvSource({"UNCHECKED_APEX, P1", "MIXED_EPOCHS, P2", "SKIPPED_USABILITY_CHECK, P4", "NO_RELAY_FAILOVER, PROGRESS"})
+    void plantedFaultIsReported(PlantedFault fault, Promise expected) throws Exception {
+        PlantedFault.compileFaults(List.of(fault), getClassDirectory(), System.getProperty("java.class.path"));
 
-        MutantLoader(Path classDirectory) {
-            super(SimulationTest.class.getClassLoader());
-            this.classDirectory = classDirectory;
-        }
+        assertThat(HistoryChecker.checkHistory(recordHistory(1, false, "run"), true)
+                        .violations())
+                .containsKey(expected);
+    }
 
-        @Override
-        protected synchronized Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
-            if (!name.startsWith("org.hopproof.") || findLoadedClass(name) != null) {
-                return super.loadClass(name, resolve);
-            }
-            String fileName = name.replace('.', '/') + ".class";
-            Path copy = classDirectory.resolve(fileName);
-            try (InputStream input = Files.exists(copy) ? Files.newInputStream(copy) : getResourceAsStream(fileName)) {
-                if (input == null) {
-                    throw new ClassNotFoundException(name);
-                }
-                byte[] bytes = input.readAllBytes();
-                return defineClass(name, bytes, 0, bytes.length);
-            } catch (IOException e) {
-                throw new ClassNotFoundException(name, e);
-            }
-        }
+    private Path recordHistory(int seed, boolean isSealing, String name) throws Exception {
+        Path outputDirectory = Files.createDirectory(directory.resolve(name));
+        SimulationClassLoader.recordHistory(seed, isSealing, getClassDirectory(), outputDirectory);
+        return outputDirectory;
+    }
+
+    private Path getClassDirectory() {
+        return directory.resolve("classes");
     }
 }

@@ -66,10 +66,14 @@ public final class FaultSimulation {
         routers = new SimulatedRouters(cluster, updates, history);
     }
 
+    /** The entry point for {@link SimulationClassLoader}. */
     public static void recordHistory(long seed, boolean isSealing, Path directory) throws IOException {
+        SeededRandom.seedCurrentThread(~seed);
         try (SimulatedCluster cluster =
                 new SimulatedCluster(TopologyGenerator.generate(NETWORK_COUNT, seed), seed, isSealing, directory)) {
             new FaultSimulation(cluster, seed, directory).runFaults(isSealing ? NETWORK_COUNT : 0);
+        } finally {
+            SeededRandom.clearCurrentThread();
         }
     }
 

@@ -17,10 +17,16 @@ final class SqliteLibrary {
 
     private SqliteLibrary() {}
 
-    static synchronized void load() throws IOException {
-        if (isLoaded) {
-            return;
+    /** Locks the driver's class, because the system property is shared with other class loaders too. */
+    static void load() throws IOException {
+        synchronized (SQLiteJDBCLoader.class) {
+            if (!isLoaded) {
+                extractAndLoad();
+            }
         }
+    }
+
+    private static void extractAndLoad() throws IOException {
         String parent = System.getProperty(DIRECTORY_PROPERTY, System.getProperty("java.io.tmpdir"));
         Path directory = Files.createTempDirectory(Path.of(parent), "hopproof-sqlite-");
         System.setProperty(DIRECTORY_PROPERTY, directory.toString());
