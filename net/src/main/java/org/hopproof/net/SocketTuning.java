@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
  * Linux socket options that keep a burst on a quiet connection from waiting a round trip for a window. They do nothing
  * on other systems, or where the kernel refuses them. journal/questioning.md has the measurements.
  */
-final class SocketTuning {
+public final class SocketTuning {
     static final int INITIAL_RECEIVE_WINDOW = 2 << 20;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(SocketTuning.class);
@@ -36,18 +36,28 @@ final class SocketTuning {
      * Replaces BBR, which cuts the congestion window to 4 packets for over a round trip every 10 s. Call it before the
      * socket connects or listens; accepted sockets inherit the choice.
      */
-    static void replaceBbr(Channel channel) {
+    public static void replaceBbr(Channel channel) {
         for (String name : LOSS_BASED_ALGORITHMS) {
-            try {
-                if (getCongestionControl(channel).startsWith("bbr")) {
-                    channel.config()
-                            .setOption(
-                                    TCP_CONGESTION,
-                                    ByteBuffer.wrap(Arrays.copyOf(name.getBytes(US_ASCII), NAME_LENGTH)));
-                }
-            } catch (ChannelException e) {
-                LOGGER.debug("cannot set TCP_CONGESTION to {}: {}", name, e.toString());
+            if (getCongestionControl(channel).startsWith("bbr")) {
+                setCongestionControl(channel, name);
             }
+        }
+    }
+
+    /**
+     * Selects BBR for a connection that carries bulk transfers over a long round trip. At 0.1% packet loss, a loss-based
+     * algorithm sends only about 50 KB in each round trip. See journal/bundle-distribution.md.
+     */
+    public static void selectBbr(Channel channel) {
+        setCongestionControl(channel, "bbr");
+    }
+
+    private static void setCongestionControl(Channel channel, String name) {
+        try {
+            channel.config()
+                    .setOption(TCP_CONGESTION, ByteBuffer.wrap(Arrays.copyOf(name.getBytes(US_ASCII), NAME_LENGTH)));
+        } catch (ChannelException e) {
+            LOGGER.debug("cannot set TCP_CONGESTION to {}: {}", name, e.toString());
         }
     }
 

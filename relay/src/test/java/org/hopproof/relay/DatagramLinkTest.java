@@ -109,13 +109,13 @@ class DatagramLinkTest {
 
     /** Loses one packet in 100, which is at most one in a group, and delays another behind its successor. */
     private static PacketFilter createLossyFilter() {
-        List<byte[]> heldPackets = new ArrayList<>();
+        List<byte[]> delayedPackets = new ArrayList<>();
         return packet -> {
             long position = ByteBuffer.wrap(packet).getLong() % 100;
-            List<byte[]> packets = new ArrayList<>(heldPackets);
-            heldPackets.clear();
+            List<byte[]> packets = new ArrayList<>(delayedPackets);
+            delayedPackets.clear();
             if (position == 50) {
-                heldPackets.add(packet);
+                delayedPackets.add(packet);
             } else if (position != 0) {
                 packets.add(0, packet);
             }

@@ -56,7 +56,7 @@ final class RelayLinks {
     private final EventLoop eventLoop;
     private final int slot;
     private final LinkListener listener;
-    private final Int2IntOpenHashMap heardMillisByRelay = new Int2IntOpenHashMap();
+    private final Int2IntOpenHashMap lastReceiveMillisByRelay = new Int2IntOpenHashMap();
     private final IntSet suspectRemoteRelays = new IntOpenHashSet();
     private int[] relayIndexes = new int[0];
     private final @Nullable RelayLink[] links = new RelayLink[HostRoute.MAX_RELAY_COUNT];
@@ -124,10 +124,10 @@ final class RelayLinks {
 
     /** Notes that a message came from {@code remoteRelay} through {@code localRelay}. */
     void recordReceipt(int localRelay, int remoteRelay, int nowMillis) {
-        heardMillisByRelay.put(remoteRelay, nowMillis);
+        lastReceiveMillisByRelay.put(remoteRelay, nowMillis);
         RelayLink link = findLinkTo(localRelay);
         if (link != null) {
-            link.heardMillis = nowMillis;
+            link.lastReceiveMillis = nowMillis;
         }
         if (!suspectRemoteRelays.isEmpty()) {
             suspectRemoteRelays.remove(remoteRelay);
@@ -137,10 +137,11 @@ final class RelayLinks {
     /** Suspects each relay of a route that timed out, unless it was heard lately, until it is heard again. */
     void suspectRoute(int localRelay, int remoteRelay, int nowMillis) {
         RelayLink link = findLinkTo(localRelay);
-        if (link != null && nowMillis - link.heardMillis > RECENT_MILLIS) {
+        if (link != null && nowMillis - link.lastReceiveMillis > RECENT_MILLIS) {
             link.markSuspect();
         }
-        if (nowMillis - heardMillisByRelay.getOrDefault(remoteRelay, nowMillis - 2 * RECENT_MILLIS) > RECENT_MILLIS) {
+        if (nowMillis - lastReceiveMillisByRelay.getOrDefault(remoteRelay, nowMillis - 2 * RECENT_MILLIS)
+                > RECENT_MILLIS) {
             suspectRemote(remoteRelay, nowMillis);
         }
     }
@@ -248,7 +249,7 @@ final class RelayLinks {
     final class RelayLink extends Link {
         final int relayIndex;
         private final RelayRecord relay;
-        private int heardMillis;
+        private int lastReceiveMillis;
         private boolean isSuspect;
         private int suspectFrameCount;
         private int tickFrameCount;

@@ -21,7 +21,7 @@ final class CongestionWindow {
     private static final int SAMPLE_SIZE = 200;
 
     /** After the first congestion, the window grows by this fraction in a round trip. Before it, it doubles. */
-    private static final double CAUTIOUS_GROWTH = 1.0 / 16;
+    private static final double GROWTH_AFTER_LOSS = 1.0 / 16;
 
     /** Once half of the window is in use, a flow may have this fraction of it in a round trip. */
     private static final int FLOW_SHARE_DIVISOR = 16;
@@ -100,7 +100,7 @@ final class CongestionWindow {
             sampleStartLostCount = lostCount;
         } else if (sampleLostCount * SAMPLE_SIZE >= CONGESTED_LOSS_COUNT * Math.max(SAMPLE_SIZE, sampleSize)) {
             size = Math.max(MIN_SIZE, size / 2);
-            growth = CAUTIOUS_GROWTH;
+            growth = GROWTH_AFTER_LOSS;
             beginSample(sentSequence);
         } else {
             if (isUsed || size < INITIAL_SIZE) {

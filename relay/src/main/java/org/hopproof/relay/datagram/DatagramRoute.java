@@ -7,6 +7,7 @@ import io.netty.channel.Channel;
 import java.io.IOException;
 import java.security.SecureRandom;
 import org.hopproof.net.Address;
+import org.hopproof.net.SocketTuning;
 import org.hopproof.net.Transport;
 import org.hopproof.relay.link.Frames;
 import org.jspecify.annotations.Nullable;
@@ -92,5 +93,11 @@ public final class DatagramRoute {
             path = current;
         }
         current.setEnabled(usesDatagrams);
+        // Beside datagrams, the connection carries mostly bundles.
+        if (usesDatagrams) {
+            SocketTuning.selectBbr(connection);
+        } else {
+            SocketTuning.replaceBbr(connection);
+        }
     }
 }

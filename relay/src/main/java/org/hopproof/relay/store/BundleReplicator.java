@@ -213,15 +213,15 @@ final class BundleReplicator implements Downloader.Listener {
     /** Returns null for a bundle that is outdated or over a limit. The signature, which costs most, is checked last. */
     private @Nullable Fetch findOrStartFetch(Directory directory, BundleHeader header) throws IOException {
         int asn = header.getProver();
-        Fetch rival = null;
+        Fetch conflicting = null;
         for (Fetch fetch : getFetches(asn)) {
             if (fetch.header.equals(header)) {
                 return fetch;
             }
-            rival = fetch.header.hasSameName(header) ? fetch : rival;
+            conflicting = fetch.header.hasSameName(header) ? fetch : conflicting;
         }
         boolean isCurrent = header.isCurrent(directory);
-        if ((!isCurrent && !hasRoomAhead(directory, header)) || (rival != null && rival.isRunning())) {
+        if ((!isCurrent && !hasCapacityAhead(directory, header)) || (conflicting != null && conflicting.isRunning())) {
             return null;
         }
         if (store.quota.isRateExceeded(asn, isCurrent)) {
@@ -232,8 +232,8 @@ final class BundleReplicator implements Downloader.Listener {
             throw new IOException(header + " has an invalid signature");
         }
         store.quota.chargeRate(header, isCurrent);
-        if (rival != null) {
-            cancelFetch(rival);
+        if (conflicting != null) {
+            cancelFetch(conflicting);
         }
         if (!store.reserveMemory(header, isCurrent)) {
             counters.refusedBundles.increment();
@@ -262,7 +262,7 @@ final class BundleReplicator implements Downloader.Listener {
         }
     }
 
-    private boolean hasRoomAhead(Directory directory, BundleHeader header) {
+    private boolean hasCapacityAhead(Directory directory, BundleHeader header) {
         long aheadCount = Stream.concat(
                         getFetches(header.getProver()).stream().map(fetch -> fetch.header),
                         store.findBundles(header.getProver()).stream().map(Bundle::getHeader))

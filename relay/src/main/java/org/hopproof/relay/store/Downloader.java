@@ -43,10 +43,17 @@ final class Downloader {
 
     private static final int MIN_READ_COST_BYTES = 4096;
 
-    /** A source has stalled when it is this far behind one byte in {@link #MAX_NANOS_PER_BYTE}. */
+    /** A source has stalled when its replies are queued, and it is this far behind its minimum rate. */
     static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    /** The minimum rate of a near source. */
     static final long MAX_NANOS_PER_BYTE = 1_000;
+
+    /** The minimum rate of a distant source: about what loss-based TCP reaches at 1% packet loss. */
+    private static final int MIN_BYTES_PER_ROUND_TRIP = 16 << 10;
+
+    /** A source can inflate its round trip, which lowers its minimum rate. */
+    private static final int MAX_ROUND_TRIP_MILLIS = 400;
 
     /** The progress of one bundle, which survives a change of its source. */
     static class Download {
@@ -69,7 +76,7 @@ final class Downloader {
         }
     }
 
-    private record Read(Download download, Chunk chunk, int costBytes, double windowShare) {}
+    private record Read(Download download, Chunk chunk, int costBytes, double windowShare, long sendNanos) {}
 
     private static final class Source {
         final int id;
@@ -79,12 +86,21 @@ final class Downloader {
         final LinkedHashSet<Download> turns = new LinkedHashSet<>();
 
         final ArrayDeque<Read> reads = new ArrayDeque<>();
+        long roundTripNanos;
         int windowBytes;
         int unansweredBytes;
         long deadlineNanos;
 
         Source(int id) {
             this.id = id;
+        }
+
+        /** After a reply that was not queued, the rate was limited by this relay's windows and not by the source. */
+        void extendDeadline(Read read, long nowNanos) {
+            long nanosPerByte = Math.max(MAX_NANOS_PER_BYTE, roundTripNanos / MIN_BYTES_PER_ROUND_TRIP);
+            boolean wasQueued = nowNanos - read.sendNanos > 2 * roundTripNanos;
+            long remainingNanos = wasQueued ? deadlineNanos - nowNanos + read.costBytes * nanosPerByte : STALL_NANOS;
+            deadlineNanos = nowNanos + Math.min(STALL_NANOS, remainingNanos);
         }
 
         /** An {@code offset} of -1 matches any. A host that has to build a bundle first replies out of order. */
@@ -121,10 +137,10 @@ final class Downloader {
     void startDownload(Download download, int sourceId) {
         detachSource(download);
         Source source = sources.computeIfAbsent(sourceId, Source::new);
-        source.windowBytes = (int) Math.min(
-                MAX_WINDOW_BYTES,
-                BASE_WINDOW_BYTES
-                        + (long) WINDOW_BYTES_PER_MILLISECOND * Math.max(0, peers.getRoundTripMillis(sourceId)));
+        int roundTripMillis = Math.min(MAX_ROUND_TRIP_MILLIS, Math.max(0, peers.getRoundTripMillis(sourceId)));
+        source.roundTripNanos = TimeUnit.MILLISECONDS.toNanos(roundTripMillis);
+        source.windowBytes =
+                Math.min(MAX_WINDOW_BYTES, BASE_WINDOW_BYTES + WINDOW_BYTES_PER_MILLISECOND * roundTripMillis);
         download.source = source;
         download.hasEarlierSource = download.requestedOffset > 0;
         source.downloads.add(download);
@@ -188,7 +204,7 @@ final class Downloader {
         }
         int costBytes = Math.max(MIN_READ_COST_BYTES, chunk.getLength());
         double share = BundlePeers.isHost(source.id) ? 0 : (double) costBytes / source.windowBytes;
-        source.reads.add(new Read(download, chunk, costBytes, share));
+        source.reads.add(new Read(download, chunk, costBytes, share, ticker.nanoTime()));
         source.unansweredBytes += costBytes;
         usedWindowCount += share;
         peers.sendFrame(source.id, BundleFrames.createRead(chunk));
@@ -203,8 +219,7 @@ final class Downloader {
         }
         source.unansweredBytes -= read.costBytes;
         usedWindowCount -= read.windowShare;
-        source.deadlineNanos = ticker.nanoTime()
-                + Math.min(STALL_NANOS, source.deadlineNanos - ticker.nanoTime() + read.costBytes * MAX_NANOS_PER_BYTE);
+        source.extendDeadline(read, ticker.nanoTime());
         Download download = read.download;
         if (source.equals(download.source)) {
             if (data == null) {

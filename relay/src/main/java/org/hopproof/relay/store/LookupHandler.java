@@ -31,11 +31,11 @@ public final class LookupHandler {
     public void writeResults(ByteBuf lookups, ByteBuf output) {
         int frameStart = Frames.beginFrame(output, Frames.LOOKUP_RESULTS, 0);
         int frameEnd = Math.min(frameStart + Frames.MAX_LENGTH, output.capacity());
-        boolean hasRoom = true;
-        while (hasRoom && lookups.isReadable(LookupFrames.LOOKUP_LENGTH)) {
+        boolean hasCapacity = true;
+        while (hasCapacity && lookups.isReadable(LookupFrames.LOOKUP_LENGTH)) {
             int count = Math.min(BATCH_COUNT, lookups.readableBytes() / LookupFrames.LOOKUP_LENGTH);
             findEntries(lookups, count);
-            hasRoom = writeBatch(lookups, count, output, frameEnd);
+            hasCapacity = writeBatch(lookups, count, output, frameEnd);
         }
         Frames.endFrame(output, frameStart);
     }

@@ -84,12 +84,13 @@ final class RelayTopology {
     /** Returns this relay's parent in the network's tree over the near relays less {@code excluded}, or {@link #NONE}. */
     int findParent(int asn, IntSet excluded) {
         long ownRank = computeRank(asn, peers.getOwnIndex());
-        int[] superiors = nearRelays
+        int[] higherRanked = nearRelays
                 .intStream()
                 .filter(index -> computeRank(asn, index) > ownRank && !excluded.contains(index) && isUsable(index))
                 .toArray();
-        IntArrays.quickSort(superiors, (left, right) -> Long.compare(computeRank(asn, right), computeRank(asn, left)));
-        return superiors.length == 0 ? NONE : superiors[(superiors.length - 1) / CHILD_COUNT];
+        IntArrays.quickSort(
+                higherRanked, (left, right) -> Long.compare(computeRank(asn, right), computeRank(asn, left)));
+        return higherRanked.length == 0 ? NONE : higherRanked[(higherRanked.length - 1) / CHILD_COUNT];
     }
 
     private static long computeRank(int asn, int relayIndex) {

@@ -85,6 +85,31 @@ class BundleReplicatorTest {
                 .isEqualTo((long) byteCount);
     }
 
+    /** CUBIC reaches about 250 KB/s at a round trip of 200 ms and 0.1% packet loss. */
+    @Test
+    void slowDistantSourceIsNotSuspended() {
+        relays.distantNanosPerByte = 4_000;
+        addRelays(2, 2, CAPACITY_BYTES);
+        List<Bundle> bundles = new ArrayList<>();
+        for (int count = 0; count < 10; count++) {
+            bundles.add(publishEpoch(relays.addMember(0), 0, 1, 2048));
+        }
+        double lineMillis = 10.0 * bundles.get(0).getHeader().getBodyLength() * relays.distantNanosPerByte / 1e6;
+
+        assertThat((double) waitUntilSpread(bundles)).isLessThan(1.1 * lineMillis);
+        assertThat(relays.nodes.get(1).counters.sourceFaults.sum()).isZero();
+    }
+
+    @Test
+    void distantSourceBelowTheMinimumRateIsSuspended() {
+        relays.distantNanosPerByte = 40_000;
+        addRelays(2, 2, CAPACITY_BYTES);
+        publishEpoch(relays.addMember(0), 0, 1, 8192);
+        relays.advanceMillis(10_000);
+
+        assertThat(relays.nodes.get(1).counters.sourceFaults.sum()).isPositive();
+    }
+
     @Test
     void relaysThatAlterOrWithholdOnlyDelayABundle() {
         addRelays(10, 2, CAPACITY_BYTES);

@@ -43,6 +43,9 @@ final class SimulatedRelays implements AutoCloseable {
     long totalBytes;
     long distantDataBytes;
 
+    /** Limits each connection between two sites, as packet loss does. */
+    double distantNanosPerByte;
+
     final class Node implements BundlePeers {
         final int index = nodes.size();
         final int site;
@@ -53,6 +56,7 @@ final class SimulatedRelays implements AutoCloseable {
         /** May alter a frame that this relay sends, and drops it by returning false. */
         Predicate<ByteBuf> filter = frame -> true;
 
+        private final Map<Integer, Long> connectionEndNanos = new HashMap<>();
         private long sendEndNanos;
         private long receiveEndNanos;
 
@@ -89,8 +93,11 @@ final class SimulatedRelays implements AutoCloseable {
                 totalBytes += frame.writerIndex();
                 distantDataBytes += target.site != site && operation == BundleFrames.DATA ? frame.writerIndex() : 0;
                 sendEndNanos = computeEndNanos(sendEndNanos, frame);
+                long endNanos = Math.max(sendEndNanos, connectionEndNanos.getOrDefault(peerId, 0L))
+                        + (target.site == site ? 0 : (long) (frame.writerIndex() * distantNanosPerByte));
+                connectionEndNanos.put(peerId, endNanos);
                 scheduleTask(
-                        sendEndNanos + getRoundTripMillis(peerId) * NANOS_PER_MILLI / 2,
+                        endNanos + getRoundTripMillis(peerId) * NANOS_PER_MILLI / 2,
                         () -> target.queueFrame(index, frame));
             }
         }
