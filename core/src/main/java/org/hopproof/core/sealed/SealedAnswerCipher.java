@@ -31,6 +31,10 @@ public final class SealedAnswerCipher {
     private final byte[] input = new byte[ROOT_OFFSET + Sha256.LENGTH];
     private final Cipher cipher;
 
+    // The native provider copies each whole array that it gets, so it gets arrays of one answer's length.
+    private byte[] sourceCopy = new byte[0];
+    private byte[] targetCopy = sourceCopy;
+
     public SealedAnswerCipher() {
         try {
             // Each answer has its own key, and before Java 25 the JDK's key schedule costs more than a native call.
@@ -60,12 +64,18 @@ public final class SealedAnswerCipher {
         sha256.hash(input, 0, input.length, output, outputOffset);
     }
 
-    /** Encrypts or decrypts {@code length} bytes with AES-128-CTR. {@code source} and {@code target} should differ. */
+    /** Encrypts or decrypts {@code length} bytes with AES-128-CTR. */
     public void applyKeyStream(
             byte[] key, int keyOffset, byte[] source, int sourceOffset, int length, byte[] target, int targetOffset) {
+        if (sourceCopy.length < length) {
+            sourceCopy = new byte[length];
+            targetCopy = new byte[length];
+        }
+        System.arraycopy(source, sourceOffset, sourceCopy, 0, length);
         try {
             cipher.init(Cipher.ENCRYPT_MODE, new SecretKeySpec(key, keyOffset, KEY_LENGTH, "AES"), ZERO_COUNTER);
-            cipher.update(source, sourceOffset, length, target, targetOffset);
+            cipher.update(sourceCopy, 0, length, targetCopy, 0);
+            System.arraycopy(targetCopy, 0, target, targetOffset, length);
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException(e);
         }
