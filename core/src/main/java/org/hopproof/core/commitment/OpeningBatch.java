@@ -88,6 +88,11 @@ public final class OpeningBatch {
         return size++;
     }
 
+    /** Takes an index for an opening that the caller has already rejected. */
+    public void addRejectedOpening() {
+        size++;
+    }
+
     /** Empties the batch. Bit {@code i} of the result is set if the opening with index {@code i} matches its root. */
     public long verifyOpenings() {
         return verifyOpenings(defaultMinVectorCount);

@@ -70,11 +70,19 @@ public final class LinkPrefetcher {
         for (int end = 0; end < count; end++) {
             int index = networks[end];
             if (index >= 0) {
-                sum += directory.getEpoch(index) + directory.getLeafCount(index);
+                sum += loadCommitment(directory, index);
             }
         }
         sink += sum;
         clearPaths();
+    }
+
+    /** Loads the epoch, the leaf count and the root of the network at {@code index}; returns a value that depends on them. */
+    public static long loadCommitment(Directory directory, int index) {
+        byte[] root = directory.getRoot(index);
+        return (long) directory.getEpoch(index)
+                + directory.getLeafCount(index)
+                + (root.length == 0 ? 0 : root[root.length - 1]);
     }
 
     private void loadHomeEntries() {

@@ -34,8 +34,11 @@ final class AdmissionController {
 
     private static final int RECOVERY_MILLIS = 100;
 
-    /** A request that has waited no longer is tried, so that wrong estimates cannot lock everything out. */
+    /** A request that has waited no longer is tried, so that wrong estimates cannot lock everything out. It is also the least time that a round is given. */
     private static final int MIN_WAIT_MILLIS = 30;
+
+    /** The relay is near, so a fixed window serves: 100,000 lookups a second for each loop at a round trip of 20 ms. */
+    private static final int LOOKUP_WINDOW_SIZE = 2_048;
 
     /** Enough for full batches. */
     private static final int MIN_WINDOW_SIZE = 256;
@@ -94,8 +97,8 @@ final class AdmissionController {
         return millis + 3 * queueDelayMillis / 2;
     }
 
-    boolean isWindowFull(long inFlightCount) {
-        return inFlightCount >= windowSize;
+    boolean isWindowFull(int openQuestionCount, int openLookupCount) {
+        return openQuestionCount >= windowSize || openLookupCount >= LOOKUP_WINDOW_SIZE;
     }
 
     /**
@@ -106,7 +109,7 @@ final class AdmissionController {
     boolean refuseRequest(long arrivalMillis, long deadlineMillis, long expectedWaitMillis, long nowMillis) {
         boolean isRecent = nowMillis - lastRefusalMillis < RECOVERY_MILLIS;
         boolean isOverloaded = isRecent && lastRefusalMillis - firstRefusalMillis >= OVERLOAD_MILLIS;
-        long roundMillis = (long) roundTripMillis + queueDelayMillis;
+        long roundMillis = Math.max(MIN_WAIT_MILLIS, (long) roundTripMillis + queueDelayMillis);
         long maxWaitMillis = Math.max(
                 MIN_WAIT_MILLIS, deadlineMillis - arrivalMillis - (isOverloaded ? 5 * roundMillis / 2 : roundMillis));
         boolean isRefused =

@@ -232,7 +232,7 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
         long sum = 0;
         for (int index = 0; index < count; index++) {
             PathRequest request = requests.get(PathRequest.getId(handles[index]));
-            sum += request.path.asns[0] + request.round;
+            sum += request.path.asns[0] + request.round + request.chargedBytes + timers.loadTimer(request.id);
         }
         for (int index = 0; index < count; index++) {
             PathRequest request = requests.get(PathRequest.getId(handles[index]));
@@ -389,7 +389,7 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
     }
 
     private boolean isWindowFull() {
-        return admission.isWindowFull(counters.sentQuestionCount - counters.endedQuestionCount);
+        return admission.isWindowFull(counters.openQuestionCount, counters.openLookupCount);
     }
 
     /** Steps the oldest held requests, until the window is full and the oldest is not to be refused. */

@@ -11,6 +11,7 @@ import org.hopproof.transport.AnswerListener;
 import org.hopproof.transport.Question;
 import org.hopproof.transport.QuestionSender;
 import org.hopproof.verifier.cache.LinkEnd;
+import org.hopproof.verifier.cache.LinkPrefetcher;
 import org.hopproof.verifier.cache.LinkState;
 
 /**
@@ -245,7 +246,7 @@ public final class AnswerFetcher implements AnswerListener, SealedAnswerOpener.L
             }
             LinkQuery query = queries.get(tags[index] >> 1);
             LinkQuery.End asked = query.getEnd(tags[index] & 1);
-            sum += query.link.key + query.getEnd(~tags[index] & 1).epoch;
+            sum += query.link.key + query.getEnd(~tags[index] & 1).epoch + asked.idAndKey[asked.idAndKey.length - 1];
             handles[handleCount] = asked.getWaiter(0);
             handleCount += Math.min(1, asked.waiterCount);
         }
@@ -255,9 +256,7 @@ public final class AnswerFetcher implements AnswerListener, SealedAnswerOpener.L
             }
             LinkQuery query = queries.get(tags[index] >> 1);
             int proverIndex = query.link.getIndex(tags[index] & 1);
-            byte[] root = directory.getRoot(proverIndex);
-            sum += directory.getEpoch(proverIndex);
-            sum += root.length == 0 ? 0 : root[root.length - 1];
+            sum += LinkPrefetcher.loadCommitment(directory, proverIndex);
         }
         sum += waiters.prefetchRequests(handles, handleCount);
         for (int index = 0; index < count; index++) {
@@ -495,6 +494,7 @@ public final class AnswerFetcher implements AnswerListener, SealedAnswerOpener.L
         asked.secondHalf = 0;
         asked.hasLookedUp |= asked.isLookingUp;
         counters.sentQuestionCount += asked.isLookingUp ? 1 : 0;
+        counters.openLookupCount += asked.isLookingUp ? 1 : 0;
         return asked.isLookingUp;
     }
 
@@ -506,7 +506,7 @@ public final class AnswerFetcher implements AnswerListener, SealedAnswerOpener.L
     public void onOpening(LinkQuery query, int end, byte[] bytes, int offset, int openingLength) {
         LinkQuery.End asked = query.getEnd(end);
         asked.isLookingUp = false;
-        counters.endedQuestionCount++;
+        counters.openLookupCount--;
         try {
             if (log.getDirectory().getEpoch(query.link.getIndex(end)) != asked.lookupEpoch
                     || getAnswer(query, end) != Answer.NONE) {
@@ -530,7 +530,7 @@ public final class AnswerFetcher implements AnswerListener, SealedAnswerOpener.L
         LinkQuery.End asked = query.getEnd(end);
         LinkState link = query.link;
         asked.isLookingUp = false;
-        counters.endedQuestionCount++;
+        counters.openLookupCount--;
         try {
             if (asked.isInFlight
                     || log.getDirectory().getEpoch(link.getIndex(end)) != asked.lookupEpoch
@@ -589,6 +589,7 @@ public final class AnswerFetcher implements AnswerListener, SealedAnswerOpener.L
             asked.hasClaim = false;
             asked.isInFlight = true;
             counters.sentQuestionCount++;
+            counters.openQuestionCount++;
         }
         return failure;
     }
@@ -597,6 +598,7 @@ public final class AnswerFetcher implements AnswerListener, SealedAnswerOpener.L
         LinkQuery.End asked = query.getEnd(end);
         asked.isInFlight = false;
         counters.endedQuestionCount++;
+        counters.openQuestionCount--;
         log.refresh();
         return asked;
     }

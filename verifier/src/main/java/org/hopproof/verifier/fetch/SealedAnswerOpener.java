@@ -14,6 +14,9 @@ import org.hopproof.transport.SealedAnswerSource;
 final class SealedAnswerOpener implements SealedAnswerSource.Listener {
     /** Receives one outcome for each lookup. */
     interface Listener {
+        /** Loads what the outcomes of the lookups with the first {@code count} of {@code tags} will read. */
+        void prefetchOutcomes(int[] tags, int count);
+
         /** The opening at {@code offset} matches the root of the lookup. The unverified peer key follows it. */
         void onOpening(LinkQuery query, int end, byte[] bytes, int offset, int openingLength);
 
@@ -28,9 +31,10 @@ final class SealedAnswerOpener implements SealedAnswerSource.Listener {
     private final SealedAnswerSource source;
     private final SealedAnswerCipher cipher = new SealedAnswerCipher();
     private final OpeningBatch batch = new OpeningBatch();
-    private final byte[] plaintexts = new byte[OpeningBatch.CAPACITY * MAX_SEALED_LENGTH];
+    private final byte[] answers = new byte[OpeningBatch.CAPACITY * MAX_SEALED_LENGTH];
     private final int[] tags = new int[OpeningBatch.CAPACITY];
-    private final int[] openingLengths = new int[OpeningBatch.CAPACITY];
+    private final int[] lengths = new int[OpeningBatch.CAPACITY];
+    private int answerCount;
 
     SealedAnswerOpener(LogReader log, Pool<LinkQuery> queries, AnswerSources sources, Listener listener) {
         this.log = log;
@@ -64,38 +68,10 @@ final class SealedAnswerOpener implements SealedAnswerSource.Listener {
 
     @Override
     public void onSealedAnswer(int tag, byte[] bytes, int offset, int length) {
-        LinkQuery query = queries.get(tag >> 1);
-        int end = tag & 1;
-        LinkQuery.End asked = query.getEnd(end);
-        Directory directory = log.getDirectory();
-        int index = query.link.getIndex(end);
-        int leafCount = directory.getLeafCount(index);
-        if (directory.getEpoch(index) != asked.lookupEpoch) {
-            onSealedMiss(tag, false);
-            return;
-        }
-        if (length != SealedAnswerCipher.getSealedLength(leafCount)) {
-            source.reportInvalidAnswer();
-            onSealedMiss(tag, false);
-            return;
-        }
-        int slot = batch.getSize();
-        int plaintextOffset = slot * MAX_SEALED_LENGTH;
-        cipher.applyKeyStream(
-                asked.idAndKey, SealedAnswerCipher.ID_LENGTH, bytes, offset, length, plaintexts, plaintextOffset);
-        tags[slot] = tag;
-        openingLengths[slot] = length - PeerClaims.KEY_LENGTH;
-        batch.addOpening(
-                query.link.getAsn(end),
-                asked.lookupEpoch,
-                query.link.getAsn(1 - end),
-                query.link.getIndex(1 - end),
-                leafCount,
-                directory.getRoot(index),
-                plaintexts,
-                plaintextOffset,
-                openingLengths[slot]);
-        if (batch.getSize() == OpeningBatch.CAPACITY) {
+        tags[answerCount] = tag;
+        lengths[answerCount] = length;
+        System.arraycopy(bytes, offset, answers, answerCount * MAX_SEALED_LENGTH, Math.min(length, MAX_SEALED_LENGTH));
+        if (++answerCount == OpeningBatch.CAPACITY) {
             onSealedBatchEnd();
         }
     }
@@ -106,19 +82,59 @@ final class SealedAnswerOpener implements SealedAnswerSource.Listener {
         listener.onMiss(queries.get(tag >> 1), tag & 1, isAwaited);
     }
 
+    /** Runs each stage for all collected answers, so that their cache misses overlap and their hashes share vectors. */
     @Override
     public void onSealedBatchEnd() {
-        int count = batch.getSize();
-        long validMask = batch.verifyOpenings();
+        int count = answerCount;
+        answerCount = 0;
         log.refresh();
+        Directory directory = log.getDirectory();
+        listener.prefetchOutcomes(tags, count);
+        long currentMask = 0;
+        for (int slot = 0; slot < count; slot++) {
+            currentMask |= addOpening(slot, directory) ? 1L << slot : 0;
+        }
+        long validMask = batch.verifyOpenings();
         for (int slot = 0; slot < count; slot++) {
             LinkQuery query = queries.get(tags[slot] >> 1);
+            int end = tags[slot] & 1;
             if ((validMask >>> slot & 1) != 0) {
-                listener.onOpening(query, tags[slot] & 1, plaintexts, slot * MAX_SEALED_LENGTH, openingLengths[slot]);
-            } else {
-                source.reportInvalidAnswer();
-                listener.onMiss(query, tags[slot] & 1, false);
+                listener.onOpening(
+                        query, end, answers, slot * MAX_SEALED_LENGTH, lengths[slot] - PeerClaims.KEY_LENGTH);
+                continue;
             }
+            if ((currentMask >>> slot & 1) != 0) {
+                source.reportInvalidAnswer();
+            }
+            listener.onMiss(query, end, false);
         }
+    }
+
+    /** Decrypts the answer in {@code slot} and adds it to the batch. Returns whether its epoch is still current. */
+    private boolean addOpening(int slot, Directory directory) {
+        LinkQuery query = queries.get(tags[slot] >> 1);
+        int end = tags[slot] & 1;
+        LinkQuery.End asked = query.getEnd(end);
+        int index = query.link.getIndex(end);
+        int leafCount = directory.getLeafCount(index);
+        int offset = slot * MAX_SEALED_LENGTH;
+        boolean isCurrent = directory.getEpoch(index) == asked.lookupEpoch;
+        if (!isCurrent || lengths[slot] != SealedAnswerCipher.getSealedLength(leafCount)) {
+            batch.addRejectedOpening();
+            return isCurrent;
+        }
+        cipher.applyKeyStream(
+                asked.idAndKey, SealedAnswerCipher.ID_LENGTH, answers, offset, lengths[slot], answers, offset);
+        batch.addOpening(
+                query.link.getAsn(end),
+                asked.lookupEpoch,
+                query.link.getAsn(1 - end),
+                query.link.getIndex(1 - end),
+                leafCount,
+                directory.getRoot(index),
+                answers,
+                offset,
+                lengths[slot] - PeerClaims.KEY_LENGTH);
+        return true;
     }
 }

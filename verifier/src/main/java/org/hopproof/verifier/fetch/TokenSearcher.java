@@ -119,6 +119,7 @@ final class TokenSearcher {
         Probe probe = probesByTag.remove(tag);
         Search search = probe.search();
         counters.endedQuestionCount++;
+        counters.openQuestionCount--;
         log.refresh();
         search.inFlightCount--;
         if (search.isFinished()) {
@@ -165,6 +166,7 @@ final class TokenSearcher {
             search.sentTokenCount = tokenEnd;
             search.inFlightCount++;
             counters.sentQuestionCount++;
+            counters.openQuestionCount++;
         }
     }
 
