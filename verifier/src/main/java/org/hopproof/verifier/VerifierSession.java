@@ -13,7 +13,7 @@ public interface VerifierSession {
     int TIME_LIMIT_MILLIS = RequestScheduler.TIME_LIMIT_MILLIS;
 
     /** See {@link #prefetchUpdate}. */
-    int PREFETCH_COUNT = 32;
+    int PREFETCH_COUNT = RequestScheduler.PREFETCH_COUNT;
 
     /** Verifies one path. With {@code withEvidence} the cache is bypassed and the result carries its proofs. */
     void verify(long requestId, Update update, boolean withEvidence);

@@ -16,8 +16,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** What other members can do to the time in which a watched route is brought up to date. */
 class FreshnessTest extends SimulationTestBase {
     private static final int PATH_COUNT = 400_000;
-    private static final int WITHHOLDER = FIRST_STRANGER;
-    private static final int OTHER_WITHHOLDER = FIRST_STRANGER + 1;
+    private static final int WITHHOLDER = FIRST_ISOLATED_ASN;
+    private static final int OTHER_WITHHOLDER = FIRST_ISOLATED_ASN + 1;
 
     /** The 25 s for which a sync is usable. */
     private static final int MAX_RETRACTION_MILLIS = 25_000;

@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A leaker between the members WEST and EAST tries to keep its leak from being proven. */
 class HiddenLeakTest extends SimulationTestBase {
-    private static final int STRANGER = FIRST_STRANGER;
+    private static final int STRANGER = FIRST_ISOLATED_ASN;
 
     @Test
     void communitiesOfARepeatedNetworkDoNotDisplaceALaterToken() {

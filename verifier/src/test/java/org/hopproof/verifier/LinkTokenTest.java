@@ -135,8 +135,8 @@ class LinkTokenTest extends SimulationTestBase {
     @Test
     void loopedRouteAsksANetworkAboutTwoSubjectsAlsoInItsRetries() {
         federation.provers.get(WEST).behavior = Behavior.EXHAUSTED;
-        int[] path = IntStream.range(0, STRANGER_COUNT / 2)
-                .flatMap(i -> IntStream.of(FIRST_STRANGER + 2 * i, WEST, FIRST_STRANGER + 2 * i + 1))
+        int[] path = IntStream.range(0, ISOLATED_COUNT / 2)
+                .flatMap(i -> IntStream.of(FIRST_ISOLATED_ASN + 2 * i, WEST, FIRST_ISOLATED_ASN + 2 * i + 1))
                 .toArray();
 
         router.announceRoute(1, createPath(path));
@@ -150,7 +150,7 @@ class LinkTokenTest extends SimulationTestBase {
     @ParameterizedTest
     @CsvSource({"ANSWERS, 0", "ANSWERS, 1", "STALLS, 0", "STALLS, 1", "STALLS, 9", "DOWN, 0", "DOWN, 1", "BLOCKS, 0"})
     void everyLeakerWithoutTokensIsProvenOnOneSession(Behavior leakerBehavior, int forgedTokenCount) {
-        for (int leaker = FIRST_STRANGER; leaker < FIRST_STRANGER + STRANGER_COUNT; leaker++) {
+        for (int leaker = FIRST_ISOLATED_ASN; leaker < FIRST_ISOLATED_ASN + ISOLATED_COUNT; leaker++) {
             federation.provers.get(leaker).behavior = leakerBehavior;
             Update leak = createPath(STUB, EAST, leaker, WEST, ORIGIN);
             attachForgedTokens(leak, forgedTokenCount);
@@ -194,16 +194,16 @@ class LinkTokenTest extends SimulationTestBase {
 
     @Test
     void burstOfHonestRoutesWithoutTokensIsDecided() {
-        for (int i = 0; i < STRANGER_COUNT; i++) {
-            federation.commitPolicy(new Policy(FIRST_STRANGER + i, listAsns(WEST), NONE, NONE));
+        for (int i = 0; i < ISOLATED_COUNT; i++) {
+            federation.commitPolicy(new Policy(FIRST_ISOLATED_ASN + i, listAsns(WEST), NONE, NONE));
         }
         // The first guess, that the sender is the customer, is wrong.
-        for (int i = 0; i < STRANGER_COUNT; i++) {
-            router.session.announce(i, createPath(FIRST_STRANGER + i, WEST));
+        for (int i = 0; i < ISOLATED_COUNT; i++) {
+            router.session.announce(i, createPath(FIRST_ISOLATED_ASN + i, WEST));
         }
         federation.advanceTime(20);
 
-        assertThat(router.results.values()).hasSize(STRANGER_COUNT).allMatch(result -> result.verdict == Verdict.VALID);
+        assertThat(router.results.values()).hasSize(ISOLATED_COUNT).allMatch(result -> result.verdict == Verdict.VALID);
     }
 
     private static long findCollision(int asn, int neighbor, int skippedCount) {

@@ -15,7 +15,7 @@ import org.hopproof.core.verdict.Result;
 
 /**
  * WEST and EAST peer. ORIGIN buys from WEST, STUB from EAST, and LEAKER and NON_MEMBER from both. The networks from
- * {@link #FIRST_STRANGER} on have no neighbor. Paths are written neighbor first.
+ * {@link #FIRST_ISOLATED_ASN} on have no neighbor. Paths are written neighbor first.
  */
 abstract class SimulationTestBase {
     static final int ORIGIN = 1;
@@ -24,8 +24,8 @@ abstract class SimulationTestBase {
     static final int LEAKER = 4;
     static final int STUB = 5;
     static final int NON_MEMBER = 6;
-    static final int FIRST_STRANGER = 10;
-    static final int STRANGER_COUNT = 12;
+    static final int FIRST_ISOLATED_ASN = 10;
+    static final int ISOLATED_COUNT = 12;
     static final int[] NONE = {};
     static final int[] PEERING_PATH = {STUB, EAST, WEST, ORIGIN};
     static final int[] LEAKED_PATH = {STUB, EAST, LEAKER, WEST, ORIGIN};
@@ -57,7 +57,8 @@ abstract class SimulationTestBase {
                 new Policy(EAST, NONE, listAsns(WEST), NONE),
                 new Policy(LEAKER, listAsns(WEST, EAST), NONE, NONE),
                 new Policy(STUB, listAsns(EAST), NONE, NONE)));
-        IntStream.range(0, STRANGER_COUNT).forEach(i -> policies.add(new Policy(FIRST_STRANGER + i, NONE, NONE, NONE)));
+        IntStream.range(0, ISOLATED_COUNT)
+                .forEach(i -> policies.add(new Policy(FIRST_ISOLATED_ASN + i, NONE, NONE, NONE)));
         return policies;
     }
 

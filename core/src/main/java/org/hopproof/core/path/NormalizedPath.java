@@ -19,7 +19,10 @@ public final class NormalizedPath {
 
     private static final int MARKER_SHIFT = 56;
     private static final int INITIAL_CAPACITY = 8;
-    private static final int INITIAL_TOKEN_CAPACITY = 12;
+    private static final int INITIAL_TOKEN_CAPACITY = 24;
+
+    private static final int NO_HOP = -1;
+    private static final long AMBIGUOUS = -1;
 
     public int length;
     public int[] asns = new int[INITIAL_CAPACITY];
@@ -33,6 +36,12 @@ public final class NormalizedPath {
 
     /** Not a reference, whose store costs a barrier of the garbage collector. */
     private int roleOrdinal = Role.UNSPECIFIED.ordinal();
+
+    /** The hop whose candidates were collected last. Several steps need them, and one pass serves them all. */
+    private int scannedHop = NO_HOP;
+
+    /** By marker, the only candidate of {@link #scannedHop}, 0 for none, or {@link #AMBIGUOUS}. */
+    private final long[] hopCandidates = new long[LinkTokens.EXPORT_SECOND_MARKER - LinkTokens.IMPORT_MARKER + 1];
 
     public Role getRole() {
         return ROLES[roleOrdinal];
@@ -53,6 +62,7 @@ public final class NormalizedPath {
         }
         length = newLength;
         tokenCount = newTokenCount;
+        scannedHop = NO_HOP;
     }
 
     /** Frees the arrays of an unusually long path. The contents are then undefined. */
@@ -90,16 +100,37 @@ public final class NormalizedPath {
 
     /** Returns the only distinct candidate for that half of the token of the end at {@code endIndex}, or else 0. */
     public long findOnlyCandidate(int endIndex, boolean isSecondHalf) {
-        long found = 0;
+        return Math.max(0, getCandidate(endIndex, isSecondHalf));
+    }
+
+    /** Returns whether the first half of the token of the end at {@code endIndex} has several distinct candidates. */
+    public boolean hasAmbiguousToken(int endIndex) {
+        return getCandidate(endIndex, false) == AMBIGUOUS;
+    }
+
+    /** Loads the arrays, and returns a value that depends on them. */
+    public long prefetchArrays() {
+        return asns[0] + tokens[0] + tokens[8] + tokens[16] + tokenNetworks[0] + tokenNetworks[16] + hopCandidates[0];
+    }
+
+    private long getCandidate(int endIndex, boolean isSecondHalf) {
+        if (scannedHop != endIndex >> 1) {
+            scanHop(endIndex >> 1);
+        }
+        return hopCandidates[(isSecondHalf ? 2 : 0) + (~endIndex & 1)];
+    }
+
+    private void scanHop(int hop) {
+        scannedHop = hop;
+        Arrays.fill(hopCandidates, 0);
         for (int index = 0; index < tokenCount; index++) {
-            if (isCandidate(index, endIndex, isSecondHalf)) {
-                if (found != 0 && found != getToken(index)) {
-                    return 0;
-                }
-                found = getToken(index);
+            int kind = (int) (tokens[index] >>> MARKER_SHIFT) - LinkTokens.IMPORT_MARKER;
+            // The sender attaches the two kinds with an odd marker.
+            if (tokenNetworks[index] == asns[hop + 1 - (kind & 1)]) {
+                long found = hopCandidates[kind];
+                hopCandidates[kind] = found == 0 || found == getToken(index) ? getToken(index) : AMBIGUOUS;
             }
         }
-        return found;
     }
 
     /**
@@ -180,6 +211,7 @@ public final class NormalizedPath {
      */
     public void loadTokens(Update update) {
         tokenCount = 0;
+        scannedHop = NO_HOP;
         for (int i = 0; i < 3 * update.communityCount; i += 3) {
             loadToken(update.communities[i], update.communities[i + 1], update.communities[i + 2]);
         }

@@ -5,7 +5,7 @@ package org.hopproof.verifier.evaluation;
  * clock. Not thread-safe.
  *
  * <p>Work waits before it has cost a prover anything: the questions in flight are limited to what the provers have
- * lately answered in a round trip plus a target delay, and further requests are held. A request waits once here, but
+ * lately answered in a round trip plus a target delay, and further requests are deferred. A request waits once here, but
  * once for each round at the provers, so a short delay leaves more of the deadline for a backlog. A burst may wait for
  * as long as one round fits its deadline. Once requests have kept reaching that limit for {@link #OVERLOAD_MILLIS}, it
  * is an overload, which lasts until nothing has been refused for {@link #RECOVERY_MILLIS}. In an overload the admitted requests keep
@@ -104,7 +104,7 @@ final class AdmissionController {
     /**
      * Returns whether a request that has sent no question is refused, and counts it if so.
      *
-     * @param expectedWaitMillis for a request that would be held now, how long the oldest held one has waited; else 0
+     * @param expectedWaitMillis for a request that would be deferred now, how long the oldest deferred one has waited; else 0
      */
     boolean refuseRequest(long arrivalMillis, long deadlineMillis, long expectedWaitMillis, long nowMillis) {
         boolean isRecent = nowMillis - lastRefusalMillis < RECOVERY_MILLIS;

@@ -101,10 +101,11 @@ final class QuestionPlanner {
     /** Returns the round trip of the end that is asked first. */
     private int fetchUnprovenHop(PathRequest request, int hop) {
         int hopCount = request.path.getHopCount();
-        boolean isSurelyUp = !evaluator.isDownstream || (hop == 0 && hopCount >= 2);
-        boolean isSurelyDown = evaluator.isDownstream && hop == hopCount - 1 && hopCount >= 4;
-        int endIndex = isSurelyUp || (!isSurelyDown && 2 * hop <= hopCount) ? 2 * hop : 2 * hop + 1;
-        request.maxTwoRoundsMillis = isSurelyUp || isSurelyDown ? MAX_TWO_ROUNDS_MILLIS : MAX_GUESSED_TWO_ROUNDS_MILLIS;
+        boolean isExpectedUp = !evaluator.isDownstream || (hop == 0 && hopCount >= 2);
+        boolean isExpectedDown = evaluator.isDownstream && hop == hopCount - 1 && hopCount >= 4;
+        int endIndex = isExpectedUp || (!isExpectedDown && 2 * hop <= hopCount) ? 2 * hop : 2 * hop + 1;
+        request.maxTwoRoundsMillis =
+                isExpectedUp || isExpectedDown ? MAX_TWO_ROUNDS_MILLIS : MAX_GUESSED_TWO_ROUNDS_MILLIS;
         fetchIfMissing(request, endIndex);
         // A lookup goes no further than this host's relay.
         boolean isLookup = AnswerFetcher.hasTokenPair(request.path, endIndex);

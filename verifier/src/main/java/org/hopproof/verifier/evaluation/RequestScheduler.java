@@ -32,17 +32,20 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
     /** Leaves 15 ms of the 200 ms for the way from the router and back. */
     public static final int TIME_LIMIT_MILLIS = 185;
 
+    /** The requests whose cache misses are overlapped. */
+    public static final int PREFETCH_COUNT = 32;
+
     /** Handles have 8 bits for the index of their event loop. */
     public static final int MAX_LOOP_COUNT = 256;
 
     /** The time that a second round gets besides its round trip, when a guessed end stays silent. */
     private static final int HEDGE_MARGIN_MILLIS = 60;
 
-    /** A source with fewer waiting requests is not held, even while others fill the window. */
+    /** A source with fewer waiting requests is not deferred, even while others fill the window. */
     private static final int GUARANTEED_REQUEST_COUNT = 16;
 
     private static final int MAX_BACKGROUND_COUNT = 4_096;
-    private static final int REQUEST_BYTES = 384;
+    private static final int REQUEST_BYTES = 576;
     private static final int EVIDENCE_BYTES_PER_HOP = 4_096;
     private static final long MAX_WAITING_BYTES = 1L << 26;
     private static final long NEVER = Long.MAX_VALUE;
@@ -92,14 +95,14 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
     private final TimerWheel timers = new TimerWheel();
 
     /** Handles in order of arrival. */
-    private final LongArrayFIFOQueue heldRequests = new LongArrayFIFOQueue();
+    private final LongArrayFIFOQueue deferredRequests = new LongArrayFIFOQueue();
 
     /** By the handle that their questions hold. Each question ends within about a second. */
     private final Long2ObjectOpenHashMap<LateRequest> lateRequests = new Long2ObjectOpenHashMap<>();
 
     private long wakeUpMillis = NEVER;
     private long progressMillis = Long.MIN_VALUE;
-    private long oldestHeldMillis;
+    private long oldestDeferredMillis;
     private long waitingBytes;
     private int backgroundCount;
     private int retryCount;
@@ -133,10 +136,10 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
         return retryCount < MAX_BACKGROUND_COUNT;
     }
 
-    /** Reads the time and the log for the following requests. Held requests go before them. */
+    /** Reads the time and the log for the following requests. Deferred requests go before them. */
     public void beginBatch() {
         log.refresh();
-        releaseHeldRequests();
+        resumeDeferredRequests();
     }
 
     /** Notes an update of {@code source} that will be submitted soon, so that the cache misses of several overlap. */
@@ -151,6 +154,7 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
     @SuppressWarnings("ReferenceEquality")
     public PathRequest createRequest(RequestSource source) {
         if (!prefetcher.isEmpty()) {
+            prefetchSink = prefetchFreeRequests() + fetcher.prefetchFreeQueries(PREFETCH_COUNT);
             prefetcher.loadEntriesAndEnds(log.getDirectory());
         }
         PathRequest request = requests.acquire();
@@ -163,6 +167,15 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
         request.isRetry = false;
         request.isCacheOnly = false;
         return request;
+    }
+
+    private long prefetchFreeRequests() {
+        long sum = 0;
+        for (int offset = 0; offset < PREFETCH_COUNT; offset++) {
+            PathRequest request = requests.peekFree(offset);
+            sum += request == null ? 0 : request.round + request.chargedBytes + request.path.prefetchArrays();
+        }
+        return sum;
     }
 
     public void releaseRequest(PathRequest request) {
@@ -316,7 +329,7 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
                 || admission.refuseRequest(
                         request.arrivalMillis,
                         getDeadlineMillis(request),
-                        isNew && !request.maySend && !heldRequests.isEmpty() ? nowMillis - oldestHeldMillis : 0,
+                        isNew && !request.maySend && !deferredRequests.isEmpty() ? nowMillis - oldestDeferredMillis : 0,
                         nowMillis);
     }
 
@@ -341,11 +354,11 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
         long deadlineMillis = getDeadlineMillis(request);
         long dueMillis = deadlineMillis;
         if (request.isBlocked && !request.maySend) {
-            oldestHeldMillis = heldRequests.isEmpty() ? request.arrivalMillis : oldestHeldMillis;
-            heldRequests.enqueue(request.handle);
+            oldestDeferredMillis = deferredRequests.isEmpty() ? request.arrivalMillis : oldestDeferredMillis;
+            deferredRequests.enqueue(request.handle);
             scheduleWakeUp(nowMillis + 1);
         } else if (request.isBlocked) {
-            // Only one prover is congested, so the request must not delay the held ones.
+            // Only one prover is congested, so the request must not delay the deferred ones.
             dueMillis = nowMillis + 2 + (nowMillis - request.arrivalMillis) / 4;
         }
         if (request.round == 0 && !request.isBlocked && request.awaitedAnswerCount > 0) {
@@ -392,18 +405,18 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
         return admission.isWindowFull(counters.openQuestionCount, counters.openLookupCount);
     }
 
-    /** Steps the oldest held requests, until the window is full and the oldest is not to be refused. */
-    private void releaseHeldRequests() {
+    /** Steps the oldest deferred requests, until the window is full and the oldest is not to be refused. */
+    private void resumeDeferredRequests() {
         long nowMillis = log.getNowMillis();
-        while (!heldRequests.isEmpty()) {
+        while (!deferredRequests.isEmpty()) {
             recordProgress(nowMillis);
-            long handle = heldRequests.firstLong();
+            long handle = deferredRequests.firstLong();
             PathRequest request = requests.get(PathRequest.getId(handle));
             if (request.handle == handle && isWindowFull() && !refuseRequest(request, nowMillis)) {
-                oldestHeldMillis = request.arrivalMillis;
+                oldestDeferredMillis = request.arrivalMillis;
                 break;
             }
-            heldRequests.dequeueLong();
+            deferredRequests.dequeueLong();
             if (request.handle == handle) {
                 runStep(request, false);
             }
@@ -426,7 +439,7 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
         wakeUpMillis = Long.MIN_VALUE;
         try {
             log.refresh();
-            releaseHeldRequests();
+            resumeDeferredRequests();
             long nowMillis = log.getNowMillis();
             for (int id = timers.pollExpired(nowMillis); id != TimerWheel.NONE; id = timers.pollExpired(nowMillis)) {
                 PathRequest request = requests.get(id);
@@ -447,7 +460,7 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
             }
         } finally {
             wakeUpMillis = NEVER;
-            if (!heldRequests.isEmpty()) {
+            if (!deferredRequests.isEmpty()) {
                 scheduleWakeUp(log.getNowMillis() + 1);
             } else if (!timers.isEmpty()) {
                 scheduleWakeUp(timers.getNextDueMillis());

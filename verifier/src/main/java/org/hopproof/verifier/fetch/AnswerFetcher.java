@@ -234,6 +234,16 @@ public final class AnswerFetcher implements AnswerListener, SealedAnswerOpener.L
         return false;
     }
 
+    /** Loads the objects of the next {@code count} queries, and returns a value that depends on them. */
+    public long prefetchFreeQueries(int count) {
+        long sum = 0;
+        for (int offset = 0; offset < count; offset++) {
+            LinkQuery query = queries.peekFree(offset);
+            sum += query == null ? 0 : query.prefetchState();
+        }
+        return sum;
+    }
+
     @Override
     public void prefetchOutcomes(int[] tags, int count) {
         Directory directory = log.getDirectory();
@@ -246,7 +256,7 @@ public final class AnswerFetcher implements AnswerListener, SealedAnswerOpener.L
             }
             LinkQuery query = queries.get(tags[index] >> 1);
             LinkQuery.End asked = query.getEnd(tags[index] & 1);
-            sum += query.link.key + query.getEnd(~tags[index] & 1).epoch + asked.idAndKey[asked.idAndKey.length - 1];
+            sum += query.prefetchState();
             handles[handleCount] = asked.getWaiter(0);
             handleCount += Math.min(1, asked.waiterCount);
         }
@@ -338,10 +348,14 @@ public final class AnswerFetcher implements AnswerListener, SealedAnswerOpener.L
     private static void loadLinkTokens(
             NormalizedPath path, int endIndex, LinkState link, int end, LongArrayList candidates) {
         candidates.clear();
-        for (int index = 0; index < path.tokenCount && !link.isOwnLeaf(); index++) {
-            if (path.isCandidate(index, endIndex, false)) {
-                candidates.add(path.getToken(index));
+        if (!link.isOwnLeaf() && path.hasAmbiguousToken(endIndex)) {
+            for (int index = 0; index < path.tokenCount; index++) {
+                if (path.isCandidate(index, endIndex, false)) {
+                    candidates.add(path.getToken(index));
+                }
             }
+        } else if (!link.isOwnLeaf() && path.findOnlyCandidate(endIndex, false) != 0) {
+            candidates.add(path.findOnlyCandidate(endIndex, false));
         }
         if (candidates.isEmpty() && link.getLinkToken(end) != 0) {
             candidates.add(link.getLinkToken(end));
