@@ -32,6 +32,7 @@
     <module>cli</module>
     <module>lab</module>
     <module>lab-cli</module>
+    <module>promises</module>
     <module>benchmarks</module>
   </modules>
 

@@ -1,0 +1,103 @@
+package org.hopproof.promises.check;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.hopproof.promises.check.Report.Promise;
+import org.hopproof.promises.history.Event.Change;
+import org.hopproof.promises.history.Event.Request;
+import org.hopproof.promises.history.Event.Result;
+import org.hopproof.promises.history.Event.Verdict;
+
+/** In each fault, and between the faults, 99.9% of the updates to the other machines are decided within 200 ms. */
+final class AvailabilityCheck {
+    /** A fault's period includes this time after its end, in which restarted processes catch up. */
+    static final long RECOVERY_MS = 15_000;
+
+    private static final long DEADLINE_MS = 200;
+
+    private final History history;
+    private final Report report;
+    private final List<Result> results;
+    private final List<Change> changes;
+
+    AvailabilityCheck(History history, Report report) {
+        this.history = history;
+        this.report = report;
+        results = history.selectEvents(Result.class).stream()
+                .filter(result -> result.request() == Request.VERIFY)
+                .toList();
+        changes = history.selectEvents(Change.class);
+    }
+
+    void checkPeriods(List<Fault> faults) {
+        report.addFigure("%,d changes, %,d acknowledged"
+                .formatted(
+                        changes.size(),
+                        changes.stream().filter(Change::wasAcknowledged).count()));
+        report.addFigure("start_s  updates  in_time  changes  period, and the causes of its misses");
+        long timeMs = history.load.startMs();
+        for (int i = 0; i < faults.size(); i++) {
+            Fault fault = faults.get(i);
+            checkPeriod(new Fault(timeMs, fault.startMs() - DEADLINE_MS, false, Set.of(), "no fault"));
+            long nextMs = i + 1 < faults.size() ? faults.get(i + 1).startMs() - DEADLINE_MS : history.load.endMs();
+            timeMs = Math.min(fault.endMs() + RECOVERY_MS, nextMs);
+            checkPeriod(
+                    new Fault(fault.startMs() - DEADLINE_MS, timeMs, fault.isOutage(), fault.machines(), fault.name()));
+        }
+        if (timeMs >= history.load.endMs()) {
+            report.addViolation(
+                    Promise.PROGRESS, "the load ended before the recovery from the last fault", history.load.endMs());
+        }
+        checkPeriod(new Fault(timeMs, history.load.endMs(), false, Set.of(), "no fault"));
+    }
+
+    private void checkPeriod(Fault period) {
+        if (period.endMs() <= period.startMs()) {
+            return;
+        }
+        long updateCount = 0;
+        long missCount = 0;
+        Map<String, Integer> causes = new TreeMap<>();
+        for (Result result : results) {
+            if (isInPeriod(result.sentMs(), period)
+                    && !period.machines().contains(result.host().machine())) {
+                updateCount++;
+                boolean isDecided = isDecided(result);
+                if (!isDecided || result.receivedMs() - result.sentMs() > DEADLINE_MS) {
+                    missCount++;
+                    causes.merge(isDecided ? "late" : result.reason(), 1, Integer::sum);
+                }
+            }
+        }
+        List<Change> sentChanges = changes.stream()
+                .filter(change -> isInPeriod(change.sentMs(), period))
+                .toList();
+        String line = "%7d %8d %7.3f%% %4d/%-4d %s %s"
+                .formatted(
+                        (period.startMs() - history.load.startMs()) / 1000,
+                        updateCount,
+                        100.0 * (updateCount - missCount) / Math.max(1, updateCount),
+                        sentChanges.stream().filter(Change::wasAcknowledged).count(),
+                        sentChanges.size(),
+                        period.name(),
+                        causes.isEmpty() ? "" : causes);
+        report.addFigure(line.stripTrailing());
+        if (!period.isOutage() && (updateCount == 0 || missCount * 1000 > updateCount)) {
+            report.addViolation(Promise.AVAILABILITY, "under 99.9% were decided in time", line.strip());
+        }
+    }
+
+    private static boolean isInPeriod(long timeMs, Fault period) {
+        return timeMs >= period.startMs() && timeMs < period.endMs();
+    }
+
+    private static boolean isDecided(Result result) {
+        return result.verdict() == Verdict.VALID
+                || result.verdict() == Verdict.INVALID
+                || ((result.reason().equals("peering_unconfirmed")
+                                || result.reason().equals("neighbor_unlisted"))
+                        && ResultCheck.createOracle(result).hasDroppedLink());
+    }
+}

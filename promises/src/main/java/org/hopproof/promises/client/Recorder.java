@@ -1,0 +1,232 @@
+package org.hopproof.promises.client;
+
+import static org.hopproof.promises.client.Tasks.getTimeMs;
+import static org.hopproof.promises.client.Tasks.sleepUntil;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.hopproof.promises.client.StreamCodec.Update;
+import org.hopproof.promises.history.Event;
+import org.hopproof.promises.history.Event.Request;
+import org.hopproof.promises.history.Topology;
+import org.hopproof.promises.history.Topology.Network;
+
+/** Loads a new federation as its routers, operators and guessing members, and records what they send and receive. */
+public final class Recorder {
+    /** Longer than the 30 s of P4, so that a stale verdict cannot pass as one of the next period. */
+    private static final long PROVIDER_PERIOD_MS = 45_000;
+
+    private static final long CONTENTION_PERIOD_MS = 1500;
+    private static final long RETRY_TIMEOUT_MS = 60_000;
+    private static final long WARM_UP_MS = 10_000;
+    private static final List<List<Integer>> PEERINGS = List.of(List.of(64501, 64502), List.of(64503, 64504));
+
+    private final Consumer<Event> history;
+    private final List<Profile> profiles;
+    private final List<LogReader> logReaders;
+    private final LinkTokens tokens = new LinkTokens();
+    private final List<Member> members = new ArrayList<>();
+    private final Random random = new Random();
+    private long startMs;
+    private long endMs;
+
+    private record Member(
+            Network network,
+            List<List<Integer>> routes,
+            List<Operator> operators,
+            List<Router> routers,
+            AtomicInteger nextMarker) {}
+
+    public Recorder(Path directory, Path launcher, Consumer<Event> history)
+            throws IOException, GeneralSecurityException {
+        this.history = history;
+        profiles = Profile.readAll(directory);
+        logReaders = LogReader.createAll(launcher, directory.resolve("federation"), history);
+        for (Network network : Topology.NETWORKS) {
+            List<Profile> hosts = profiles.stream()
+                    .filter(profile -> profile.host().asn() == network.asn())
+                    .toList();
+            members.add(new Member(
+                    network,
+                    Topology.listRoutes(network.asn()),
+                    hosts.stream().map(host -> new Operator(host, history)).toList(),
+                    hosts.stream()
+                            .map(host -> new Router(host, tokens::getCommunities, history))
+                            .toList(),
+                    new AtomicInteger(Topology.FIRST_MARKER)));
+        }
+    }
+
+    /** Records {@code rate} updates a second for {@code durationMs}. {@code startListener} is told when that begins. */
+    public void recordHistory(int rate, long durationMs, Runnable startListener) throws Exception {
+        Tasks setup = new Tasks();
+        members.forEach(member -> setup.startTask(() -> setInitialPolicy(member)));
+        setup.awaitAll();
+        startMs = getTimeMs() + WARM_UP_MS;
+        endMs = startMs + durationMs;
+
+        Tasks readers = new Tasks();
+        Tasks load = new Tasks();
+        for (Member member : members) {
+            member.routers.forEach(router -> readers.repeatTask(200, router::runConnection));
+            for (Operator operator : member.operators) {
+                readers.repeatTask(1000, operator::readPolicy);
+                readers.repeatTask(2000, operator::readBudget);
+                readers.repeatTask(10_000, () -> readTokens(operator));
+            }
+            if (Topology.CONTENDED_ASNS.contains(member.network.asn())) {
+                member.operators.forEach(operator -> load.startTask(() -> sendContendingChanges(member, operator)));
+            } else {
+                load.startTask(() -> sendPeriodicChanges(member));
+            }
+            load.startTask(() -> sendGuesses(member.network.asn()));
+        }
+        logReaders.forEach(reader -> readers.repeatTask(
+                500, () -> reader.readCommitment(choose(members).network.asn())));
+        load.startTask(() -> sendUpdates(rate));
+        sleepUntil(startMs);
+        startListener.run();
+        load.awaitAll();
+        recordFinalState();
+        readers.stopAll();
+        history.accept(new Event.Load(
+                Event.FORMAT_VERSION,
+                startMs,
+                endMs,
+                profiles.stream().map(Profile::host).toList(),
+                logReaders.size()));
+    }
+
+    private void setInitialPolicy(Member member) throws Exception {
+        Network network = member.network;
+        Map<String, ?> policy = Map.of(
+                "providers", network.getProviders(true), "peers", network.peers(), "customers", network.getCustomers());
+        Operator first = member.operators.get(0);
+        if (!retryUntilTrue(() -> first.sendRequest("PUT", "policy", policy).status() == 200)) {
+            throw new IOException(
+                    "AS" + network.asn() + " takes no policy: " + first.sendRequest("PUT", "policy", policy));
+        }
+        // A store of release 0.2.0 does not seal, and a host of that release answers with status 404.
+        for (Operator operator : member.operators) {
+            operator.sendRequest("POST", "sealing/enable", null);
+        }
+        for (Operator operator : member.operators) {
+            if (!retryUntilTrue(() -> operator.readPolicy() && readTokens(operator))) {
+                throw new IOException("a host of AS" + network.asn() + " serves no policy or no tokens");
+            }
+        }
+    }
+
+    private boolean readTokens(Operator operator) throws InterruptedException {
+        Operator.Response response = operator.sendRequest("GET", "tokens", null);
+        tokens.addTokens(response.body());
+        return response.status() == 200;
+    }
+
+    /** Open loop. A request for proofs bypasses the answer cache, so that a quarter of the updates need the network. */
+    private void sendUpdates(int rate) throws InterruptedException {
+        List<Member> verifiers =
+                members.stream().filter(member -> !member.routes.isEmpty()).toList();
+        for (long index = 0, dueMs = startMs - WARM_UP_MS;
+                dueMs < endMs;
+                dueMs = startMs - WARM_UP_MS + ++index * 1000 / rate) {
+            sleepUntil(dueMs);
+            Member verifier = choose(verifiers);
+            List<Integer> path = choose(verifier.routes);
+            chooseRouter(verifier)
+                    .sendUpdate(new Update(Request.VERIFY, path, tokens.getCommunities(path), index % 4 == 0, dueMs));
+        }
+    }
+
+    /** About 32 guesses spend a budget. The intervals differ, so that each network's runs out at another time. */
+    private void sendGuesses(int asn) throws InterruptedException {
+        Member outsider = members.get(Topology.getDirectoryIndex(Topology.OUTSIDER));
+        long intervalMs = 1 + (endMs - startMs) * (1 + Topology.getDirectoryIndex(asn)) / 400;
+        int subject = Topology.FIRST_GUESS;
+        List<Member> queriers =
+                members.stream().filter(member -> member.network.asn() != asn).toList();
+        for (long dueMs = startMs; dueMs < endMs; dueMs += intervalMs) {
+            sleepUntil(dueMs);
+            chooseRouter(choose(queriers))
+                    .sendUpdate(new Update(Request.GUESS, List.of(asn, subject++), List.of(), true, getTimeMs()));
+            chooseRouter(outsider)
+                    .sendUpdate(new Update(Request.GUESS, choose(PEERINGS), List.of(), true, getTimeMs()));
+        }
+    }
+
+    /** All hosts of the network get a change within the same few milliseconds. A third change only the customers. */
+    private void sendContendingChanges(Member member, Operator operator) throws InterruptedException {
+        while (getTimeMs() < endMs) {
+            sleepUntil((getTimeMs() / CONTENTION_PERIOD_MS + 1) * CONTENTION_PERIOD_MS + random.nextInt(30));
+            if (random.nextInt(3) == 0) {
+                operator.changePolicy(member.nextMarker.getAndAdd(2), null);
+            } else {
+                changeProviders(member, operator);
+            }
+            operator.readPolicy();
+        }
+    }
+
+    private void sendPeriodicChanges(Member member) throws Exception {
+        for (long dueMs = getPhaseStartMs(member) + PROVIDER_PERIOD_MS; dueMs < endMs; dueMs += PROVIDER_PERIOD_MS) {
+            sleepUntil(dueMs);
+            retryUntilTrue(() -> changeProviders(member, choose(member.operators)));
+        }
+    }
+
+    private long getPhaseStartMs(Member member) {
+        return startMs - PROVIDER_PERIOD_MS * Topology.getDirectoryIndex(member.network.asn()) / members.size();
+    }
+
+    private boolean changeProviders(Member member, Operator operator) throws InterruptedException {
+        long periodIndex = (Math.min(getTimeMs(), endMs) - getPhaseStartMs(member)) / PROVIDER_PERIOD_MS;
+        return operator.changePolicy(member.nextMarker.getAndAdd(2), member.network.getProviders(periodIndex % 2 == 0));
+    }
+
+    /** Each host makes one more change, with no contention. Then each host and each replica is read. */
+    private void recordFinalState() throws Exception {
+        sleepUntil(endMs + 1);
+        Tasks tasks = new Tasks();
+        for (Member member : members) {
+            tasks.startTask(() -> {
+                for (Operator operator : member.operators) {
+                    retryUntilTrue(() -> changeProviders(member, operator));
+                }
+                for (Operator operator : member.operators) {
+                    retryUntilTrue(operator::readPolicy);
+                }
+                LogReader reader = logReaders.get(member.network.asn() % logReaders.size());
+                retryUntilTrue(() -> reader.readCommitment(member.network.asn()));
+            });
+        }
+        tasks.awaitAll();
+    }
+
+    private Router chooseRouter(Member member) {
+        List<Router> serving = member.routers.stream().filter(Router::isServing).toList();
+        return choose(serving.isEmpty() ? member.routers : serving);
+    }
+
+    private <T> T choose(List<T> candidates) {
+        return candidates.get(random.nextInt(candidates.size()));
+    }
+
+    private static boolean retryUntilTrue(Callable<Boolean> attempt) throws Exception {
+        long deadlineMs = getTimeMs() + RETRY_TIMEOUT_MS;
+        while (!attempt.call()) {
+            if (getTimeMs() > deadlineMs) {
+                return false;
+            }
+            Thread.sleep(500);
+        }
+        return true;
+    }
+}

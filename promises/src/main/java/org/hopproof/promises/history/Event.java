@@ -1,0 +1,120 @@
+package org.hopproof.promises.history;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One line of a history. Times are Unix milliseconds that advance with the recorder's monotonic clock. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
+@JsonSubTypes({
+    @JsonSubTypes.Type(Event.Load.class),
+    @JsonSubTypes.Type(Event.Result.class),
+    @JsonSubTypes.Type(Event.Disconnect.class),
+    @JsonSubTypes.Type(Event.Change.class),
+    @JsonSubTypes.Type(Event.PolicyRead.class),
+    @JsonSubTypes.Type(Event.BudgetRead.class),
+    @JsonSubTypes.Type(Event.LogRead.class)
+})
+public sealed interface Event {
+    int FORMAT_VERSION = 1;
+
+    record Host(int asn, int machine) {
+        @Override
+        public String toString() {
+            return "AS" + asn + " on machine " + machine;
+        }
+    }
+
+    enum Answer {
+        PROVIDER,
+        NOT_PROVIDER,
+        PEER
+    }
+
+    enum Verdict {
+        VALID,
+        INVALID,
+        UNKNOWN,
+        REFUSED
+    }
+
+    enum Request {
+        VERIFY,
+        ANNOUNCE,
+        /** No request: the host pushed a watched route's new result. */
+        PUSH,
+        /** An observer's path without link tokens. */
+        GUESS
+    }
+
+    record Citation(int asn, int subject, int epoch, Answer answer) {}
+
+    /** An opening, reduced to its provider byte and the root that it hashes to. */
+    record Proof(int asn, int subject, int epoch, boolean provider, String root) {}
+
+    /** The last event. The final changes and reads were sent after {@code endMs}. */
+    record Load(int version, long startMs, long endMs, List<Host> hosts, int replicaCount) implements Event {}
+
+    /** The path runs from the origin to the verifier. A guess's path lacks the verifier. */
+    record Result(
+            Request request,
+            Host host,
+            List<Integer> path,
+            long sentMs,
+            long receivedMs,
+            Verdict verdict,
+            String reason,
+            boolean leakProven,
+            List<Citation> citations,
+            List<Proof> proofs)
+            implements Event {
+        /** The client's reason when it had no connection, or the connection ended first. */
+        public static final String DISCONNECTED = "disconnected";
+
+        /** The client's reason when the host broke the stream protocol, or sent no result on a live connection. */
+        public static final String PROTOCOL_ERROR = "protocol_error";
+    }
+
+    /** The host's watched routes ended. {@code timeMs} is that of its last frame. */
+    record Disconnect(Host host, long timeMs) implements Event {}
+
+    /**
+     * A policy change, which adds the customer {@code marker + 1}. Unless {@code providers} is null, it also sets
+     * them and adds the peer {@code marker}. {@code status} is 0 without a response.
+     */
+    record Change(
+            Host host,
+            int marker,
+            @Nullable Set<Integer> providers,
+            long sentMs,
+            long receivedMs,
+            int status,
+            int epoch,
+            boolean replicated,
+            String error)
+            implements Event {
+        public boolean wasAcknowledged() {
+            return status == 200;
+        }
+
+        public boolean changesCommitment() {
+            return providers != null;
+        }
+    }
+
+    record PolicyRead(
+            Host host,
+            long sentMs,
+            long receivedMs,
+            int epoch,
+            Set<Integer> providers,
+            Set<Integer> peers,
+            Set<Integer> customers)
+            implements Event {}
+
+    record BudgetRead(Host host, long receivedMs, Set<Integer> chargedSubjects) implements Event {}
+
+    record LogRead(int replica, int asn, long sentMs, long receivedMs, int epoch, String root) implements Event {}
+}

@@ -1,0 +1,85 @@
+package org.hopproof.promises.history;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** The fixed federation of the check. The script {@code federation} lists the same ASNs. */
+public final class Topology {
+    /** {@code optionalProviders} are dropped and restored in turn. They always list the network as a customer. */
+    public record Network(int asn, Set<Integer> fixedProviders, Set<Integer> optionalProviders, Set<Integer> peers) {
+        public Set<Integer> getProviders(boolean includesOptional) {
+            Set<Integer> providers = new TreeSet<>(fixedProviders);
+            if (includesOptional) {
+                providers.addAll(optionalProviders);
+            }
+            return providers;
+        }
+
+        public Set<Integer> getCustomers() {
+            Set<Integer> customers = new TreeSet<>();
+            NETWORKS.stream()
+                    .filter(other -> other.getProviders(true).contains(asn))
+                    .forEach(other -> customers.add(other.asn));
+            return customers;
+        }
+
+        public Set<Integer> getNeighbors() {
+            Set<Integer> neighbors = getProviders(true);
+            neighbors.addAll(peers);
+            neighbors.addAll(getCustomers());
+            return neighbors;
+        }
+    }
+
+    /** A member that is on no route and never sees a link token. */
+    public static final int OUTSIDER = 64508;
+
+    public static final List<Network> NETWORKS = List.of(
+            new Network(64501, Set.of(), Set.of(), Set.of(64502)),
+            new Network(64502, Set.of(), Set.of(), Set.of(64501)),
+            new Network(64503, Set.of(64501), Set.of(64502), Set.of(64504)),
+            new Network(64504, Set.of(64502), Set.of(64501), Set.of(64503)),
+            new Network(64505, Set.of(64503), Set.of(64504), Set.of()),
+            new Network(64506, Set.of(64504), Set.of(64503), Set.of()),
+            new Network(64507, Set.of(64501, 64502), Set.of(), Set.of()),
+            new Network(OUTSIDER, Set.of(), Set.of(), Set.of()));
+
+    /** The networks whose hosts all get changes at once, many times a minute. */
+    public static final Set<Integer> CONTENDED_ASNS = Set.of(64503, 64505, OUTSIDER);
+
+    /** Listed non-members from here on identify changes. */
+    public static final int FIRST_MARKER = 100_000;
+
+    /** Listed non-members from here to 119,999 are nobody's neighbors. */
+    public static final int FIRST_GUESS = 118_000;
+
+    private static final int MAX_PATH_LENGTH = 5;
+
+    private Topology() {}
+
+    public static Network getNetwork(int asn) {
+        return NETWORKS.get(getDirectoryIndex(asn));
+    }
+
+    public static int getDirectoryIndex(int asn) {
+        return asn < FIRST_MARKER ? asn - NETWORKS.get(0).asn() : NETWORKS.size() + asn - FIRST_MARKER;
+    }
+
+    /** Returns every loop-free path over the links that ends at {@code verifier}, origin first. Most are leaks. */
+    public static List<List<Integer>> listRoutes(int verifier) {
+        List<List<Integer>> paths = new ArrayList<>(List.of(List.of(verifier)));
+        for (int i = 0; i < paths.size(); i++) {
+            List<Integer> path = paths.get(i);
+            for (int origin : getNetwork(path.get(0)).getNeighbors()) {
+                if (path.size() < MAX_PATH_LENGTH && !path.contains(origin)) {
+                    List<Integer> longerPath = new ArrayList<>(path);
+                    longerPath.add(0, origin);
+                    paths.add(longerPath);
+                }
+            }
+        }
+        return paths.subList(1, paths.size());
+    }
+}
