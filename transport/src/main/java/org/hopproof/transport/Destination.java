@@ -34,6 +34,12 @@ final class Destination {
     /** Whether a message has left since the last reply. A host replies to every message, if only with an empty one. */
     boolean isReplyDue;
 
+    /** Whether the relays of the oldest attempt have been checked since the last reply or retry. */
+    boolean isRouteChecked;
+
+    /** Whether the present silence has caused a retry. */
+    boolean hasRetriedSilence;
+
     int retryCount;
     int probeMillis;
     boolean isQueuedForFlush;
@@ -85,10 +91,8 @@ final class Destination {
                 boolean isOneRelay = link.relayIndex == remoteRelays[remote];
                 int penalty = ((bouncedRoutes & getRouteBit(local, remote)) != 0 ? BOUNCED_PENALTY : 0)
                         + (link.isPeerDraining() || links.isDraining(remoteRelays[remote]) ? DRAINING_PENALTY : 0)
-                        + (link.isSuspect() ? SUSPECT_PENALTY : 0)
-                        + ((isOneRelay ? link.isSuspect() : links.isRemoteSuspect(remoteRelays[remote]))
-                                ? SUSPECT_PENALTY
-                                : 0)
+                        + (links.isSuspect(link.relayIndex) ? SUSPECT_PENALTY : 0)
+                        + (links.isSuspect(remoteRelays[remote]) ? SUSPECT_PENALTY : 0)
                         + (link.relayIndex == avoidedLocalRelay ? AVOIDED_PENALTY : 0)
                         + (remoteRelays[remote] == avoidedRemoteRelay ? AVOIDED_PENALTY : 0)
                         + (isOneRelay ? 0 : SECOND_RELAY_PENALTY);
@@ -139,7 +143,13 @@ final class Destination {
     void recordReply() {
         bouncedRoutes = 0;
         isReplyDue = false;
+        resetSilence();
+    }
+
+    void resetSilence() {
         silenceMillis = 0;
+        isRouteChecked = false;
+        hasRetriedSilence = false;
     }
 
     /** A reply on the avoided route shows that it was only slow. Returning to it keeps the batches on one link. */
@@ -153,6 +163,7 @@ final class Destination {
     void restartTimer() {
         waitMillis = 0;
         retryCount = 0;
+        isRouteChecked = false;
     }
 
     private static int getRouteBit(int local, int remote) {

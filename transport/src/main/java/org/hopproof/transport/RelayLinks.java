@@ -118,8 +118,11 @@ final class RelayLinks {
         return link != null && link.isPeerDraining();
     }
 
-    boolean isRemoteSuspect(int relayIndex) {
-        return !suspectRemoteRelays.isEmpty() && suspectRemoteRelays.contains(relayIndex);
+    /** A relay can be local on one route and remote on another, and a suspicion in either role holds for both. */
+    boolean isSuspect(int relayIndex) {
+        RelayLink link = findLinkTo(relayIndex);
+        return (link != null && link.isSuspect())
+                || (!suspectRemoteRelays.isEmpty() && suspectRemoteRelays.contains(relayIndex));
     }
 
     /** Notes that a message came from {@code remoteRelay} through {@code localRelay}. */
@@ -134,7 +137,7 @@ final class RelayLinks {
         }
     }
 
-    /** Suspects each relay of a route that timed out, unless it was heard lately, until it is heard again. */
+    /** Suspects and probes each relay of a silent route, unless it was heard lately, until it is heard again. */
     void suspectRoute(int localRelay, int remoteRelay, int nowMillis) {
         RelayLink link = findLinkTo(localRelay);
         if (link != null && nowMillis - link.lastReceiveMillis > RECENT_MILLIS) {

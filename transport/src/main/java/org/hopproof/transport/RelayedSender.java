@@ -386,7 +386,7 @@ final class RelayedSender implements QuestionSender {
 
     /** The listener may ask again, and those questions stay. */
     private void failAllAttempts(Destination destination) {
-        destination.silenceMillis = 0;
+        destination.resetSilence();
         AttemptRing attempts = destination.attempts;
         for (int id = attempts.getOldestId(), endId = attempts.getNextId(); id != endId; id++) {
             if (attempts.findHandle(id) != AttemptRing.ABSENT) {
@@ -451,7 +451,6 @@ final class RelayedSender implements QuestionSender {
             return;
         }
         destination.waitMillis += elapsedMillis;
-        int previousSilenceMillis = destination.silenceMillis;
         destination.silenceMillis += destination.isReplyDue ? elapsedMillis : 0;
         int roundTripMillis = destination.peer.getRoundTripMillis();
         int expectedMillis = roundTripMillis
@@ -462,12 +461,30 @@ final class RelayedSender implements QuestionSender {
             destination.peer.degradeHealth(Health.DOWN);
             failAllAttempts(destination);
         } else if (destination.waitMillis > retryMillis << Math.max(0, destination.retryCount - 1)
-                || (previousSilenceMillis <= retryMillis && destination.silenceMillis > retryMillis)) {
+                || (destination.silenceMillis > retryMillis && !destination.hasRetriedSilence)) {
             destination.waitMillis = 0;
+            destination.isRouteChecked = false;
             destination.retryCount++;
             boolean isSilent = destination.silenceMillis > retryMillis - RETRY_MILLIS / 2;
             rerouteOverdue(
                     destination, isSilent, nowMillis - (isSilent ? 0 : retryMillis - 2 * TIMER_MILLIS), nowMillis);
+        } else if (!destination.isRouteChecked
+                && Math.min(destination.waitMillis, destination.silenceMillis)
+                        > Math.max(expectedMillis, RETRY_MILLIS / 2)) {
+            checkRoute(destination, nowMillis);
+        }
+    }
+
+    /**
+     * Probes the relays of a silent route ahead of the retry, so that a working one is cleared by then. Otherwise, of the
+     * routes (A, B) and (C, A) each would be retried on the other, and a failed A would block both.
+     */
+    private void checkRoute(Destination destination, int nowMillis) {
+        destination.isRouteChecked = true;
+        AttemptRing attempts = destination.attempts;
+        int oldestId = attempts.getOldestId();
+        if (attempts.getLocalRelay(oldestId) != AttemptRing.UNSENT) {
+            loop.links.suspectRoute(attempts.getLocalRelay(oldestId), attempts.getRemoteRelay(oldestId), nowMillis);
         }
     }
 
@@ -478,11 +495,9 @@ final class RelayedSender implements QuestionSender {
         int remoteRelay = attempts.getRemoteRelay(attempts.getOldestId());
         if (localRelay != AttemptRing.UNSENT) {
             destination.avoidRoute(localRelay, remoteRelay, nowMillis);
-            if (isSilent) {
-                loop.links.suspectRoute(localRelay, remoteRelay, nowMillis);
-            }
         }
         if (isSilent) {
+            destination.hasRetriedSilence = true;
             destination.peer.degradeHealth(Health.SUSPECT);
         }
         repeatAttempts(destination, id -> attempts.getStartMillis(id) - latestStartMillis <= 0, isSilent);
