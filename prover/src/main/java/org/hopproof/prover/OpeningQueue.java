@@ -74,11 +74,11 @@ final class OpeningQueue {
     }
 
     private void runTimeSlice(EventLoop eventLoop) {
-        long startNanos = System.nanoTime();
+        long startNanos = eventLoop.ticker().nanoTime();
         try {
             do {
                 removeNextTask().run();
-            } while (!readyQueues.isEmpty() && System.nanoTime() - startNanos < TIME_SLICE_NANOS);
+            } while (!readyQueues.isEmpty() && eventLoop.ticker().nanoTime() - startNanos < TIME_SLICE_NANOS);
         } finally {
             isScheduled = false;
             scheduleTimeSlice(eventLoop);

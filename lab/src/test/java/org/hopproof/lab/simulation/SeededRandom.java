@@ -11,10 +11,12 @@ import java.util.SplittableRandom;
 public final class SeededRandom extends Random {
     private static final long serialVersionUID = 1;
     private static final SeededRandom INSTANCE = new SeededRandom();
-    private static final ThreadLocal<SplittableRandom> SEQUENCE = new InheritableThreadLocal<>() {
+
+    /** Libraries start threads at any time, so creating one must leave the parent's state unchanged. */
+    private static final ThreadLocal<Long> STATE = new InheritableThreadLocal<>() {
         @Override
-        protected SplittableRandom childValue(SplittableRandom parent) {
-            return parent.split();
+        protected Long childValue(Long parent) {
+            return ~parent;
         }
     };
 
@@ -24,17 +26,18 @@ public final class SeededRandom extends Random {
     }
 
     static void seedCurrentThread(long seed) {
-        SEQUENCE.set(new SplittableRandom(seed));
+        STATE.set(seed);
     }
 
     /** Lets the class loader be collected while the thread lives on. */
     static void clearCurrentThread() {
-        SEQUENCE.remove();
+        STATE.remove();
     }
 
     @Override
     protected int next(int bitCount) {
-        SplittableRandom sequence = Objects.requireNonNull(SEQUENCE.get(), "the simulation did not create this thread");
-        return sequence.nextInt() >>> (Integer.SIZE - bitCount);
+        long state = Objects.requireNonNull(STATE.get(), "the simulation did not create this thread");
+        STATE.set(new SplittableRandom(state).nextLong());
+        return (int) (STATE.get() >>> (Long.SIZE - bitCount));
     }
 }
