@@ -22,19 +22,19 @@ final class ClientLimits {
     static final int MAX_CONNECTION_COUNT = 16;
     static final int COMMAND_BURST_COUNT = 1000;
     private static final int COMMANDS_PER_SECOND = 50;
-    private static final int WASTED_COMMANDS_PER_SECOND = 200;
+    private static final int INEFFECTIVE_COMMANDS_PER_SECOND = 200;
     private static final int READS_PER_SECOND = 1000;
     private static final int BYTES_PER_READ = 32 << 10;
 
     private final RateLimiter appliedCommands;
-    private final RateLimiter wastedCommands;
+    private final RateLimiter ineffectiveCommands;
     private final RateLimiter reads;
     private final Int2IntOpenHashMap connectionCounts = new Int2IntOpenHashMap();
 
     ClientLimits(Clock clock) {
         appliedCommands = new RateLimiter(clock::getMonotonicNanos, COMMANDS_PER_SECOND, COMMAND_BURST_COUNT);
-        wastedCommands = new RateLimiter(
-                clock::getMonotonicNanos, WASTED_COMMANDS_PER_SECOND, 4 * RemoteLogClient.MAX_BATCH_COUNT);
+        ineffectiveCommands = new RateLimiter(
+                clock::getMonotonicNanos, INEFFECTIVE_COMMANDS_PER_SECOND, 4 * RemoteLogClient.MAX_BATCH_COUNT);
         reads = new RateLimiter(clock::getMonotonicNanos, READS_PER_SECOND, 4 * READS_PER_SECOND);
     }
 
@@ -63,7 +63,7 @@ final class ClientLimits {
         if (account == OPERATOR_ACCOUNT) {
             return;
         }
-        if (wastedCommands.isExhausted(account)) {
+        if (ineffectiveCommands.isExhausted(account)) {
             throw createOverloaded("too many commands of this member were rejected or duplicates");
         }
         for (Command command : commands) {
@@ -79,15 +79,16 @@ final class ClientLimits {
      * The rest go to the sender, with a discount for a host that repeats one command for each of many networks.
      */
     void chargeCommands(int account, int hostedCount, List<Command> commands, List<Outcome> outcomes) {
-        int wastedCount = 0;
+        int ineffectiveCount = 0;
         for (int index = 0; index < commands.size(); index++) {
             if (outcomes.get(index).status() == Outcome.Status.APPLIED) {
                 appliedCommands.takeTokens(commands.get(index).operation().getSignerAsn(), 1);
             } else {
-                wastedCount++;
+                ineffectiveCount++;
             }
         }
-        wastedCommands.takeTokens(account, wastedCount / Math.max(1, hostedCount / RemoteLogClient.MAX_BATCH_COUNT));
+        ineffectiveCommands.takeTokens(
+                account, ineffectiveCount / Math.max(1, hostedCount / RemoteLogClient.MAX_BATCH_COUNT));
     }
 
     private static CompletionException createOverloaded(String message) {

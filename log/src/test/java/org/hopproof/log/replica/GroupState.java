@@ -22,7 +22,7 @@ final class GroupState {
         int log;
         boolean hasVoted;
         /** A candidate's votes, or the replicas that have acknowledged a leader's entry. */
-        int supporters;
+        int quorumMask;
         /** The replicas that would still accept a candidate's vote request. */
         int pendingVoters;
 
@@ -48,7 +48,7 @@ final class GroupState {
             copy.term = term;
             copy.log = log;
             copy.hasVoted = hasVoted;
-            copy.supporters = supporters;
+            copy.quorumMask = quorumMask;
             copy.pendingVoters = pendingVoters;
             copy.isEmpty = isEmpty;
             copy.hasMarker = hasMarker;
@@ -96,7 +96,7 @@ final class GroupState {
         }
         replicas[0].role = Role.LEADER;
         replicas[0].log = 1 << 1;
-        replicas[0].supporters = 1;
+        replicas[0].quorumMask = 1;
         electedTerms = 1 << 1;
     }
 
@@ -137,7 +137,7 @@ final class GroupState {
         int probe = replica.probes == null ? 0 : replica.probes[other];
         return probe << 3
                 | (replica.unchangedPeers >> other & 1) << 2
-                | (replica.supporters >> other & 1) << 1
+                | (replica.quorumMask >> other & 1) << 1
                 | (replica.pendingVoters >> other & 1);
     }
 

@@ -124,7 +124,7 @@ final class RecoveryModel {
         replica.hasVoted &= replica.term == term;
         replica.term = term;
         replica.role = Role.FOLLOWER;
-        replica.supporters = 0;
+        replica.quorumMask = 0;
         replica.pendingVoters = 0;
     }
 
@@ -136,17 +136,17 @@ final class RecoveryModel {
             candidate.term++;
             candidate.role = Role.CANDIDATE;
             candidate.hasVoted = true;
-            candidate.supporters = 1 << index;
-            candidate.pendingVoters = ((1 << bounds.replicaCount()) - 1) & ~candidate.supporters;
+            candidate.quorumMask = 1 << index;
+            candidate.pendingVoters = ((1 << bounds.replicaCount()) - 1) & ~candidate.quorumMask;
             next.electionCount++;
             addState(next);
         }
-        if (self.role == Role.CANDIDATE && isMajority(Integer.bitCount(self.supporters))) {
+        if (self.role == Role.CANDIDATE && isMajority(Integer.bitCount(self.quorumMask))) {
             GroupState next = new GroupState(state, "a candidate counts its votes");
             Replica leader = next.replicas[index];
             leader.role = Role.LEADER;
             leader.log |= 1 << leader.term;
-            leader.supporters = 1 << index;
+            leader.quorumMask = 1 << index;
             leader.pendingVoters = 0;
             next.violation = (next.electedTerms >> leader.term & 1) != 0 ? "a term has two leaders" : null;
             next.electedTerms |= 1 << leader.term;
@@ -166,7 +166,7 @@ final class RecoveryModel {
             } else if ((self.pendingVoters >> peer & 1) != 0 && !other.hasVoted && self.log >= other.log) {
                 GroupState next = new GroupState(state, "a vote is granted");
                 next.replicas[peer].hasVoted = true;
-                next.replicas[index].supporters |= 1 << peer;
+                next.replicas[index].quorumMask |= 1 << peer;
                 next.replicas[index].pendingVoters &= ~(1 << peer);
                 addState(next);
             }
@@ -178,8 +178,8 @@ final class RecoveryModel {
         Replica leader = next.replicas[index];
         followTerm(next.replicas[peer], leader.term);
         next.replicas[peer].log = leader.log;
-        leader.supporters |= 1 << peer;
-        if (isMajority(Integer.bitCount(leader.supporters))) {
+        leader.quorumMask |= 1 << peer;
+        if (isMajority(Integer.bitCount(leader.quorumMask))) {
             int commonTerms = (2 << Math.min(leader.term, getLastTerm(next.committedLog))) - 1;
             if (((leader.log ^ next.committedLog) & commonTerms) != 0) {
                 next.violation = "two acknowledged logs conflict";
