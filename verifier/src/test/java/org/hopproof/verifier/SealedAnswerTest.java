@@ -73,6 +73,18 @@ class SealedAnswerTest extends SimulationTestBase {
         waitUntil(4_000, () -> router.results.get(1L).leakProven);
     }
 
+    @Test
+    void newEpochsDoNotProlongTheWaitForABundle() {
+        router.announceRoute(1, createSealedPath(PEERING_PATH));
+        federation.relay.isAwaited = true;
+        federation.relay.answerFilter = answer -> null;
+        for (int count = 0; count < 5; count++) {
+            federation.commitPolicy(new Policy(ORIGIN, NONE, NONE, NONE));
+            federation.advanceTime(500);
+        }
+        assertThat(router.results.get(1L).leakProven).isTrue();
+    }
+
     private static byte[] flipBit(byte[] answer, int index) {
         answer[index] ^= 1;
         return answer;

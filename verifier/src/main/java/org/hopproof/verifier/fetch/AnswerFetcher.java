@@ -53,6 +53,9 @@ public final class AnswerFetcher implements AnswerListener, SealedAnswerOpener.L
     /** How long refreshes wait for a bundle that the relay awaits, before they ask its prover. */
     private static final int MAX_BUNDLE_WAIT_MILLIS = 900;
 
+    /** A new epoch starts no wait this soon after the last, or a network that keeps committing would never be asked. */
+    private static final int BUNDLE_WAIT_INTERVAL_MILLIS = 3_000;
+
     /** By directory index: the epoch of the last awaited bundle (upper half), and when it was first awaited. */
     private final Int2LongOpenHashMap awaitedBundles = new Int2LongOpenHashMap();
 
@@ -575,7 +578,10 @@ public final class AnswerFetcher implements AnswerListener, SealedAnswerOpener.L
 
     private boolean mayAwaitBundle(int index, int epoch) {
         int nowMillis = (int) log.getNowMillis();
-        if (awaitedBundles.get(index) >>> 32 != epoch) {
+        long wait = awaitedBundles.get(index);
+        if (wait == 0
+                || (wait >>> 32 != epoch
+                        && Integer.toUnsignedLong(nowMillis - (int) wait) >= BUNDLE_WAIT_INTERVAL_MILLIS)) {
             awaitedBundles.put(index, (long) epoch << 32 | Integer.toUnsignedLong(nowMillis));
         }
         return Integer.toUnsignedLong(nowMillis - (int) awaitedBundles.get(index)) < MAX_BUNDLE_WAIT_MILLIS;
