@@ -12,8 +12,11 @@ import org.hopproof.lab.history.run.FaultParameters;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** Real processes under fixed seeds. The assertions cover safety and eventual progress, and never latency. */
+@Execution(ExecutionMode.CONCURRENT)
 class FaultBenchTest {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;

@@ -32,7 +32,7 @@ public final class FaultSimulation {
     private static final int CHANGING_COUNT = 8;
     private static final int LONG_MILLIS = 35_000;
     private static final int OVERLAP_MILLIS = 45_000;
-    private static final int QUIET_MILLIS = FaultTimeline.RECOVERY_MILLIS + 3_000;
+    private static final int FAULT_GAP_MILLIS = FaultTimeline.RECOVERY_MILLIS + 3_000;
     private static final List<FaultKind> LONG_KINDS =
             List.of(FaultKind.LONG_PAUSE, FaultKind.LOG_PARTITION, FaultKind.WITHHOLDING_PROVER);
     private static final List<FaultKind> SHORT_KINDS = List.of(
@@ -84,7 +84,7 @@ public final class FaultSimulation {
         Collections.shuffle(kinds, random);
         simulator.advanceTime(2_000);
         for (FaultKind kind : kinds) {
-            simulator.advanceTime(startFault(kind) + QUIET_MILLIS);
+            simulator.advanceTime(startFault(kind) + FAULT_GAP_MILLIS);
         }
         int startMillis = cluster.getHistoryMillis();
         cluster.relays.forEach(relay -> relay.lossRate = 0.02);
@@ -95,8 +95,8 @@ public final class FaultSimulation {
         simulator.waitUntil(LONG_MILLIS + 1, failedMachines::isEmpty);
         cluster.relays.forEach(relay -> relay.lossRate = 0);
         cluster.hosts.forEach(host -> recordFault(FaultKind.DELAY, host, startMillis));
-        simulator.advanceTime(QUIET_MILLIS);
-        simulator.waitUntil(QUIET_MILLIS, () -> cluster.countStoredBundles() >= expectedBundleCount);
+        simulator.advanceTime(FAULT_GAP_MILLIS);
+        simulator.waitUntil(FAULT_GAP_MILLIS, () -> cluster.countStoredBundles() >= expectedBundleCount);
         routers.recordMissingResults();
         history.finishHistory(cluster.getHistoryMillis());
     }

@@ -5,8 +5,12 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -15,6 +19,7 @@ import org.hopproof.core.policy.Policy;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.lab.cluster.Lab;
 import org.hopproof.lab.cluster.MemberEndpoint;
+import org.hopproof.lab.cluster.Polling;
 import org.hopproof.lab.history.Event;
 import org.hopproof.lab.history.HistoryWriter;
 import org.hopproof.log.directory.Directory;
@@ -24,14 +29,15 @@ import org.hopproof.transport.QuestionSender;
 
 /**
  * Members with a host of their own that ask the lab's target networks questions without tokens, and record the outcomes. They
- * ask a few all the time, so that every fault meets a budget in use, and many during a flood. Thread-safe: all state is
- * confined to one event loop.
+ * ask a few all the time, so that every fault meets a budget in use, and many during a flood. Thread-safe: only one event
+ * loop changes the state.
  */
 final class Coalition implements AutoCloseable {
     /** The lab lists them as non-members with no links. */
     static final int[] QUERIERS =
             IntStream.range(0, 8).map(offset -> (int) 4_200_000_000L + offset).toArray();
 
+    private static final Duration REFUSAL_TIMEOUT = Duration.ofMinutes(2);
     private static final int PROBE_INTERVAL_MILLIS = 100;
     private static final int FLOOD_INTERVAL_MILLIS = 5;
     private static final int FLOOD_BATCH_SIZE = 500;
@@ -46,6 +52,10 @@ final class Coalition implements AutoCloseable {
     private final EventLoop eventLoop;
     private final QuestionSender sender;
     private final Int2ObjectMap<Pending> pendingByTag = new Int2ObjectOpenHashMap<>();
+
+    /** For each prover, the queriers that its budget has refused. */
+    private final Map<Integer, Set<Integer>> refusedQueriers = new ConcurrentHashMap<>();
+
     private int nextTag;
 
     Coalition(Lab lab, Supplier<Directory> directories, SplittableRandom random, HistoryWriter history)
@@ -74,6 +84,18 @@ final class Coalition implements AutoCloseable {
     void startProbes(List<Policy> targets) {
         eventLoop.scheduleWithFixedDelay(
                 () -> targets.forEach(target -> sendBatch(target, 2)), 0, PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    /** Returns once each of {@code targets} has refused every querier. Any later answer of theirs breaks P5. */
+    void waitForRefusals(List<Policy> targets) throws IOException {
+        Polling.waitUntil(
+                "the exhaustion of the targets' budgets",
+                REFUSAL_TIMEOUT,
+                () -> targets.stream()
+                        .allMatch(target -> refusedQueriers
+                                        .getOrDefault(target.asn(), Set.of())
+                                        .size()
+                                == QUERIERS.length));
     }
 
     /** Asks {@code target} up to 100,000 questions a second, and returns after {@code durationMillis}. */
@@ -135,6 +157,11 @@ final class Coalition implements AutoCloseable {
         }
 
         void addOutcome(int subject, Reason reason) {
+            if (reason == Reason.BUDGET_EXCEEDED) {
+                refusedQueriers
+                        .computeIfAbsent(prover, key -> ConcurrentHashMap.newKeySet())
+                        .add(querier);
+            }
             (reason == Reason.NONE ? answered : reason == Reason.BUDGET_EXCEEDED ? refused : failed)
                     .add(Asn.toLong(subject));
             countCompletion();

@@ -144,6 +144,7 @@ public final class FaultBench implements FaultPlayer.HostActions {
         coalition.startProbes(population.getTargets());
         try {
             waitForRecovery();
+            coalition.waitForRefusals(population.fixedTargets());
             for (FaultSchedule.Step step : FaultSchedule.createSteps(parameters)) {
                 for (Policy target : population.resetTargets()) {
                     operators.resetBudget(target.asn());
