@@ -42,7 +42,7 @@ import org.openjdk.jmh.annotations.Warmup;
 import org.slf4j.helpers.NOPLogger;
 
 /**
- * The router loop's time for 1,000,000 shuffled routes on one connection, each in its own UPDATE with 6 ASNs and 10
+ * The router loop's time for 1,160,000 shuffled routes with 141,000 paths on one connection, each in its own UPDATE with 6 ASNs and 10
  * communities. No question is asked and no verdict is checked; {@code hopproof bench interfaces} does both.
  */
 @State(Scope.Benchmark)
@@ -55,8 +55,8 @@ import org.slf4j.helpers.NOPLogger;
 @Measurement(iterations = 2)
 public class RouterTableBenchmark {
     private static final int ASN = 9;
-    private static final int ROUTE_COUNT = 1_000_000;
-    private static final int PATH_COUNT = 40_000;
+    private static final int ROUTE_COUNT = 1_160_000;
+    private static final int PATH_COUNT = 141_000;
 
     /** A returned route has CLUSTER_LIST and the verdict community in addition. */
     private static final int RETURNED_EXTRA_BYTES = 7 + 12;

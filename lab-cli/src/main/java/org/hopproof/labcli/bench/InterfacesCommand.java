@@ -24,7 +24,7 @@ import picocli.CommandLine.Spec;
 /** The {@code bench interfaces} command. It exits with status 1 if a verdict was wrong or the node disturbed a prefix without a leak. */
 @Command(
         name = "interfaces",
-        description = "A full table through BGP, BMP, an HTTP batch, an MRT file and a real BIRD.")
+        description = "A full table through BGP, BMP, an HTTP batch, an MRT file, a real BIRD and a stream.")
 final class InterfacesCommand implements Callable<Integer> {
     private static final int MAX_RATE = 10_000_000;
 
@@ -38,7 +38,7 @@ final class InterfacesCommand implements Callable<Integer> {
             names = "--interface",
             split = ",",
             paramLabel = "NAME",
-            description = "The interfaces to run, in order: bgp, bmp, http, mrt, bird (default: all).")
+            description = "The interfaces to run, in order: bgp, bmp, http, mrt, bird, stream (default: all).")
     private List<Interface> interfaces = List.of(Interface.values());
 
     @Option(names = "--grouped", description = "Sends the prefixes of each path together instead of shuffled.")
@@ -47,15 +47,29 @@ final class InterfacesCommand implements Callable<Integer> {
     @Option(
             names = "--rate",
             paramLabel = "R",
-            description = "Offers bgp and bmp R routes/s (default: as fast as the node reads).")
+            description = "Offers bgp, bmp and stream R routes/s (default: as fast as the node reads; stream: 300000).")
     private int routesPerSecond;
+
+    @Option(
+            names = "--node-cores",
+            paramLabel = "N",
+            description = "Measures a node of one network, pinned to N cores and restarted for each interface.")
+    private int nodeCoreCount;
 
     @Override
     public Integer call() throws IOException {
         if (routesPerSecond < 0 || routesPerSecond > MAX_RATE) {
             throw new BadInputException("--rate " + routesPerSecond + " is outside the range 0 to " + MAX_RATE);
         }
+        int coreCount = Runtime.getRuntime().availableProcessors();
+        if (nodeCoreCount < 0 || nodeCoreCount > coreCount) {
+            throw new BadInputException("--node-cores " + nodeCoreCount + " is outside the range 0 to " + coreCount);
+        }
+        if (nodeCoreCount > 0 && run.hostCount == 1) {
+            throw new BadInputException("--node-cores needs --hosts 2 or more");
+        }
         LabOptions options = new LabOptions();
+        options.dedicatedCoreCount = nodeCoreCount;
         options.hostCount = run.hostCount;
         options.replicaCount = run.replicaCount;
         options.jvmOptions = run.jvmOptions == null ? List.of() : run.jvmOptions;
@@ -88,11 +102,11 @@ final class InterfacesCommand implements Callable<Integer> {
                 "interfaces, %d networks on %d hosts, seed %d, %s tables, cold caches, link tokens, %d cores%n",
                 report.networkCount(), report.hostCount(), report.seed(), report.order(), report.coreCount());
         output.println(
-                "interface     routes  startup s  seconds   routes/s  questions  host CPU s    leaks   missed  wrong");
+                "interface     routes  startup s  seconds   routes/s  questions  host CPU s  ready s     MiB    leaks   missed  wrong");
         for (InterfaceReport.Row row : report.interfaces()) {
             output.printf(
                     Locale.ROOT,
-                    "%-9s %,10d %10.2f %8.2f %,10d %,10d %11.1f %,8d %,8d %,6d%n",
+                    "%-9s %,10d %10.2f %8.2f %,10d %,10d %11.1f %8.2f %,7d %,8d %,8d %,6d%n",
                     row.name(),
                     row.routeCount(),
                     row.startupSeconds(),
@@ -100,6 +114,8 @@ final class InterfacesCommand implements Callable<Integer> {
                     row.routesPerSecond(),
                     row.questionCount(),
                     row.hostCpuSeconds(),
+                    row.readySeconds(),
+                    row.residentMib(),
                     row.leakCount(),
                     row.missedCount(),
                     row.wrongCount());

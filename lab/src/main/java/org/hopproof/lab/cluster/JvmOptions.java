@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -34,6 +35,8 @@ public final class JvmOptions {
 
     /** A directory entry in a mirror or a replica, with the log entries that built it. */
     private static final long HEAP_PER_LISTED_ASN = 8 * 1024;
+
+    private static final int DEDICATED_GIB_PER_CORE = 4;
 
     // As in the launcher script.
     private static final int MIN_MULTICORE_COUNT = 4;
@@ -82,6 +85,24 @@ public final class JvmOptions {
         command.addAll(options.jvmOptions);
         command.addAll(List.of("-cp", options.classPath, options.mainClass));
         return command;
+    }
+
+    /** Returns the command of a host that is pinned to the machine's last {@link LabOptions#dedicatedCoreCount} cores. */
+    static List<String> createDedicatedCommand(LabOptions options) throws IOException {
+        int coreCount = options.dedicatedCoreCount;
+        List<String> command = new ArrayList<>(createCommand(ProcessKind.HOST, 1, 0, coreCount, false, options));
+        command.add(1, "-XX:MaxRAM=" + coreCount * DEDICATED_GIB_PER_CORE + "g");
+        int lastCore = findLastCore();
+        command.addAll(0, List.of("taskset", "--cpu-list", (lastCore - coreCount + 1) + "-" + lastCore));
+        return command;
+    }
+
+    private static int findLastCore() throws IOException {
+        return Files.readAllLines(Path.of("/proc/self/status")).stream()
+                .filter(line -> line.startsWith("Cpus_allowed_list:"))
+                .mapToInt(line -> Integer.parseInt(line.replaceAll(".*\\D", "")))
+                .findFirst()
+                .orElseThrow();
     }
 
     private static List<String> readOptions(String resourceName) {

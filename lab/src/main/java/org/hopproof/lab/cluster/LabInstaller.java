@@ -172,11 +172,12 @@ record LabInstaller(LabFiles files, LabOptions options) {
                         case LOG -> Math.min(MAX_REPLICA_CORE_COUNT, CORE_COUNT);
                         case RELAY -> (int) (CORE_COUNT * (hostCount > 0 ? RELAY_CORE_SHARE : 1)) / relayCount;
                     });
-            launches.add(new Launch(
-                    name,
-                    JvmOptions.createCommand(
-                            kind, networkCount, layout.listedAsnCount(), coreCount, names.size() > 1, options),
-                    options.isDetached));
+            List<String> command =
+                    options.dedicatedCoreCount > 0 && name.equals(ProcessKind.HOST.formatName(hostCount - 1))
+                            ? JvmOptions.createDedicatedCommand(options)
+                            : JvmOptions.createCommand(
+                                    kind, networkCount, layout.listedAsnCount(), coreCount, names.size() > 1, options);
+            launches.add(new Launch(name, command, options.isDetached));
         }
         new Manifest(Manifest.FORMAT_VERSION, layout, launches).save(files);
     }

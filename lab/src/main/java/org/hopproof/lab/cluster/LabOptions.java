@@ -26,6 +26,9 @@ public final class LabOptions {
     /** The event loops of each host; 0 divides the machine's cores among the hosts. */
     public int hostThreadCount;
 
+    /** If not 0, the last host is pinned to this many cores and sizes its heap as on a machine of its own. */
+    public int dedicatedCoreCount;
+
     /** Whether hosts compile their hot path before they report ready. */
     public boolean hasWarmUp = true;
 

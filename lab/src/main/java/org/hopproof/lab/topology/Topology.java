@@ -28,6 +28,9 @@ public final class Topology {
 
     private final int memberCount;
 
+    /** The member that has the last host to itself, or 0. */
+    private final int dedicatedAsn;
+
     /** Builds a topology of members. An ASN that occurs only as a neighbor becomes a non-member. */
     public Topology(Collection<Policy> memberPolicies) {
         this(memberPolicies, List.of());
@@ -35,6 +38,11 @@ public final class Topology {
 
     /** The policies of non-members shape routes but are never committed. */
     public Topology(Collection<Policy> memberPolicies, Collection<Policy> nonMemberPolicies) {
+        this(memberPolicies, nonMemberPolicies, 0);
+    }
+
+    private Topology(Collection<Policy> memberPolicies, Collection<Policy> nonMemberPolicies, int dedicatedAsn) {
+        this.dedicatedAsn = dedicatedAsn;
         List<Collection<Policy>> groups = List.of(memberPolicies, nonMemberPolicies);
         IntSet listed = new IntOpenHashSet();
         groups.forEach(group -> group.forEach(policy -> {
@@ -119,6 +127,18 @@ public final class Topology {
     /** Returns which of {@code hostCount} hosts runs {@code asn}, round robin, or -1 if it is not a member. */
     public int getHostIndex(int asn, int hostCount) {
         int index = findIndex(asn);
-        return index < 0 || !isMember(index) ? -1 : memberRanks[index] % hostCount;
+        if (index < 0 || !isMember(index)) {
+            return -1;
+        }
+        return asn == dedicatedAsn ? hostCount - 1 : memberRanks[index] % (hostCount - (dedicatedAsn == 0 ? 0 : 1));
+    }
+
+    /** Returns a copy in which the member {@code asn} has the last of two or more hosts to itself. */
+    public Topology withDedicatedHost(int asn) {
+        List<Policy> nonMemberPolicies = IntStream.range(0, getSize())
+                .filter(index -> !isMember(index))
+                .mapToObj(this::getPolicy)
+                .toList();
+        return new Topology(getMemberPolicies(), nonMemberPolicies, asn);
     }
 }

@@ -77,7 +77,7 @@ public final class LoadDriver implements AutoCloseable {
             double routerRate,
             Duration timeout,
             Duration sendInterval) {
-        int sessionCount = (int) Math.max(1, Math.min(threadCount, Math.ceil(routerRate / MAX_SESSION_RATE)));
+        int sessionCount = Math.min(threadCount, countSessions(routerRate));
         LoadDriver driver = new LoadDriver(threadCount, sessionCount, timeout, sendInterval);
         int groupSize = driver.groupSize;
         List<List<ClientProfile>> routers = profiles.stream()
@@ -103,6 +103,11 @@ public final class LoadDriver implements AutoCloseable {
         }
         connected.forEach(CompletableFuture::join);
         return driver;
+    }
+
+    /** Returns the number of sessions, each with a thread, that {@code routerRate} updates a second need. */
+    public static int countSessions(double routerRate) {
+        return (int) Math.max(1, Math.ceil(routerRate / MAX_SESSION_RATE));
     }
 
     public int getSessionsPerRouter() {

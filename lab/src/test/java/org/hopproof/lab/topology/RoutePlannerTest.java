@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.hopproof.core.path.Update;
+import org.hopproof.core.verdict.Verdict;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.core.policy.Relation;
 import org.hopproof.core.verdict.Verdict;
@@ -149,6 +150,22 @@ class RoutePlannerTest {
                 .toList();
         assertThat(new HashSet<>(shuffled)).hasSameSizeAs(grouped).isEqualTo(new HashSet<>(grouped));
         assertThat(shuffled).isNotEqualTo(grouped).hasSizeGreaterThan(30_000);
+    }
+
+    @Test
+    void internetTableHasTheProportionsOfARealOneAndOnlyValidPaths() {
+        RoutePlanner planner = new RoutePlanner(TOPOLOGY, 1, 0);
+        UpdatePlan plan = new InternetTable(planner, 3).planRoutes(true);
+        List<Update> routes = listUpdates(plan);
+        int prefixCount = planner.getPrefixTable().getSize();
+        assertThat(routes.stream().map(route -> route.prefixHigh).distinct().count())
+                .isEqualTo(prefixCount * 116L / 100);
+        assertThat(routes.stream()
+                        .map(route -> Arrays.toString(Arrays.copyOf(route.path, route.pathLength)))
+                        .distinct()
+                        .count())
+                .isBetween(prefixCount * 140L / 1000, prefixCount * 141L / 1000);
+        assertThat(plan.computeVerdicts(new Oracle(TOPOLOGY))).containsOnly(Verdict.VALID.ordinal());
     }
 
     @Test

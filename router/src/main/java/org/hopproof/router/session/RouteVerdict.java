@@ -20,7 +20,7 @@ public final class RouteVerdict {
 
     private RouteVerdict() {}
 
-    static byte encodeResult(Result result) {
+    public static byte encodeResult(Result result) {
         if (result.leakProven) {
             return LEAK;
         }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -20,6 +21,8 @@ import org.hopproof.lab.bench.ResourceUsage;
 import org.hopproof.lab.cluster.Lab;
 import org.hopproof.lab.cluster.LabOptions;
 import org.hopproof.lab.cluster.PortBlock;
+import org.hopproof.lab.cluster.ProcessStatus;
+import org.hopproof.lab.topology.InternetTable;
 import org.hopproof.lab.topology.Oracle;
 import org.hopproof.lab.topology.RoutePlanner;
 import org.hopproof.lab.topology.Shuffles;
@@ -35,19 +38,23 @@ import org.hopproof.router.session.RouteVerdict;
 import org.hopproof.router.synthetic.TableEncoder;
 
 /**
- * Times a full table through each interface of a node, with link tokens. Each
- * interface has a verifier of its own, whose cache is cold. Not thread-safe.
+ * Times a full table through each interface of a node, with link tokens. Each interface has a verifier of its own, or a
+ * dedicated node that is restarted for it, so the cache is cold. Not thread-safe.
  */
 public final class InterfaceBench {
-    /** The ways into a node, other than the stream protocol. */
+    /** The ways into a node. */
     public enum Interface {
         BGP,
         BMP,
         HTTP,
         MRT,
         /** A real router in front of the BGP interface. */
-        BIRD
+        BIRD,
+        STREAM
     }
+
+    /** The stream protocol has no back pressure, so it always has a rate. */
+    public static final int DEFAULT_STREAM_RATE = 300_000;
 
     private static final String LOOPBACK = "127.0.0.1";
 
@@ -84,26 +91,34 @@ public final class InterfaceBench {
             Address bmpAddress = new Address(LOOPBACK, ports.takePort());
             Address birdNodeAddress = new Address(LOOPBACK, ports.takePort());
             Address birdAddress = new Address(LOOPBACK, ports.takePort());
+            boolean isDedicated = options.dedicatedCoreCount > 0;
+            if (isDedicated) {
+                Arrays.fill(verifiers, verifiers[0]);
+            }
             options.hostConfigurer = (host, config) -> {
                 IntPredicate isHosted = asn -> IntStream.of(host.asns()).anyMatch(hosted -> hosted == asn);
                 config.bgp = Stream.of(
                                 BgpSettings.of(getAsn(Interface.BGP), List.of(bgpAddress), List.of(LOOPBACK)),
                                 BgpSettings.of(getAsn(Interface.BIRD), List.of(birdNodeAddress), List.of(LOOPBACK)))
                         .filter(settings -> isHosted.test((int) settings.asn()))
+                        .limit(isDedicated ? 1 : 2)
                         .toList();
                 if (isHosted.test(getAsn(Interface.BMP))) {
                     config.bmp = List.of(BmpSettings.of(getAsn(Interface.BMP), List.of(bmpAddress), List.of(LOOPBACK)));
                 }
             };
-            try (Lab lab = Lab.createTemporary(topology, options)) {
+            try (Lab lab = Lab.createTemporary(
+                    isDedicated ? topology.withDedicatedHost(getAsn(Interface.BGP)) : topology, options)) {
                 List<InterfaceReport.Row> rows = new ArrayList<>();
                 InterfaceReport.Enforcement enforcement = null;
                 for (Interface kind : interfaces.stream().distinct().toList()) {
                     options.progress.accept("Sending a table through " + kind);
                     if (kind == Interface.BIRD) {
-                        enforcement = createEnforcementBench(lab, options).run(birdAddress, birdNodeAddress);
+                        enforcement = createEnforcementBench(lab, options)
+                                .run(birdAddress, isDedicated ? bgpAddress : birdNodeAddress);
                     } else {
-                        rows.add(measureInterface(lab, kind, kind == Interface.BGP ? bgpAddress : bmpAddress));
+                        rows.add(measureInterface(
+                                lab, kind, kind == Interface.BGP ? bgpAddress : bmpAddress, isDedicated));
                     }
                 }
                 return new InterfaceReport(
@@ -157,8 +172,15 @@ public final class InterfaceBench {
         return topology.getAsn(verifiers[kind.ordinal()]);
     }
 
-    private InterfaceReport.Row measureInterface(Lab lab, Interface kind, Address routerListener) throws IOException {
-        UpdatePlan table = planTable(planner, kind);
+    private InterfaceReport.Row measureInterface(Lab lab, Interface kind, Address routerListener, boolean isDedicated)
+            throws IOException {
+        String hostName = lab.getHostName(getAsn(kind));
+        long restartNanos = System.nanoTime();
+        if (isDedicated) {
+            lab.restart(hostName);
+        }
+        double readySeconds = isDedicated ? Math.round((System.nanoTime() - restartNanos) / 1e7) / 1e2 : 0;
+        UpdatePlan table = new InternetTable(planner, verifiers[kind.ordinal()]).planRoutes(isShuffled);
         TableEncoder encoder = createEncoder(lab, kind, table, table.getSize());
         ApiClient client = new ApiClient(lab.getRouterProfile(encoder.asn()), Transfer.TIMEOUT);
         Transfer transfer = switch (kind) {
@@ -166,6 +188,11 @@ public final class InterfaceBench {
             case BMP -> new BmpTransfer(encoder, routerListener, routesPerSecond, client);
             case HTTP -> createBatchTransfer(encoder, client);
             case MRT -> createFileTransfer(encoder, lab);
+            case STREAM ->
+                new StreamTransfer(
+                        encoder,
+                        lab.getRouterProfile(encoder.asn()),
+                        routesPerSecond == 0 ? DEFAULT_STREAM_RATE : routesPerSecond);
             case BIRD -> throw new IllegalArgumentException("the interface bird is no single transfer");
         };
         ResourceMeter meter = new ResourceMeter(lab);
@@ -174,6 +201,10 @@ public final class InterfaceBench {
         transfer.sendTable();
         long elapsedNanos = System.nanoTime() - startNanos - transfer.getStartupNanos();
         ResourceUsage usage = meter.stop(elapsedNanos);
+        long residentBytes = lab.getProcesses().stream()
+                .filter(process -> process.name().equals(hostName))
+                .mapToLong(ProcessStatus::residentBytes)
+                .sum();
         VerdictCounts counts = transfer.checkVerdicts(computeVerdicts(table, kind));
         return new InterfaceReport.Row(
                 Labels.format(kind),
@@ -183,6 +214,8 @@ public final class InterfaceBench {
                 Math.round(1e9 * table.getSize() / elapsedNanos),
                 usage.questionCount(),
                 usage.hostCpuMillis() / 1e3,
+                readySeconds,
+                residentBytes >> 20,
                 transfer.getLatencies(),
                 counts.leakCount(),
                 counts.missedCount(),

@@ -22,7 +22,9 @@ public record InterfaceReport(
      *
      * @param startupSeconds for MRT, from the start of the process to its first result; not part of the rate
      * @param seconds from the connection, or for MRT from the first result, to the last verdict
-     * @param latency for BGP of every route, for BMP of the leak events
+     * @param readySeconds from the restart of a dedicated node until it was ready, or 0
+     * @param residentMib the memory of the verifier's host after the last verdict
+     * @param latency for BGP and the stream of every route, for BMP of the leak events
      * @param missedCount routes that were unknown or refused although the oracle finds them valid or leaked
      * @param wrongCount routes that were valid or proven leaks although the oracle says otherwise
      */
@@ -34,6 +36,8 @@ public record InterfaceReport(
             long routesPerSecond,
             long questionCount,
             double hostCpuSeconds,
+            double readySeconds,
+            long residentMib,
             @Nullable Latencies latency,
             long leakCount,
             long missedCount,
