@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
+import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import org.hopproof.cli.operator.BudgetCommand;
@@ -27,8 +28,9 @@ import picocli.CommandLine.ScopeType;
         description = "Verifies AS paths for route leaks against secret, committed policies.",
         version = "hopproof 0.3.0",
         mixinStandardHelpOptions = true,
-        scope = ScopeType.INHERIT,
-        subcommands = {
+        scope = ScopeType.INHERIT)
+public final class Main {
+    private static final List<Class<?>> COMMANDS = List.of(
             PolicyCommand.class,
             BudgetCommand.class,
             TokensCommand.class,
@@ -50,13 +52,12 @@ import picocli.CommandLine.ScopeType;
             org.hopproof.cli.log.LogCommand.class,
             org.hopproof.cli.relay.RelayCommand.class,
             org.hopproof.cli.log.FederationCommand.class,
-            org.hopproof.cli.audit.AuditCommand.class,
-        })
-public final class Main {
+            org.hopproof.cli.audit.AuditCommand.class);
+
     private Main() {}
 
     public static void main(String[] arguments) {
-        CommandLine commandLine = createCommandLine();
+        CommandLine commandLine = createCommandLine(arguments.length == 0 ? "" : arguments[0]);
         try {
             NativeLibraryDirectory.checkUsable();
         } catch (IOException e) {
@@ -66,8 +67,20 @@ public final class Main {
     }
 
     static CommandLine createCommandLine() {
+        return createCommandLine("");
+    }
+
+    /** Builds only the subcommand {@code name}, since all of them take a third of a node's start. Help needs all. */
+    private static CommandLine createCommandLine(String name) {
         CommandLine root = new CommandLine(new Main());
-        LabExtension.findInstalled().ifPresent(lab -> lab.getCommands().forEach(root::addSubcommand));
+        COMMANDS.stream()
+                .filter(type -> !name.equals("help")
+                        && type.getAnnotation(Command.class).name().equals(name))
+                .forEach(root::addSubcommand);
+        if (root.getSubcommands().isEmpty()) {
+            COMMANDS.forEach(root::addSubcommand);
+            LabExtension.findInstalled().ifPresent(lab -> lab.getCommands().forEach(root::addSubcommand));
+        }
         return root.setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExecutionExceptionHandler(

@@ -56,7 +56,11 @@ public final class PinnedTls {
 
     private static SslContext buildContext(SslContextBuilder builder) {
         try {
-            return builder.sslProvider(SslProvider.OPENSSL).protocols("TLSv1.3").build();
+            // The key store exists only in memory. The default type would run PBKDF2 on its empty password.
+            return builder.keyStoreType("JKS")
+                    .sslProvider(SslProvider.OPENSSL)
+                    .protocols("TLSv1.3")
+                    .build();
         } catch (SSLException e) {
             throw new UncheckedIOException(e);
         }
