@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.hopproof.core.path.Update;
-import org.hopproof.core.verdict.Verdict;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.core.policy.Relation;
 import org.hopproof.core.verdict.Verdict;
