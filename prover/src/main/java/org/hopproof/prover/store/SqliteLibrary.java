@@ -18,6 +18,7 @@ final class SqliteLibrary {
     private SqliteLibrary() {}
 
     /** Locks the driver's class, because the system property is shared with other class loaders too. */
+    @SuppressWarnings("LockOnNonEnclosingClassLiteral")
     static void load() throws IOException {
         synchronized (SQLiteJDBCLoader.class) {
             if (!isLoaded) {
