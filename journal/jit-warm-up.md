@@ -54,3 +54,16 @@ We kept the first three rows, the two options only on 4 cores or more. On the id
 The class data archive was dropped. It must be written again for each jar and JDK, so the restart of an upgrade would have none. JDK 25's
 ahead-of-time cache has the same limit and was not tried. The larger inlining limits lengthen the start, and were kept for the
 capacity that they add ([host-cost.md](host-cost.md)).
+
+## One trap for each method
+
+`PerMethodTrapLimit=0` also disables loop predication and the intrinsics of `Class.cast` and `Objects.checkIndex`. With a limit of 1, a
+method is compiled without its untaken branches until one of them is taken. `bench mass-reset --rate 1000000,1000000 --duration 3` at
+`1a9119f`, alternating labs on 32 cores:
+
+| Limit | First phase, in time | Second phase, in time | Its µs a question |
+|---|---|---|---|
+| 0 | 63.0% (contended), 87.6%, 81.1% | 70.1%, 88.5%, 86.5% | 22.6, 21.4, 21.1 |
+| 1 (`afa6798`) | 66.9%, 68.2%, 75.7% | 92.5%, 96.3%, 93.2% | 21.0, 20.2, 20.2 |
+
+The first reset is the one that counts, so the limit stays 0.

@@ -29,6 +29,25 @@ So the gain depends on the processor, the JDK and its options, and the interpret
 A node with 4 cores or more measures both during its warm-up, uses the vectors if they save a quarter, and derives from the two
 times how many openings a batch needs.
 
+### Vectors without uncommon traps
+
+`PerMethodTrapLimit=1` turned the vectors on, but lost the first reset to deoptimization ([jit-warm-up.md](jit-warm-up.md#one-trap-for-each-method)).
+`PrintInlining` then showed the cause of the allocation: `fromArray` and loop-carried variables have the type `IntVector`, so each call on
+them is guarded by the type profile, and without traps the guard's other arm is a real call. A comparison of `getClass()` with a constant gives
+the compiler the exact class.
+
+| JDK 17 with traps off, for each path | µs, best pass | Bytes allocated |
+|---|---|---|
+| Before | 1.75 | 18,100 |
+| `TypeProfileLevel=222` | 1.39 | 17,100 |
+| The comparison in a helper method, which a large method no longer inlines | 1.71 | 19,900 |
+| Comparisons in place, a `do` loop over the rounds | 0.79 | 16,100 |
+| Comparisons in place, a `for` loop, and again after it (chosen) | 0.58 | 0 |
+| The same with AVX2 only | 0.61 | 0 |
+| The same on JDK 25: AVX-512, AVX2 | 0.51, 0.57 | 0 |
+
+The measurement used to end after 2 s, when the vector code could still be in the compiler's queue. It now lasts as long as the warm-up.
+
 ## Decryption
 
 The key schedule dominates. Best of 12 runs of 100,000:

@@ -1,6 +1,7 @@
 package org.hopproof.daemon;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.hopproof.core.commitment.OpeningBatch;
@@ -16,8 +17,8 @@ import org.slf4j.LoggerFactory;
 final class VectorCalibration {
     private static final Logger LOGGER = LoggerFactory.getLogger(VectorCalibration.class);
     private static final int LEAF_COUNT = 40_000;
-    private static final int ROUND_COUNT = 100;
-    private static final int PASSES_PER_ROUND = 20;
+    private static final int MIN_ROUND_COUNT = 100;
+    private static final int PASSES_PER_ROUND = 10;
     private static final long COMPILER_PAUSE_MILLIS = 20;
 
     private final OpeningBatch batch = new OpeningBatch();
@@ -27,29 +28,32 @@ final class VectorCalibration {
 
     private VectorCalibration() {}
 
-    /** Takes about 3 s on a thread of its own. Proofs are checked one at a time until then. */
-    static void startCalibration() {
+    /**
+     * Measures on a thread of its own until {@code warmUp} is done, since the vector code may wait that long in the
+     * compiler's queue. Each round applies the best times so far.
+     */
+    static void startCalibration(Future<?> warmUp) {
         if (OpeningBatch.getLaneCount() > 0) {
             new DefaultThreadFactory("vector-calibration", true)
-                    .newThread(new VectorCalibration()::runRounds)
+                    .newThread(() -> new VectorCalibration().runRounds(warmUp))
                     .start();
         }
     }
 
-    private void runRounds() {
+    private void runRounds(Future<?> warmUp) {
         long scalarNanos = Long.MAX_VALUE;
         long vectorNanos = Long.MAX_VALUE;
-        for (int round = 0; round < ROUND_COUNT; round++) {
+        boolean isFaster = false;
+        for (int round = 0; round < MIN_ROUND_COUNT || !warmUp.isDone(); round++) {
             for (int pass = 0; pass < PASSES_PER_ROUND; pass++) {
                 scalarNanos = Math.min(scalarNanos, timePass(OpeningBatch.SCALAR_ONLY));
                 vectorNanos = Math.min(vectorNanos, timePass(1));
             }
+            // A pass over the vectors takes the same time for any number of openings.
+            isFaster = 4 * vectorNanos < 3 * scalarNanos;
+            OpeningBatch.setMinVectorCount(
+                    isFaster ? (int) (laneCount * vectorNanos / scalarNanos) + 1 : OpeningBatch.SCALAR_ONLY);
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(COMPILER_PAUSE_MILLIS));
-        }
-        // A pass over the vectors takes the same time for any number of openings.
-        boolean isFaster = 4 * vectorNanos < 3 * scalarNanos;
-        if (isFaster) {
-            OpeningBatch.setMinVectorCount((int) (laneCount * vectorNanos / scalarNanos) + 1);
         }
         LOGGER.info(
                 "{} proofs take {} ns one at a time and {} ns in vectors, which are {}",

@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Has the JIT compiler compile the hot path before real traffic needs it, by loading a {@link PrivateFederation} until
- * the compiler goes quiet or the time is up. A failure costs only the warm-up. Thread-safe.
+ * the compiler is idle or the time is up. A failure costs only the warm-up. Thread-safe.
  *
  * <p>Each round has new connections and a policy change, and the verifiers keep losing their cached answers. The rounds
  * share one federation, because starting one would take most of a small machine's time.
@@ -36,8 +36,8 @@ final class WarmUp implements AutoCloseable {
     private static final int HTTP_UPDATE_COUNT = 200;
     private static final long ROUND_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** The compiler's time in a round below which it is quiet: a fifth of a core, or a fortieth of a larger machine. */
-    private static final long QUIET_COMPILATION_MILLIS =
+    /** The compiler's time in a round below which it is idle: a fifth of a core, or a fortieth of a larger machine. */
+    private static final long IDLE_COMPILATION_MILLIS =
             Math.max(200, 25L * Runtime.getRuntime().availableProcessors());
 
     private static final long MIN_DECIDED_COUNT = 100_000;
@@ -65,7 +65,7 @@ final class WarmUp implements AutoCloseable {
         }
         if (!isStarted) {
             isStarted = true;
-            VectorCalibration.startCalibration();
+            VectorCalibration.startCalibration(finished);
             Thread thread = new Thread(this::runLogged, "warm-up");
             thread.setDaemon(true);
             thread.start();
@@ -111,7 +111,7 @@ final class WarmUp implements AutoCloseable {
                             compilationMillis);
                 } while (endNanos - System.nanoTime() > ROUND_NANOS / 2
                         && closed.getCount() > 0
-                        && (compilationMillis > QUIET_COMPILATION_MILLIS || decidedCount < MIN_DECIDED_COUNT));
+                        && (compilationMillis > IDLE_COMPILATION_MILLIS || decidedCount < MIN_DECIDED_COUNT));
             }
         } catch (TimeoutException timeIsUp) {
             LOG.debug("the private federation did not start within the warm-up's time");

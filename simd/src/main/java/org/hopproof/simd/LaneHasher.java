@@ -20,9 +20,16 @@ import jdk.incubator.vector.VectorSpecies;
  *
  * <p>Loading this class needs {@code --add-modules jdk.incubator.vector}. A vector that is passed to or returned from a
  * method that the JIT compiler does not inline is allocated on the heap, so no method here takes or returns one.
+ * Comparing each vector's class tells the compiler its exact type. Without that and without uncommon traps, Java 17 keeps
+ * a virtual call beside every operation and allocates its operands. See journal/vector-hash.md.
  */
 public final class LaneHasher {
     private static final VectorSpecies<Integer> SPECIES = IntVector.SPECIES_PREFERRED;
+
+    private static final Class<?> CLASS = SPECIES.vectorType();
+
+    @SuppressWarnings("StaticAssignmentOfThrowable")
+    private static final IllegalStateException WRONG_CLASS = new IllegalStateException("a vector is no " + CLASS);
 
     public static final int LANE_COUNT = SPECIES.length();
 
@@ -113,9 +120,17 @@ public final class LaneHasher {
             IntVector own = IntVector.fromArray(SPECIES, hashes, index);
             IntVector lower = IntVector.fromArray(SPECIES, siblings, index);
             IntVector upper = IntVector.fromArray(SPECIES, siblings, index + childLength);
-            IntVector lowerSwap = IntVector.fromArray(SPECIES, childMasks, 0).lanewise(AND, own.lanewise(XOR, lower));
-            IntVector upperSwap =
-                    IntVector.fromArray(SPECIES, childMasks, LANE_COUNT).lanewise(AND, own.lanewise(XOR, upper));
+            IntVector isFirst = IntVector.fromArray(SPECIES, childMasks, 0);
+            IntVector isLast = IntVector.fromArray(SPECIES, childMasks, LANE_COUNT);
+            if (own.getClass() != CLASS
+                    || lower.getClass() != CLASS
+                    || upper.getClass() != CLASS
+                    || isFirst.getClass() != CLASS
+                    || isLast.getClass() != CLASS) {
+                throw WRONG_CLASS;
+            }
+            IntVector lowerSwap = isFirst.lanewise(AND, own.lanewise(XOR, lower));
+            IntVector upperSwap = isLast.lanewise(AND, own.lanewise(XOR, upper));
             lower.lanewise(XOR, lowerSwap).intoArray(nodeWords, LANE_COUNT + index);
             own.lanewise(XOR, lowerSwap)
                     .lanewise(XOR, upperSwap)
@@ -128,19 +143,19 @@ public final class LaneHasher {
     private void loadNodeBlock(int firstWord) {
         for (int index = 0; index < BLOCK_WORD_COUNT * LANE_COUNT; index += LANE_COUNT) {
             int source = firstWord * LANE_COUNT + index;
-            IntVector.fromArray(SPECIES, nodeWords, source)
-                    .lanewise(LSHL, 24)
-                    .lanewise(
-                            XOR,
-                            IntVector.fromArray(SPECIES, nodeWords, source + LANE_COUNT)
-                                    .lanewise(LSHR, 8))
-                    .intoArray(schedule, index);
+            IntVector high = IntVector.fromArray(SPECIES, nodeWords, source);
+            IntVector low = IntVector.fromArray(SPECIES, nodeWords, source + LANE_COUNT);
+            if (high.getClass() != CLASS || low.getClass() != CLASS) {
+                throw WRONG_CLASS;
+            }
+            high.lanewise(LSHL, 24).lanewise(XOR, low.lanewise(LSHR, 8)).intoArray(schedule, index);
         }
     }
 
     private void compressBlock() {
         expandSchedule();
         runRounds();
+        addWorkingVariables();
     }
 
     private void expandSchedule() {
@@ -148,8 +163,15 @@ public final class LaneHasher {
         for (int index = BLOCK_WORD_COUNT * LANE_COUNT; index < ROUND_COUNT * LANE_COUNT; index += LANE_COUNT) {
             IntVector far = IntVector.fromArray(SPECIES, words, index - 15 * LANE_COUNT);
             IntVector near = IntVector.fromArray(SPECIES, words, index - 2 * LANE_COUNT);
-            IntVector.fromArray(SPECIES, words, index - 16 * LANE_COUNT)
-                    .add(IntVector.fromArray(SPECIES, words, index - 7 * LANE_COUNT))
+            IntVector oldest = IntVector.fromArray(SPECIES, words, index - 16 * LANE_COUNT);
+            IntVector middle = IntVector.fromArray(SPECIES, words, index - 7 * LANE_COUNT);
+            if (far.getClass() != CLASS
+                    || near.getClass() != CLASS
+                    || oldest.getClass() != CLASS
+                    || middle.getClass() != CLASS) {
+                throw WRONG_CLASS;
+            }
+            oldest.add(middle)
                     .add(far.lanewise(ROR, 7)
                             .lanewise(XOR, far.lanewise(ROR, 18))
                             .lanewise(XOR, far.lanewise(LSHR, 3)))
@@ -160,7 +182,7 @@ public final class LaneHasher {
         }
     }
 
-    /** The variables have the names that FIPS 180-4 gives them. */
+    /** The variables have the names that FIPS 180-4 gives them, and end up in the first words of the schedule. */
     private void runRounds() {
         int[] state = hashes;
         int[] words = schedule;
@@ -173,8 +195,21 @@ public final class LaneHasher {
         IntVector g = IntVector.fromArray(SPECIES, state, 6 * LANE_COUNT);
         IntVector h = IntVector.fromArray(SPECIES, state, 7 * LANE_COUNT);
         for (int index = 0; index < ROUND_COUNT * LANE_COUNT; index += LANE_COUNT) {
-            IntVector t1 = IntVector.fromArray(SPECIES, words, index)
-                    .add(IntVector.fromArray(SPECIES, ROUND_CONSTANTS, index))
+            IntVector word = IntVector.fromArray(SPECIES, words, index);
+            IntVector constant = IntVector.fromArray(SPECIES, ROUND_CONSTANTS, index);
+            if (word.getClass() != CLASS
+                    || constant.getClass() != CLASS
+                    || a.getClass() != CLASS
+                    || b.getClass() != CLASS
+                    || c.getClass() != CLASS
+                    || d.getClass() != CLASS
+                    || e.getClass() != CLASS
+                    || f.getClass() != CLASS
+                    || g.getClass() != CLASS
+                    || h.getClass() != CLASS) {
+                throw WRONG_CLASS;
+            }
+            IntVector t1 = word.add(constant)
                     .add(h)
                     .add(f.lanewise(XOR, g).lanewise(AND, e).lanewise(XOR, g))
                     .add(e.lanewise(ROR, 6).lanewise(XOR, e.lanewise(ROR, 11)).lanewise(XOR, e.lanewise(ROR, 25)));
@@ -191,6 +226,16 @@ public final class LaneHasher {
             b = a;
             a = t1.add(t2);
         }
+        if (a.getClass() != CLASS
+                || b.getClass() != CLASS
+                || c.getClass() != CLASS
+                || d.getClass() != CLASS
+                || e.getClass() != CLASS
+                || f.getClass() != CLASS
+                || g.getClass() != CLASS
+                || h.getClass() != CLASS) {
+            throw WRONG_CLASS;
+        }
         a.intoArray(words, 0);
         b.intoArray(words, LANE_COUNT);
         c.intoArray(words, 2 * LANE_COUNT);
@@ -199,10 +244,16 @@ public final class LaneHasher {
         f.intoArray(words, 5 * LANE_COUNT);
         g.intoArray(words, 6 * LANE_COUNT);
         h.intoArray(words, 7 * LANE_COUNT);
+    }
+
+    private void addWorkingVariables() {
         for (int index = 0; index < HASH_WORD_COUNT * LANE_COUNT; index += LANE_COUNT) {
-            IntVector.fromArray(SPECIES, state, index)
-                    .add(IntVector.fromArray(SPECIES, words, index))
-                    .intoArray(state, index);
+            IntVector previous = IntVector.fromArray(SPECIES, hashes, index);
+            IntVector variable = IntVector.fromArray(SPECIES, schedule, index);
+            if (previous.getClass() != CLASS || variable.getClass() != CLASS) {
+                throw WRONG_CLASS;
+            }
+            previous.add(variable).intoArray(hashes, index);
         }
     }
 }
