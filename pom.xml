@@ -138,6 +138,8 @@
           <configuration>
             <!-- Most tests wait for processes and timeouts, so classes run side by side: one JVM for each 5 cores. -->
             <forkCount>0.2C</forkCount>
+            <!-- Starts the longest classes first: those of the packages routers and history. -->
+            <runOrder>reversealphabetical</runOrder>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <redirectTestOutputToFile>true</redirectTestOutputToFile>
             <systemPropertyVariables>

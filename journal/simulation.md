@@ -12,7 +12,24 @@ No run broke P1, P2 or P4.
 
 | Finding | Runs | State |
 |---|---|---|
-| With one relay cut off, two watched routes were Unknown for 2.9 s although their provers were up | 1 of 3 sealed | The likely cause, not traced, is the 3 s wait for an awaited bundle. With 900 ms, 6 of 6 sealed runs were free of it. A bundle that takes longer to spread costs its prover live questions; that cost is not measured |
-| One silent relay of three costs 1 to 3 updates in its first 2 s, which exceeds 0.1% of that step | 6 of 24, and 1 of 12 with the later transport | Open. With `BATCHING_MILLIS` 16 in place of 48 it was 2 of 24. A retry takes about 85 ms, and each event loop finds the silent relay by itself |
+| With one relay cut off, two watched routes were Unknown for 2.9 s although their provers were up | 1 of 3 sealed | The likely cause, not traced, was the 3 s wait for an awaited bundle. It is now 900 ms. A bundle that takes longer to spread costs its prover live questions; that cost is not measured |
+| One silent relay of three cost 1 to 3 updates in its first 2 s, which exceeds 0.1% of that step | 6 of 48 | Fixed, 0 of 48. See below |
+| Each new epoch restarted the wait for a bundle. A network that committed three times in 1.6 s, with one relay silent, left watched routes Unknown for 3 s; one that kept committing would never have been asked | 1 of 48 | Fixed: one wait for each network in 3 s |
 
-Keys and the verifier's retry jitter are random, so a seed does not replay exactly: seed 1 showed the second finding in one of three early runs.
+## One silent relay
+
+The first guess was a slow retry, and `BATCHING_MILLIS` 16 in place of 48 did cut the failures from 6 to 2 of 24. A trace of each message showed that the retry was on time and took the wrong route:
+
+- With relays A and B at one host and C and A at the other, the route (A, C) was retried on (B, A) and that on (A, C). A was suspected as a local relay or as a remote one, never as both.
+- Both relays of a silent route became suspects at the moment of the retry, so the retry could not tell them apart. They are now probed up to 30 ms before it.
+- The wait timer and the silence timer could expire 5 ms apart. The second retry went back to the failed route and doubled the backoff.
+
+The three fixes were measured together, on seeds 1 to 24, sealed and unsealed. `BATCHING_MILLIS` stays at 48.
+
+## Replay
+
+A run has a class loader of its own, which replaces `SecureRandom` and `ThreadLocalRandom` with a seeded generator and makes parallel streams sequential. An injected generator
+would have put a switch for predictable keys into the product. Each run pays about 5 s for its own JIT compilation.
+
+Two runs in one JVM matched at once, and two JVMs still diverged. Splitting the generator for each new thread advanced the parent's state, and Netty starts threads in real time.
+`OpeningQueue` measured its time slice with `System.nanoTime`. With both corrected, six seeds gave identical traces of all messages in two JVMs.

@@ -22,11 +22,14 @@ import org.hopproof.net.Json;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Builds 0.2.0 from the repository's history, starts a federation with it, and upgrades one process at a time. */
 @Timeout(900)
+@Execution(ExecutionMode.CONCURRENT)
 class MixedVersionTest {
     private static final String RELEASED_COMMIT = "d5cba5a";
     private static final int HOST_COUNT = 3;
