@@ -21,3 +21,7 @@ about 10 MB at 40,000 hosts; pages of 256 rows keep their hashes while their row
 Requiring the second replica would stop a host that reaches only one, and every host while the replicas are of 0.2.0. So the snapshot
 is then used and stays marked. The first draft forgot a mismatch when the client came back to the snapshot's source, which made the
 host alternate between usable and stale. A mismatch now lasts until some other replica confirms the state.
+
+The check was first repeated only when the client changed its replica, so a host that stayed with the snapshot's source kept a forged
+state although the others were back. It now runs beside each sync until a replica responds. It does not block the sync, which would
+add 1.5 s of silence for a host that reaches one replica, and it stops for replicas of 0.2.0, which reject the method.

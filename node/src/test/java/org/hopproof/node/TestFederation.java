@@ -33,7 +33,7 @@ final class TestFederation implements AutoCloseable {
     final AtomicLong wallOffsetMillis = new AtomicLong();
     final List<Host> hosts = new ArrayList<>();
     private final List<HostSettings> settings = new ArrayList<>();
-    private final List<AutoCloseable> impostorParts = new ArrayList<>();
+    private final List<AutoCloseable> replacementResources = new ArrayList<>();
     private final Environment environment = new Environment(
             new WallClock(() -> System.currentTimeMillis() + wallOffsetMillis.get()), Transport.Interceptor.NONE);
 
@@ -99,6 +99,10 @@ final class TestFederation implements AutoCloseable {
                 .forEach(host -> host.getMirror().syncNow().join());
     }
 
+    HostSettings getSettings(int index) {
+        return settings.get(index);
+    }
+
     void stopHost(int index) throws IOException {
         hosts.set(index, null).close();
     }
@@ -112,7 +116,7 @@ final class TestFederation implements AutoCloseable {
     void replaceProvers(int index, UnaryOperator<QuestionHandler> wrapper) throws Exception {
         stopHost(index);
         HostSettings host = settings.get(index);
-        Transport transport = new Transport("impostor", 1, Transport.Interceptor.NONE);
+        Transport transport = new Transport("replacement", 1, Transport.Interceptor.NONE);
         LogMirror mirror = LogMirror.start(log, Clock.SYSTEM);
 
         ProverGroup provers = ProverGroup.start(
@@ -125,7 +129,7 @@ final class TestFederation implements AutoCloseable {
                 directory -> provers.findSigner(directory)
                         .map(signer -> new HostTransport.Signer(signer.asn(), signer.keys())));
         server.getEndpoint().setHandler(wrapper.apply(provers));
-        impostorParts.addAll(Arrays.asList(server, transport, provers, mirror));
+        replacementResources.addAll(Arrays.asList(server, transport, provers, mirror));
         provers.whenReady().get(60, TimeUnit.SECONDS);
         server.whenSettled().get(60, TimeUnit.SECONDS);
         syncHosts();
@@ -133,8 +137,8 @@ final class TestFederation implements AutoCloseable {
 
     @Override
     public void close() throws Exception {
-        for (AutoCloseable part : impostorParts) {
-            part.close();
+        for (AutoCloseable resource : replacementResources) {
+            resource.close();
         }
         for (Host host : hosts) {
             if (host != null) {

@@ -160,6 +160,31 @@ class LinkTokenTest extends SimulationTestBase {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, 0", "false, 1", "true, 0", "true, 1"})
+    void leaksAreStillProvenAfterABurstOfForgedRoutes(boolean forgesLeaks, int forgedTokenCount) {
+        VerifierClient client = verifier.createClient("forger");
+        Router[] partitions = {new Router(client, 0), new Router(client, 1)};
+        for (int i = 0; i < STRANGER_COUNT; i++) {
+            Update update = forgesLeaks
+                    ? createPath(EAST, FIRST_STRANGER + i, WEST)
+                    : createPath(EAST, WEST, FIRST_STRANGER + i);
+            attachForgedTokens(update, forgedTokenCount);
+            partitions[i % 2].session.announce(i, update);
+        }
+        federation.advanceTime(10_000);
+
+        assertThat(partitions[0].verifyUpdate(createTaggedPath(PEERING_PATH)).verdict)
+                .isEqualTo(Verdict.VALID);
+        assertThat(partitions[0].verifyUpdate(createPath(LEAKED_PATH)).verdict).isEqualTo(Verdict.INVALID);
+        assertThat(router.verifyUpdate(createPath(EAST, NON_MEMBER, WEST)).leakProven)
+                .isTrue();
+        // The forged routes may spend the budgets, and then a leak is proven by its tokens.
+        exhaustBudgets();
+        assertThat(router.verifyUpdate(createTaggedPath(EAST, STUB, WEST)).leakProven)
+                .isTrue();
+    }
+
     /** Under an unkeyed multiply-and-shift hash, such a token has the same lower 32 bits as the real one. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2})

@@ -70,7 +70,7 @@ class SealedAnswerTest extends SimulationTestBase {
         federation.advanceTime(800);
         assertThat(federation.questions).isEmpty();
         assertThat(router.changeCount).isZero();
-        waitUntil(4_000, () -> router.results.get(1L).leakProven);
+        waitUntil(1_200, () -> router.results.get(1L).leakProven);
     }
 
     @Test

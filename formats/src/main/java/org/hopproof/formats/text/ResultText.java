@@ -69,21 +69,34 @@ public final class ResultText {
 
     /** Returns the sender of {@code leakHop}, or the network that inserted that hop by path poisoning. */
     public static int findLeaker(Result result, int leakHop) {
-        int poisoner = findPoisoner(result, leakHop);
-        return poisoner != 0 ? poisoner : result.asns[leakHop];
+        return result.asns[findLeakerHop(result, leakHop)];
     }
 
-    /** Returns an ASN that occurs both before the sender of {@code hop} and at or after it, or 0. */
+    /** Returns the hop on which the network of {@link #findLeaker} announced the route. */
+    public static int findLeakerHop(Result result, int leakHop) {
+        return Math.max(leakHop, findPoisonerHop(result, leakHop));
+    }
+
+    public static boolean isPoisoned(Result result, int leakHop) {
+        return findPoisonerHop(result, leakHop) >= 0;
+    }
+
     private static int findPoisoner(Result result, int hop) {
+        int poisonerHop = findPoisonerHop(result, hop);
+        return poisonerHop < 0 ? 0 : result.asns[poisonerHop];
+    }
+
+    /** Returns the last hop, at or after {@code hop}, whose sender also occurs before the sender of {@code hop}; or -1. */
+    private static int findPoisonerHop(Result result, int hop) {
         // The last receiver is left out: it may be the verifier, which has not announced this path.
         for (int later = Math.max(result.hopCount - 1, hop); later >= hop; later--) {
             for (int earlier = 0; earlier < hop; earlier++) {
                 if (result.asns[earlier] == result.asns[later]) {
-                    return result.asns[later];
+                    return later;
                 }
             }
         }
-        return 0;
+        return -1;
     }
 
     /** Returns the clause that says why {@code result} has its verdict. */

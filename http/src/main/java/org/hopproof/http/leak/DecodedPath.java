@@ -26,7 +26,7 @@ record DecodedPath(Update route, Result result) {
         int leakHop = findLeakHop();
         return leakHop > 0
                 && findPossiblyIncompletePolicies().isEmpty()
-                && ResultText.findLeaker(result, leakHop) == result.asns[leakHop]
+                && !ResultText.isPoisoned(result, leakHop)
                 && (isProvenNotUp(leakHop - 1)
                         || result.getReceiverAnswer(leakHop - 1) == Answer.PROVIDER
                         || result.getReceiverAspaAnswer(leakHop - 1) == Answer.PROVIDER);

@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Result;
+import org.hopproof.formats.text.ResultText;
 import org.hopproof.gateway.client.ResultCodec;
 
 /**
@@ -34,9 +35,9 @@ final class LeakedPath {
         neighbor = route.neighborAsn != 0 || route.pathLength == 0 ? route.neighborAsn : route.path[0];
         hopCount = route.pathLength;
         boolean isLeak = path.result().leakProven;
-        int leakHop = isLeak ? path.findLeakHop() : 0;
-        leaker = isLeak ? path.result().asns[leakHop] : 0;
-        receiver = isLeak ? path.result().asns[leakHop + 1] : 0;
+        int leakerHop = isLeak ? ResultText.findLeakerHop(path.result(), path.findLeakHop()) : 0;
+        leaker = isLeak ? path.result().asns[leakerHop] : 0;
+        receiver = isLeak ? path.result().asns[leakerHop + 1] : 0;
     }
 
     /** Appends {@code result} and the path of {@code route}, without its prefix and communities. */

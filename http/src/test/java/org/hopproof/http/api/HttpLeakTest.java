@@ -79,6 +79,41 @@ class HttpLeakTest extends HttpTestBase {
     }
 
     @Test
+    void namesBothCausesWhenAnOriginOmitsItsRealProvider() throws Exception {
+        PolicyChange change = new PolicyChange();
+        change.remove(PolicyList.PROVIDERS, new int[] {64501});
+        fixture.createOperator(64500).changePolicy(change);
+        router.accept(session -> session.announce(1, createRoute("192.0.2.0/24", Role.PROVIDER, VALID_PATH)));
+        awaitLeakCount(1);
+
+        JsonNode example = client.get("incidents", JsonNode.class).at("/incidents/0/example");
+        for (JsonNode report : List.of(example, fixture.awaitVerdict(VALID_PATH))) {
+            assertThat(report.path("explanation").asText())
+                    .contains("either AS64501 leaks, or the policy of AS64500 omits its provider AS64501");
+            assertThat(report.path("possibly_incomplete_policies")).hasToString("[64500]");
+        }
+        assertThat(example.path("is_leaker_certain")).hasToString("false");
+    }
+
+    @Test
+    void keysTheIncidentOfPoisonedPathsByThePoisoningNetwork() throws Exception {
+        router.accept(session -> {
+            session.announce(1, createRoute("192.0.2.0/24", Role.PROVIDER, "64502,64501,64500,64505,64500"));
+            session.announce(2, createRoute("198.51.100.0/24", Role.PROVIDER, "64502,64501,64500,64999,64500"));
+        });
+        awaitLeakCount(2);
+
+        JsonNode incidents = client.get("incidents", JsonNode.class).path("incidents");
+        assertThat(incidents).hasSize(1);
+        assertThat(incidents.get(0).toString()).contains("\"leaker\":64500,\"receiver\":64501");
+        assertThat(incidents.at("/0/example/is_leaker_certain")).hasToString("false");
+        assertThat(client.get("leaks?leaker=64500", JsonNode.class).path("routes"))
+                .hasSize(2);
+        assertThat(client.get("leaks?leaker=" + LEAKER, JsonNode.class).path("routes"))
+                .isEmpty();
+    }
+
+    @Test
     void aLookupIsNoLeak() throws Exception {
         assertThat(fixture.awaitVerdict(LEAKED_PATH).path("leak_proven").asBoolean())
                 .isTrue();

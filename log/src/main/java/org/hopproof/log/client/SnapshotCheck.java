@@ -13,18 +13,24 @@ import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.directory.StateHasher;
 import org.hopproof.log.wire.Method;
 import org.hopproof.log.wire.RpcClient;
+import org.hopproof.log.wire.RpcException;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Binds a snapshot to its chain head, which covers only blocks: a second replica must have the same state digest at
- * that height. If no other replica responds, the snapshot is used, and checked again whenever the client changes its
- * replica. Once a replica has contradicted it, every sync fails until one confirms. Confined to the client's thread.
+ * that height. If no other replica responds, the snapshot is used. It is then checked again before the client uses
+ * another replica, and beside each sync, which an unreachable replica must not delay. Once a replica has contradicted it, every sync fails until one confirms. Confined to the client's thread.
  */
 final class SnapshotCheck {
     private final Function<HostRecord, RpcClient> connector;
     private @Nullable HostRecord unconfirmedSource;
     private @Nullable HostRecord lastServer;
     private boolean isContradicted;
+    private int snapshotCount;
+    private StateHasher hasher = new StateHasher();
+
+    /** Whether the last check has ended and lacks the digest of a replica that has one. Version 0.2.0 has none. */
+    private boolean needsRetry;
 
     /** {@code connector} opens a new connection, whose futures complete on the client's thread. */
     SnapshotCheck(Function<HostRecord, RpcClient> connector) {
@@ -38,23 +44,33 @@ final class SnapshotCheck {
         lastServer = server;
         if (hasSnapshot) {
             unconfirmedSource = server;
+            snapshotCount++;
         }
         HostRecord source = unconfirmedSource;
-        if (source == null || !isDue) {
+        if (source == null || !(isDue || needsRetry)) {
             return CompletableFuture.completedFuture(null);
         }
+        CompletableFuture<Void> check = compareDigests(directory, source, replicas);
+        return isDue ? check : CompletableFuture.completedFuture(null);
+    }
+
+    private CompletableFuture<Void> compareDigests(Directory directory, HostRecord source, List<HostRecord> replicas) {
+        needsRetry = false;
+        int snapshotNumber = snapshotCount;
         List<RpcClient> witnesses = replicas.stream()
                 .filter(replica -> !replica.equals(source))
                 .map(connector)
                 .toList();
-        byte[] expectedDigest = new StateHasher().computeDigest(directory);
+        byte[] expectedDigest = hasher.computeDigest(directory);
         byte[] request = Binary.encode(output -> output.writeLong(directory.getHeight()));
         CompletableFuture<Void> result = new CompletableFuture<>();
         CompletableFuture<?>[] responses = witnesses.stream()
                 .map(witness -> witness.call(Method.READ_DIGEST, request, SnapshotCheck::readDigest)
-                        .thenAccept(digest -> recordResponse(Arrays.equals(digest, expectedDigest), result)))
+                        .thenAccept(digest ->
+                                recordResponse(snapshotNumber, Arrays.equals(digest, expectedDigest), result)))
                 .toArray(CompletableFuture[]::new);
         CompletableFuture.allOf(responses).whenComplete((ignored, failure) -> {
+            needsRetry = Arrays.stream(responses).anyMatch(SnapshotCheck::isRetryable);
             if (isContradicted) {
                 result.completeExceptionally(new IOException("the snapshot from replica " + source.address()
                         + " differs from the other replicas' state at " + directory.getHead()
@@ -66,11 +82,18 @@ final class SnapshotCheck {
         return result.whenComplete((ignored, failure) -> witnesses.forEach(RpcClient::close));
     }
 
-    private void recordResponse(boolean isEqual, CompletableFuture<Void> result) {
-        if (!result.isDone()) {
+    private static boolean isRetryable(CompletableFuture<?> response) {
+        return response.handle((ignored, failure) ->
+                        failure != null && RpcException.from(failure).getCode() != RpcException.Code.MALFORMED)
+                .join();
+    }
+
+    private void recordResponse(int snapshotNumber, boolean isEqual, CompletableFuture<Void> result) {
+        if (!result.isDone() && snapshotNumber == snapshotCount) {
             isContradicted = !isEqual;
             if (isEqual) {
                 unconfirmedSource = null;
+                hasher = new StateHasher();
                 result.complete(null);
             }
         }

@@ -2,6 +2,8 @@ package org.hopproof.log.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.hopproof.net.Polling.waitUntil;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -10,6 +12,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -123,6 +126,18 @@ class ForgedSnapshotTest {
         for (int attempt = 0; attempt < 3; attempt++) {
             assertThatThrownBy(client.sync(forged)::join).hasMessageContaining("differs");
         }
+    }
+
+    @Test
+    void unconfirmedSnapshotIsDetectedWhileTheClientStaysWithItsSource() {
+        alterSnapshot(directory.getAgreementKey(0));
+        reachesOnlyForger = true;
+        RemoteLogClient client = connectClient();
+        Directory forged = client.sync().join();
+
+        reachesOnlyForger = false;
+        Throwable failure = waitUntil(() -> catchThrowable(client.sync(forged)::join), Objects::nonNull);
+        assertThat(failure).hasMessageContaining("differs from the other replicas' state");
     }
 
     @Test
