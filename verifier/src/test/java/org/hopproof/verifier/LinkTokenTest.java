@@ -165,10 +165,10 @@ class LinkTokenTest extends SimulationTestBase {
     void leaksAreStillProvenAfterABurstOfForgedRoutes(boolean forgesLeaks, int forgedTokenCount) {
         VerifierClient client = verifier.createClient("forger");
         Router[] partitions = {new Router(client, 0), new Router(client, 1)};
-        for (int i = 0; i < STRANGER_COUNT; i++) {
+        for (int i = 0; i < ISOLATED_COUNT; i++) {
             Update update = forgesLeaks
-                    ? createPath(EAST, FIRST_STRANGER + i, WEST)
-                    : createPath(EAST, WEST, FIRST_STRANGER + i);
+                    ? createPath(EAST, FIRST_ISOLATED_ASN + i, WEST)
+                    : createPath(EAST, WEST, FIRST_ISOLATED_ASN + i);
             attachForgedTokens(update, forgedTokenCount);
             partitions[i % 2].session.announce(i, update);
         }

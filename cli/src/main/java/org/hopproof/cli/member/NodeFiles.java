@@ -89,7 +89,7 @@ record NodeFiles(NodeConfig config) {
     boolean submitRequest(NodeStore store, int asn, SecretsRequest request, Predicate<NetworkSecrets> isApplied)
             throws IOException, InterruptedException {
         SecretsRequest.Queued queued = store.addRequest(asn, request);
-        if (!DataDirectoryLock.isHeld(getDataDirectory())) {
+        if (!DataDirectoryLock.isLocked(getDataDirectory())) {
             return false;
         }
         if (!isApplied.test(waitForRequest(store, queued, secrets -> true, REQUEST_TIMEOUT))) {

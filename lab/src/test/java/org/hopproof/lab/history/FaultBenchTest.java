@@ -14,6 +14,8 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Real processes under fixed seeds. The assertions cover safety and eventual progress, and never latency. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -50,9 +52,13 @@ class FaultBenchTest {
         assertThat(report.faults()).containsKeys("log log_outage", "host one_way_partition");
     }
 
-    @Test
-    void standbysAndASecondRelayKeepEveryUpdateDecided() throws IOException {
-        HistoryReport report = runAndCheck(createStandbyParameters());
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void standbysAndASecondRelayKeepEveryUpdateDecided(boolean isSealing) throws IOException {
+        FaultParameters parameters = createStandbyParameters();
+        parameters.lab.isSealing = isSealing;
+
+        HistoryReport report = runAndCheck(parameters);
 
         assertNoViolation(report);
         assertThat(report.faults()).containsKeys("relay_kill", "host empty_disk");

@@ -48,11 +48,11 @@ public final class Tokens {
 
     boolean hasAnswerToken(byte[] key, Question question, long nowMillis) {
         long token = question.answerToken;
-        long today = nowMillis / DAY_MILLIS;
-        long ageDays = (today - (token >>> DAY_SHIFT)) & DAY_MASK;
+        long currentDay = nowMillis / DAY_MILLIS;
+        long ageDays = (currentDay - (token >>> DAY_SHIFT)) & DAY_MASK;
         return token != 0
                 && ageDays < LIFETIME_DAYS
-                && token == createAnswerTokenForDay(key, question, inheritsLinkToken(token), today - ageDays);
+                && token == createAnswerTokenForDay(key, question, inheritsLinkToken(token), currentDay - ageDays);
     }
 
     private long createAnswerTokenForDay(byte[] key, Question question, boolean inheritsLinkToken, long day) {

@@ -16,32 +16,32 @@ import org.hopproof.log.directory.Binary;
  * <p>The time of a change is the committer's fence followed by its wall time, so the log's order of takeovers decides
  * between hosts, and their clocks do not.
  *
- * @param stamps for each changed ASN, twice the time of its latest change, plus 1 if it is a customer. The stamp of AS0
- *     marks the latest replacement of the whole list, which voids all earlier stamps. That of the network's own ASN,
+ * @param versions for each changed ASN, twice the time of its latest change, plus 1 if it is a customer. The version of AS0
+ *     marks the latest replacement of the whole list, which voids all earlier versions. That of the network's own ASN,
  *     which is never a customer, marks the latest change of any kind
  */
-public record CustomerEdits(Map<Integer, Long> stamps) {
+public record CustomerEdits(Map<Integer, Long> versions) {
     static final CustomerEdits NONE = new CustomerEdits(Map.of());
 
-    /** The key whose stamp marks a replacement of the whole list. */
+    /** The key whose version marks a replacement of the whole list. */
     public static final int WHOLE_LIST = 0;
 
     private static final int WALL_TIME_BITS = 42;
     private static final long MAX_FENCE = (1 << 20) - 1;
 
-    private static boolean isCustomer(long stamp) {
-        return (stamp & 1) != 0;
+    private static boolean isCustomer(long version) {
+        return (version & 1) != 0;
     }
 
     /** Returns {@code policy} with these changes; the same object if it already has them. */
     public Policy applyTo(Policy policy) {
-        if (stamps.isEmpty()) {
+        if (versions.isEmpty()) {
             return policy;
         }
-        long minStamp = getStamp(WHOLE_LIST);
+        long minVersion = getVersion(WHOLE_LIST);
         int[] customers = IntStream.concat(
-                        IntStream.of(policy.customers()).filter(asn -> minStamp == 0 && !stamps.containsKey(asn)),
-                        streamAsns().filter(asn -> isCustomer(getStamp(asn)) && getStamp(asn) > minStamp))
+                        IntStream.of(policy.customers()).filter(asn -> minVersion == 0 && !versions.containsKey(asn)),
+                        streamAsns().filter(asn -> isCustomer(getVersion(asn)) && getVersion(asn) > minVersion))
                 .sorted()
                 .toArray();
         return Arrays.equals(customers, policy.customers())
@@ -49,25 +49,28 @@ public record CustomerEdits(Map<Integer, Long> stamps) {
                 : new Policy(policy.asn(), policy.providers(), policy.peers(), customers);
     }
 
-    private long getStamp(int asn) {
-        return stamps.getOrDefault(asn, 0L);
+    private long getVersion(int asn) {
+        return versions.getOrDefault(asn, 0L);
     }
 
     /** Returns the time of the latest change, or 0. */
     public long getLatestTime() {
-        return stamps.values().stream().mapToLong(stamp -> stamp / 2).max().orElse(0);
+        return versions.values().stream()
+                .mapToLong(version -> version / 2)
+                .max()
+                .orElse(0);
     }
 
     /**
      * Returns these edits with the change from the customers of {@code before} to those of {@code after}.
      *
-     * @param namedAsns stamped even if they do not differ, since another host may have changed them; may include {@link #WHOLE_LIST}
+     * @param namedAsns recorded even if they do not differ, since another host may have changed them; may include {@link #WHOLE_LIST}
      */
     public CustomerEdits recordChange(Policy before, Policy after, IntStream namedAsns, int fence, long wallMillis) {
         long time = Math.max(Math.min(fence, MAX_FENCE) << WALL_TIME_BITS | wallMillis, getLatestTime() + 1);
         IntStream differing = IntStream.concat(IntStream.of(before.customers()), IntStream.of(after.customers()))
                 .filter(asn -> hasCustomer(before, asn) != hasCustomer(after, asn));
-        Map<Integer, Long> changed = new HashMap<>(stamps);
+        Map<Integer, Long> changed = new HashMap<>(versions);
         IntStream.concat(IntStream.of(after.asn()), IntStream.concat(differing, namedAsns))
                 .forEach(asn -> changed.put(asn, 2 * time + (hasCustomer(after, asn) ? 1 : 0)));
         return new CustomerEdits(changed);
@@ -91,37 +94,37 @@ public record CustomerEdits(Map<Integer, Long> stamps) {
 
     /** Merges the edits of a host of version 0.2.0, whose times lack the fence, so that no replacement voids them. */
     public CustomerEdits mergeLegacy(CustomerEdits other) {
-        Map<Integer, Long> raised = new HashMap<>(other.stamps);
-        raised.replaceAll(
-                (asn, stamp) -> stamp > getStamp(asn) ? Math.max(stamp, getStamp(WHOLE_LIST) + (stamp & 1)) : stamp);
+        Map<Integer, Long> raised = new HashMap<>(other.versions);
+        raised.replaceAll((asn, version) ->
+                version > getVersion(asn) ? Math.max(version, getVersion(WHOLE_LIST) + (version & 1)) : version);
         return merge(new CustomerEdits(raised));
     }
 
     /** Returns this object if {@code other} has nothing newer. */
     public CustomerEdits merge(CustomerEdits other) {
-        if (other.stamps.entrySet().stream().allMatch(entry -> entry.getValue() <= getStamp(entry.getKey()))) {
+        if (other.versions.entrySet().stream().allMatch(entry -> entry.getValue() <= getVersion(entry.getKey()))) {
             return this;
         }
-        Map<Integer, Long> merged = new HashMap<>(stamps);
-        other.stamps.forEach((asn, stamp) -> merged.merge(asn, stamp, Math::max));
+        Map<Integer, Long> merged = new HashMap<>(versions);
+        other.versions.forEach((asn, version) -> merged.merge(asn, version, Math::max));
         return new CustomerEdits(merged);
     }
 
     private IntStream streamAsns() {
-        return stamps.keySet().stream().mapToInt(Integer::intValue);
+        return versions.keySet().stream().mapToInt(Integer::intValue);
     }
 
     public void writeTo(ByteBuf output) {
-        output.writeInt(stamps.size());
-        stamps.forEach((asn, stamp) -> output.writeInt(asn).writeLong(stamp));
+        output.writeInt(versions.size());
+        versions.forEach((asn, version) -> output.writeInt(asn).writeLong(version));
     }
 
     public static CustomerEdits readFrom(ByteBuf input) {
-        Map<Integer, Long> stamps = new HashMap<>();
+        Map<Integer, Long> versions = new HashMap<>();
         for (int remaining = Binary.readCount(input); remaining > 0; remaining--) {
-            stamps.put(input.readInt(), input.readLong());
+            versions.put(input.readInt(), input.readLong());
         }
-        return stamps.isEmpty() ? NONE : new CustomerEdits(stamps);
+        return versions.isEmpty() ? NONE : new CustomerEdits(versions);
     }
 
     /** Omits the ASNs. */

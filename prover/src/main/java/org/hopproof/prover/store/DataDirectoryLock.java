@@ -29,7 +29,7 @@ public final class DataDirectoryLock implements Closeable {
         boolean isAcquired = false;
         try {
             isAcquired = channel.tryLock() != null;
-        } catch (OverlappingFileLockException heldByThisProcess) {
+        } catch (OverlappingFileLockException lockedByThisProcess) {
             isAcquired = false;
         } finally {
             if (!isAcquired) {
@@ -43,11 +43,11 @@ public final class DataDirectoryLock implements Closeable {
     }
 
     /** Returns whether a node or a command holds the lock now. */
-    public static boolean isHeld(Path dataDirectory) throws IOException {
+    public static boolean isLocked(Path dataDirectory) throws IOException {
         try {
             acquire(dataDirectory).close();
             return false;
-        } catch (BadInputException held) {
+        } catch (BadInputException locked) {
             return true;
         }
     }

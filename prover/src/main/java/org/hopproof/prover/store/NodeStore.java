@@ -99,7 +99,7 @@ public final class NodeStore implements Closeable {
             long version = database.readPragma("user_version");
             NodeStore store = new NodeStore(file, database);
             if (version == 1 || version == 2) {
-                if (DataDirectoryLock.isHeld(dataDirectory)) {
+                if (DataDirectoryLock.isLocked(dataDirectory)) {
                     throw new BadInputException("an earlier version of hopproof is running on " + dataDirectory
                             + ", and could not read the store after its migration; restart that node first");
                 }
