@@ -1,6 +1,7 @@
 package org.hopproof.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -13,6 +14,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.hopproof.core.policy.Policy;
+import org.hopproof.formats.text.PolicyChange;
+import org.hopproof.formats.text.PolicyList;
+import org.hopproof.http.api.ApiClient;
 import org.hopproof.lab.cluster.Lab;
 import org.hopproof.lab.cluster.LabOptions;
 import org.hopproof.lab.cluster.Polling;
@@ -90,9 +94,13 @@ class MixedVersionTest {
         Lab lab = Lab.open(labDirectory);
         try {
             int step = 0;
+            String firstHost = order.substring(order.indexOf("host-")).split(" ", -1)[0];
             checkVerdicts(lab, step++);
             for (String name : order.split(" ", -1)) {
                 upgradeProcess(lab, name);
+                if (name.equals(firstHost)) {
+                    checkCustomerChangeIsRefused(lab, name);
+                }
                 checkVerdicts(lab, step++);
             }
         } finally {
@@ -118,6 +126,19 @@ class MixedVersionTest {
             upgraded.startProcess(name);
             upgraded.awaitAllReady(line -> {});
         }
+    }
+
+    /** A committer of 0.2.0 cannot order a standby's change of customers, and a takeover would show it in the log. */
+    private static void checkCustomerChangeIsRefused(Lab lab, String onlyUpgradedHost) throws IOException {
+        int asn = IntStream.of(ORIGINS)
+                .filter(origin -> lab.getHostNames(origin).indexOf(onlyUpgradedHost) == 1)
+                .findFirst()
+                .orElseThrow();
+        ApiClient standby =
+                new ApiClient(lab.getHost(asn).createOperatorProfiles(asn).get(1));
+        assertThatThrownBy(() -> standby.changePolicy(new PolicyChange().add(PolicyList.CUSTOMERS, 9999)))
+                .hasMessageContaining("runs version 0.2.0");
+        assertThat(standby.getPolicy().customers()).isEmpty();
     }
 
     /** Has each host verify a route and a leak of each host's origin, and then a policy change of that origin. */
