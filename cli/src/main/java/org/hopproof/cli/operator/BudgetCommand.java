@@ -6,7 +6,6 @@ import java.io.PrintWriter;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import org.hopproof.cli.TargetOptions;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
 import org.hopproof.http.api.ApiClient;
@@ -27,14 +26,6 @@ public final class BudgetCommand {
     @Spec
     private CommandSpec spec;
 
-    static final class CommonOptions {
-        @Mixin
-        private TargetOptions target;
-
-        @Option(names = "--json", description = "Prints JSON.")
-        private boolean isJson;
-    }
-
     static final class QuerierArgument {
         @Parameters(paramLabel = "QUERIER", description = "The ASN of the querier.")
         private String asn;
@@ -45,24 +36,24 @@ public final class BudgetCommand {
     }
 
     @Command(name = "show", description = "Prints the limits, what is spent and by whom.")
-    void showBudget(@Mixin CommonOptions options) throws IOException {
+    void showBudget(@Mixin RequestOptions options) throws IOException {
         sendRequest(options, HttpMethod.GET, "budget", null);
     }
 
     @Command(
             name = "reset",
             description = "Refills the limits and forgets disclosures and public links. Blocks and paid subjects stay.")
-    void resetBudget(@Mixin CommonOptions options) throws IOException {
+    void resetBudget(@Mixin RequestOptions options) throws IOException {
         sendRequest(options, HttpMethod.POST, "budget/reset", null);
     }
 
     @Command(name = "block", description = "Refuses every question of a querier, with or without a token.")
-    void blockQuerier(@Mixin CommonOptions options, @Mixin QuerierArgument querier) throws IOException {
+    void blockQuerier(@Mixin RequestOptions options, @Mixin QuerierArgument querier) throws IOException {
         sendRequest(options, HttpMethod.POST, "budget/block", querier.createBody());
     }
 
     @Command(name = "unblock", description = "Ends the block of a querier.")
-    void unblockQuerier(@Mixin CommonOptions options, @Mixin QuerierArgument querier) throws IOException {
+    void unblockQuerier(@Mixin RequestOptions options, @Mixin QuerierArgument querier) throws IOException {
         sendRequest(options, HttpMethod.POST, "budget/unblock", querier.createBody());
     }
 
@@ -70,7 +61,7 @@ public final class BudgetCommand {
             name = "set",
             description = "Changes limits at once. They outlast restarts and override the configuration.")
     void setLimits(
-            @Mixin CommonOptions options,
+            @Mixin RequestOptions options,
             @Mixin BudgetLimitOptions settings,
             @Option(names = "--from-config", description = "Returns to the settings of the node's configuration file.")
                     boolean isFromConfig)
@@ -87,7 +78,7 @@ public final class BudgetCommand {
         sendRequest(options, HttpMethod.PUT, "budget/settings", settings.applyTo(current));
     }
 
-    private void sendRequest(CommonOptions options, HttpMethod method, String path, @Nullable Object body)
+    private void sendRequest(RequestOptions options, HttpMethod method, String path, @Nullable Object body)
             throws IOException {
         ApiClient client =
                 method.equals(HttpMethod.GET) ? options.target.createReadClient() : options.target.createClient();

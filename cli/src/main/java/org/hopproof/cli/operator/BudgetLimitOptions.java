@@ -21,7 +21,7 @@ public final class BudgetLimitOptions {
     @Option(
             names = "--public-threshold",
             paramLabel = "N",
-            description = "Distinct queriers after which a link is exempt from both limits. 0 exempts none.")
+            description = "Distinct queriers after which a provider is exempt from both limits. 0 exempts none.")
     private @Nullable Integer publicThreshold;
 
     @Option(

@@ -11,7 +11,6 @@ import java.time.temporal.ChronoUnit;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.hopproof.cli.TargetOptions;
 import org.hopproof.http.api.ApiClient;
 import org.hopproof.net.Json;
 import org.hopproof.router.enforcement.EnforcementRules;
@@ -28,14 +27,6 @@ import picocli.CommandLine.Spec;
 public final class EnforcementCommand {
     @Spec
     private CommandSpec spec;
-
-    static final class CommonOptions {
-        @Mixin
-        private TargetOptions target;
-
-        @Option(names = "--json", description = "Prints JSON.")
-        private boolean isJson;
-    }
 
     static final class ModeOptions {
         @Parameters(paramLabel = "enforce|report-only", description = "report-only lists routes and changes none.")
@@ -105,12 +96,12 @@ public final class EnforcementCommand {
     }
 
     @Command(name = "show", description = "Prints the mode, the limit, the exemptions and each router's counts.")
-    void showSettings(@Mixin CommonOptions options) throws IOException {
+    void showSettings(@Mixin RequestOptions options) throws IOException {
         printReport(options, options.target.createReadClient().get("enforcement", JsonNode.class));
     }
 
     @Command(name = "routes", description = "Lists the routes that are rejected, or would be, or are exempt.")
-    void listRoutes(@Mixin CommonOptions options) throws IOException {
+    void listRoutes(@Mixin RequestOptions options) throws IOException {
         ApiClient client = options.target.createReadClient();
         PrintWriter output = spec.commandLine().getOut();
         String cursor = null;
@@ -127,7 +118,7 @@ public final class EnforcementCommand {
     }
 
     @Command(name = "mode", description = "Switches the sessions between enforcing and only reporting, at once.")
-    void setMode(@Mixin CommonOptions options, @Mixin ModeOptions mode) throws IOException {
+    void setMode(@Mixin RequestOptions options, @Mixin ModeOptions mode) throws IOException {
         ObjectNode body = Json.MAPPER.createObjectNode().put("mode", mode.mode).put("router", mode.router);
         sendChange(options, HttpMethod.PUT, "mode", body);
     }
@@ -135,7 +126,7 @@ public final class EnforcementCommand {
     @Command(
             name = "limit",
             description = "Sets how many prefixes of a router may be left without a route. Past it, all keep theirs.")
-    void setLimit(@Mixin CommonOptions options, @Mixin LimitOptions limit) throws IOException {
+    void setLimit(@Mixin RequestOptions options, @Mixin LimitOptions limit) throws IOException {
         if (limit.prefixCount == null) {
             sendChange(options, HttpMethod.DELETE, "limit", null);
         } else {
@@ -144,22 +135,22 @@ public final class EnforcementCommand {
     }
 
     @Command(name = "exempt", description = "Keeps in use the routes that meet all of the given conditions.")
-    void addExemption(@Mixin CommonOptions options, @Mixin ExemptionOptions exemption) throws IOException {
+    void addExemption(@Mixin RequestOptions options, @Mixin ExemptionOptions exemption) throws IOException {
         sendChange(options, HttpMethod.POST, "exemptions", exemption.createBody());
     }
 
     @Command(name = "unexempt", description = "Removes an exemption.")
-    void removeExemption(@Mixin CommonOptions options, @Mixin IdArgument argument) throws IOException {
+    void removeExemption(@Mixin RequestOptions options, @Mixin IdArgument argument) throws IOException {
         sendChange(
                 options, HttpMethod.DELETE, "exemptions?" + LeakFilterOptions.formatParameter("id", argument.id), null);
     }
 
-    private void sendChange(CommonOptions options, HttpMethod method, String path, @Nullable Object body)
+    private void sendChange(RequestOptions options, HttpMethod method, String path, @Nullable Object body)
             throws IOException {
         printReport(options, options.target.createClient().send(method, "enforcement/" + path, body, JsonNode.class));
     }
 
-    private void printReport(CommonOptions options, JsonNode report) {
+    private void printReport(RequestOptions options, JsonNode report) {
         if (!report.path("replicated").asBoolean()) {
             spec.commandLine().getErr().println(ReplicationWarning.TEXT);
         }
