@@ -212,6 +212,8 @@ class VerifyCommandTest {
     @Test
     void auditConfirmsSavedEvidence() throws IOException {
         CommandOutput output = runAudit(savedEvidence);
+        assertThat(runAudit("[" + savedEvidence.strip().replace("\n", ",\n") + "]"))
+                .isEqualTo(output);
         assertThat(output.out())
                 .contains("2 results confirmed", "1 refused", "0 failed")
                 .contains("result 1: valid, no leak is proven", "result 2: invalid, leaker AS4: AS4 received");

@@ -72,6 +72,8 @@ class NodeConfigTest {
             value = {
                 "thread = 3 | thread",
                 "threads = -1 | threads -1",
+                "budget.guess_limit = 2.500 | guess_limit: expected an integer",
+                "threads = '4 cores' | threads: expected an integer",
                 "version = 2 | version 2",
                 "stream_listen = \"8473\" | is not host:port",
                 "peer_listen = \"0.0.0.0:8472\" | set peer_address"

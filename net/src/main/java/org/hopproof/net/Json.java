@@ -5,11 +5,13 @@ import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonStreamContext;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -20,6 +22,7 @@ import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -28,10 +31,12 @@ import org.hopproof.core.BadInputException;
 /** The shared mappers. Records map to snake_case fields; configuration files are TOML. */
 public final class Json {
     public static final ObjectMapper MAPPER = JsonMapper.builder()
+            .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .build();
 
     public static final ObjectMapper TOML = TomlMapper.builder()
+            .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
             .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .defaultPropertyInclusion(
@@ -44,6 +49,8 @@ public final class Json {
 
     /** A longer token may be a credential, and is not quoted. */
     private static final int MAX_QUOTED_TOKEN_LENGTH = 24;
+
+    private static final Set<Class<?>> INTEGER_TYPES = Set.of(int.class, Integer.class, long.class, Long.class);
 
     private Json() {}
 
@@ -95,6 +102,11 @@ public final class Json {
 
     /** Returns the cause of {@code error}, and for JSON's syntax the field, without the parser's own terms. */
     public static String describeCause(JacksonException error) {
+        if (error instanceof MismatchedInputException mismatch
+                && mismatch.getTargetType() != null
+                && INTEGER_TYPES.contains(mismatch.getTargetType())) {
+            return "expected an integer, without a decimal point, separator or unit";
+        }
         String message = String.valueOf(error.getOriginalMessage());
         if (!(error instanceof JsonParseException syntax)
                 || syntax.getProcessor() == null

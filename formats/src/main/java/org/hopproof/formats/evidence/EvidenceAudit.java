@@ -3,6 +3,7 @@ package org.hopproof.formats.evidence;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
@@ -120,6 +121,9 @@ public final class EvidenceAudit {
         try (JsonParser parser =
                 Json.MAPPER.reader().with(JsonReadFeature.ALLOW_YAML_COMMENTS).createParser(reader)) {
             while (parser.nextToken() != null) {
+                if (parser.isExpectedStartArrayToken() || parser.hasToken(JsonToken.END_ARRAY)) {
+                    continue;
+                }
                 int lineNumber = parser.currentTokenLocation().getLineNr();
                 try {
                     checkObject(Json.MAPPER.readTree(parser));

@@ -47,6 +47,9 @@ sealed interface ReplayEvent {
     }
 
     private static ObjectNode parseObject(String line) {
+        if (line.strip().startsWith("[")) {
+            throw new BadInputException("expected one JSON object on each line, not an array");
+        }
         try {
             if (Json.MAPPER
                             .reader(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)

@@ -5,8 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Instant;
 import java.time.OffsetDateTime;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.DateTimeParseException;
+import java.time.format.ResolverStyle;
 import java.util.Arrays;
+import java.util.Locale;
 import java.util.UUID;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
@@ -32,6 +36,16 @@ public record Exemption(
         String comment,
         @Nullable String expires) {
     public static final int MAX_COMMENT_LENGTH = 500;
+
+    /** RFC 3339, also with a space for the T, or with an offset that lacks the colon as {@code date +%z} prints it. */
+    private static final DateTimeFormatter TIME_FORMAT = new DateTimeFormatterBuilder()
+            .parseCaseInsensitive()
+            .append(DateTimeFormatter.ISO_LOCAL_DATE)
+            .appendPattern("['T'][ ]")
+            .append(DateTimeFormatter.ISO_LOCAL_TIME)
+            .appendPattern("[XXX][X]")
+            .toFormatter(Locale.ROOT)
+            .withResolverStyle(ResolverStyle.STRICT);
 
     /** An exemption as an operator states it. */
     public record Request(
@@ -107,7 +121,7 @@ public record Exemption(
             return null;
         }
         try {
-            OffsetDateTime expiry = OffsetDateTime.parse(text.strip());
+            OffsetDateTime expiry = OffsetDateTime.parse(text.strip(), TIME_FORMAT);
             if (!expiry.toInstant().isAfter(Instant.ofEpochMilli(nowMillis)) || expiry.getYear() > 9999) {
                 throw new BadInputException("expires " + expiry + " is not between now and the year 9999");
             }
