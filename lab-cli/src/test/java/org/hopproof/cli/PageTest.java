@@ -638,4 +638,36 @@ class PageTest {
         browser.clickElement("#exemptions button");
         browser.awaitCount("#exemptions li", 0);
     }
+
+    @Test
+    void anOperatorSwitchesTheModeAfterAConfirmation() throws Exception {
+        signIn(lab.getProfile(VERIFIER));
+        browser.awaitText("#switch-mode", "Switch to report only");
+        browser.clickElement("#switch-mode");
+        browser.driver.switchTo().alert().dismiss();
+        assertThat(readEnforcementMode()).isEqualTo("enforce");
+
+        for (String mode : List.of("report_only", "enforce")) {
+            String label = mode.replace('_', ' ');
+            browser.clickElement("#switch-mode");
+            assertThat(browser.driver.switchTo().alert().getText()).isEqualTo("Switch every router to " + label + "?");
+            browser.driver.switchTo().alert().accept();
+            browser.awaitText("#enforcement-mode", label);
+            assertThat(readEnforcementMode()).isEqualTo(mode);
+        }
+    }
+
+    @Test
+    void aRouterCredentialGetsNoEnforcementControls() throws Exception {
+        signIn(lab.getRouterProfile(VERIFIER));
+        browser.awaitText("#enforcement-mode", "enforce");
+        assertThat(browser.readTexts("#switch-mode, #add-exemption")).isEmpty();
+    }
+
+    private static String readEnforcementMode() throws IOException {
+        return new ApiClient(lab.getProfile(VERIFIER))
+                .get("enforcement", JsonNode.class)
+                .path("mode")
+                .asText();
+    }
 }
