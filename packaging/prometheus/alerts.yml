@@ -108,6 +108,13 @@ groups:
           summary: "Routes reach {{ $labels.instance }} without the network's own link token"
           description: Load "hopproof tokens export" on the router that "hopproof status" names, and check its import policy.
 
+      - alert: HopproofRouterClusterId
+        expr: hopproof_routers_with_cluster_id > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A router of {{ $labels.instance }} has a cluster id that another router may share"
+          description: That router would lose its routes for a prefix with a leak. Remove the id from the router that "hopproof status" names.
+
       - alert: HopproofRouterFlapping
         expr: increase(hopproof_router_sessions_lost_total[15m]) > 2
         labels: {severity: warning}

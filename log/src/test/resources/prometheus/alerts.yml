@@ -213,6 +213,20 @@ tests:
               summary: "Routes reach a without the network's own link token"
               description: Load "hopproof tokens export" on the router that "hopproof status" names, and check its import policy.
 
+  - name: HopproofRouterClusterId
+    interval: 1m
+    input_series:
+      - {series: 'hopproof_routers_with_cluster_id{instance="a"}', values: 1x20}
+      - {series: 'hopproof_routers_with_cluster_id{instance="b"}', values: 0x20}
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: HopproofRouterClusterId
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical}
+            exp_annotations:
+              summary: "A router of a has a cluster id that another router may share"
+              description: That router would lose its routes for a prefix with a leak. Remove the id from the router that "hopproof status" names.
+
   - name: HopproofRouterFlapping
     interval: 1m
     input_series:

@@ -1,9 +1,7 @@
 package org.hopproof.http.api;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.ToIntFunction;
 import org.hopproof.net.MetricSet;
 import org.hopproof.prover.replication.Partner;
@@ -15,9 +13,12 @@ record EnforcementHealth(List<RouterEnforcement> routers) {
     /** The routers must be those of one network, and {@code unconfirmedPartners} the hosts that lack its settings. */
     List<String> findWarnings(List<Partner> unconfirmedPartners) {
         List<String> warnings = new ArrayList<>();
-        Map<String, String> addressesByClusterId = new HashMap<>();
         for (RouterEnforcement router : routers) {
             String name = "the router at " + router.address();
+            if (router.mode() == Mode.REPORT_ONLY && router.leakCount() > 0) {
+                warnings.add(name + " is in report-only mode and keeps " + router.leakCount()
+                        + " leaks; run 'hopproof enforcement routes'");
+            }
             if (router.isOverLimit()) {
                 warnings.add("rejections would leave " + router.unroutedPrefixCount() + " prefixes of " + name
                         + " without a route, which is over the limit, so they keep their routes;"
@@ -32,13 +33,10 @@ record EnforcementHealth(List<RouterEnforcement> routers) {
                         + " load 'hopproof tokens export', and put the hopproof steps of the import policy after any"
                         + " step that deletes communities");
             }
-            String other = router.clusterId() == null
-                    ? null
-                    : addressesByClusterId.putIfAbsent(router.clusterId(), router.address());
-            if (other != null) {
-                warnings.add("the routers at " + other + " and " + router.address() + " share the cluster id "
-                        + router.clusterId() + ", so each drops the other's routes for a prefix with a leak;"
-                        + " in FRR, run 'no bgp cluster-id'");
+            if (router.clusterId() != null) {
+                warnings.add(name + " has the cluster id " + router.clusterId() + ", which is not its router id;"
+                        + " a router that shares it drops this one's routes for a prefix with a leak."
+                        + " In FRR, run 'no bgp cluster-id'");
             }
         }
         unconfirmedPartners.forEach(partner -> warnings.add("the host at "
@@ -70,6 +68,10 @@ record EnforcementHealth(List<RouterEnforcement> routers) {
                 "routes_without_own_token",
                 "Routes from the neighbors of BGP routers that lack the network's own link token.",
                 sumCounts(RouterEnforcement::missingTokenCount));
+        series.addGauge(
+                "routers_with_cluster_id",
+                "BGP routers whose cluster id is not their router id.",
+                sumCounts(router -> router.clusterId() == null ? 0 : 1));
     }
 
     private long sumCounts(ToIntFunction<RouterEnforcement> count) {

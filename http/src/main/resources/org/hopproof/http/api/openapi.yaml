@@ -479,7 +479,7 @@ components:
         unrouted_prefix_count: {type: integer}
         is_over_limit: {type: boolean}
         missing_token_count: {type: integer}
-        cluster_id: {type: string, nullable: true}
+        cluster_id: {type: string, nullable: true, description: Null unless it differs from the router id.}
     RejectedRoutes:
       type: object
       properties:

@@ -18,9 +18,7 @@ final class BirdRouter extends BorderRouter {
     void start(RouterLab lab) throws IOException {
         String options = "connect delay time 1; connect retry time 1; error wait time 1, 1;"
                 + (spec.hasGracefulRestart() ? " graceful restart on;" : "");
-        // BIRD 3.1 can leave a change out of the kernel until its next scan, also without hopproof.
-        String kernelOptions =
-                (kind.isCurrent() ? "scan time 2;" : "") + (spec.hasGracefulRestart() ? "graceful restart;" : "");
+        String kernelOptions = spec.hasGracefulRestart() ? "graceful restart;" : "";
         StringBuilder config = new StringBuilder(readConfiguration("bird.conf")
                 .replace("ROUTER = 127.0.0.1", "ROUTER = " + managementAddress)
                 .replace("NODE = 127.0.0.1", "NODE = " + getNodeAddress(false))
@@ -116,6 +114,11 @@ final class BirdRouter extends BorderRouter {
     void restartGracefully() throws IOException {
         namespace.stopProgram(pid, "KILL");
         startDaemon("-R");
+    }
+
+    /** Suspends the daemon, as a scan of a full kernel table does in BIRD 2. */
+    void suspendDaemon(int seconds) throws IOException {
+        namespace.runScript("kill -STOP %1$s; sleep %2$d; kill -CONT %1$s".formatted(pid, seconds));
     }
 
     @Override

@@ -27,7 +27,7 @@ final class BorderNetwork implements AutoCloseable {
         this.kind = kind;
         this.spec = spec;
         directory = Files.createDirectory(parentDirectory.resolve(kind + "-" + spec.source()));
-        neighbors = new Neighbors(directory, kind);
+        neighbors = new Neighbors(directory);
     }
 
     void start(RouterLab lab) throws IOException {
@@ -92,15 +92,6 @@ final class BorderNetwork implements AutoCloseable {
         return protocol.equals("bgp")
                 || (protocol.equals("bird")
                         && (route.has("type") || route.findValue("gateway") != null || route.findValue("via") != null));
-    }
-
-    /** FRR 10.3 never resolves a link-local next hop after a reset, also without hopproof, so there only the routes go. */
-    void controlSession(String command, int routerIndex, Neighbor neighbor) throws IOException {
-        if (kind == RouterKind.CURRENT_FRR && neighbor.isLinkLocal()) {
-            neighbors.controlRoutes(command, routerIndex, neighbor);
-        } else {
-            neighbors.controlSession(command, routerIndex, neighbor);
-        }
     }
 
     void waitForNodeSessions(boolean isStandby) throws IOException {

@@ -233,7 +233,7 @@ class DifferentialTest {
         Neighbor neighbor = Neighbor.values()[random.nextInt(Neighbor.values().length)];
         for (BorderNetwork network : listAllNetworks()) {
             if (resetsSession) {
-                network.controlSession("restart", routerIndex, neighbor);
+                network.neighbors.controlSession("restart", routerIndex, neighbor);
             }
             network.neighbors.setAnnouncements(all.stream()
                     .filter(route -> !network.spec.isPlain() || !leaks.contains(route))

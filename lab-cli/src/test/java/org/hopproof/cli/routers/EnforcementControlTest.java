@@ -24,8 +24,7 @@ import org.junit.jupiter.api.parallel.ResourceLock;
 class EnforcementControlTest extends BorderNetworkTestBase {
     @BeforeAll
     void startNetworks(@TempDir Path directory) throws Exception {
-        startNetworks(
-                directory, "--hosts 2 --standbys 1", NetworkSpec.DEFAULT, List.of(RouterKind.BIRD, RouterKind.FRR));
+        startNetworks(directory, "--hosts 2 --standbys 1", NetworkSpec.DEFAULT, RouterKind.listAvailableKinds());
     }
 
     /** Waits until the first router of each network lists each of {@code prefixes} with {@code action}. */
@@ -52,6 +51,7 @@ class EnforcementControlTest extends BorderNetworkTestBase {
         announce(prefixes, 0, PEER, "64501 64500");
         sendAnnouncements();
         waitForListing(prefixes, "would-reject");
+        waitForWarning("is in report-only mode and keeps", true);
         expectRoute(prefixes, CUSTOMER, LEAK);
         waitForExpectedState();
 
@@ -66,6 +66,7 @@ class EnforcementControlTest extends BorderNetworkTestBase {
         expectRoute(prefixes, PEER, "64501 64500");
         waitForExpectedState();
         waitForListing(prefixes, "rejected");
+        waitForWarning("report-only", false);
     }
 
     @Test
@@ -130,6 +131,34 @@ class EnforcementControlTest extends BorderNetworkTestBase {
         expectNoRoute(second);
         waitForExpectedState();
         waitForWarning("over the limit", false);
+    }
+
+    @Test
+    void statusWarnsOfASharedClusterIdBeforeAnyLeakArrives() throws IOException {
+        List<String> prefixes = createPrefixes();
+        announce(prefixes, 0, PEER, "64501 64500");
+        expectRoute(prefixes, PEER, "64501 64500");
+        checkRoutes();
+        waitForWarning("cluster id", false);
+        configureFrrRouters("bgp cluster-id " + Topology.CLUSTER_ID);
+        try {
+            for (BorderNetwork frr : listNetworks(false)) {
+                waitForWarning(
+                        frr.routers.get(1).managementAddress + " has the cluster id " + Topology.CLUSTER_ID, true);
+            }
+        } finally {
+            configureFrrRouters("no bgp cluster-id");
+        }
+        waitForWarning("cluster id", false);
+        waitForExpectedState();
+    }
+
+    private void configureFrrRouters(String command) throws IOException {
+        for (BorderNetwork frr : listNetworks(false)) {
+            for (BorderRouter router : frr.routers) {
+                router.namespace.runScript(((FrrRouter) router).formatShellScript("configure", "router bgp", command));
+            }
+        }
     }
 
     /** Runs last, because the first host stays down. */

@@ -104,9 +104,20 @@ class EnforcementTest extends BorderNetworkTestBase {
         waitForExpectedState();
     }
 
+    @Test
+    void aRouterThatIsSilentForLongerThanItsHoldTimeKeepsItsSession() throws IOException {
+        BorderNetwork network = listNetworks(true).get(0);
+        BirdRouter router = (BirdRouter) network.routers.get(0);
+        String countLostSessions = "grep -c 'hopproof: .*\\(Error\\|Received\\)' bird.log || true";
+        String lostSessionCount = router.namespace.runScript(countLostSessions);
+        router.suspendDaemon(5);
+        checkRejection(CUSTOMER, LEAK);
+        assertThat(router.namespace.runScript(countLostSessions)).isEqualTo(lostSessionCount);
+    }
+
     private void controlSessions(String command, Neighbor neighbor) throws IOException {
         for (BorderNetwork network : networks) {
-            network.controlSession(command, 0, neighbor);
+            network.neighbors.controlSession(command, 0, neighbor);
         }
     }
 

@@ -34,11 +34,9 @@ final class FrrRouter extends BorderRouter {
         }
         config.append(spec.hasStandbySession() && !spec.isPlain() ? formatStandbySession() : "");
         // By default the last tie-break is the order of arrival, which two networks do not share.
-        // FRR 8 skips withdrawals while its coalesce timer runs, as it does again 5 s after the maps are loaded.
         config.append("""
                 router bgp 64510
                  bgp bestpath compare-routerid
-                 coalesce-time 0
                  no bgp network import-check
                  address-family ipv6 unicast
                   network 2001:db8:ffff::/48
@@ -73,10 +71,10 @@ final class FrrRouter extends BorderRouter {
     }
 
     private void appendNeighbor(StringBuilder config, Neighbor neighbor) {
-        String address = neighbor.getAddress(index);
+        String peerName = neighbor.isLinkLocal() ? neighbor.getLinkName(index) : neighbor.getAddress(index);
         List<String> options = new ArrayList<>(List.of("remote-as " + neighbor.asn, "timers connect 1"));
         if (neighbor.isLinkLocal()) {
-            options.addAll(List.of("interface " + neighbor.getLinkName(index), "capability extended-nexthop"));
+            options.set(0, "interface remote-as " + neighbor.asn);
         } else if (neighbor == Neighbor.ROUTE_SERVER) {
             options.add(1, "peer-group ROUTE-SERVERS");
         } else {
@@ -86,20 +84,21 @@ final class FrrRouter extends BorderRouter {
             appendImportMap(config, neighbor);
         }
         config.append("router bgp 64510\n");
-        options.forEach(option -> config.append(" neighbor " + address + " " + option + "\n"));
+        options.forEach(option -> config.append(" neighbor " + peerName + " " + option + "\n"));
         for (int version : neighbor == Neighbor.ROUTE_SERVER ? List.<Integer>of() : List.of(4, 6)) {
-            config.append("""
+            config.append(
+                    """
                      address-family ipv%1$d unicast
                       neighbor %2$s activate
                       neighbor %2$s route-map FROM-%3$d in
                       neighbor %2$s route-map TO-%4$s out
                      exit-address-family
-                    """.formatted(version, address, neighbor.asn, neighbor.isCustomer() ? "CUSTOMER" : "OTHERS"));
+                    """.formatted(version, peerName, neighbor.asn, neighbor.isCustomer() ? "CUSTOMER" : "OTHERS"));
         }
         config.append("exit\n");
         if (neighbor.isLinkLocal() && !spec.isPlain()) {
             config.append("ipv6 route fd00:7908::%x/128 %s %s\n"
-                    .formatted(neighbor.hostNumber, address, neighbor.getLinkName(index)));
+                    .formatted(neighbor.hostNumber, neighbor.getAddress(index), peerName));
         }
     }
 
@@ -168,6 +167,8 @@ final class FrrRouter extends BorderRouter {
 
     @Override
     void restartGracefully() throws IOException {
+        // Zebra compares whole seconds, and never removes a stale route that bgpd sent in the second of its exit.
+        namespace.runScript("kill -STOP " + bgpPid + "; sleep 2");
         namespace.stopProgram(bgpPid, "KILL");
         bgpPid = startBgpDaemon(namespace, kind, kind.isCurrent() ? "--graceful_restart" : "");
     }

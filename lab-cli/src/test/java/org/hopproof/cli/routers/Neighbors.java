@@ -16,11 +16,9 @@ final class Neighbors implements AutoCloseable {
     private static final Pattern ATTRIBUTE_LINE = Pattern.compile("\tBGP\\.(as_path|community|large_community): (.*)");
 
     private final Namespace namespace;
-    private final RouterKind routerKind;
     private int routerCount;
 
-    Neighbors(Path directory, RouterKind routerKind) throws IOException {
-        this.routerKind = routerKind;
+    Neighbors(Path directory) throws IOException {
         namespace = new Namespace(directory);
     }
 
@@ -69,9 +67,12 @@ final class Neighbors implements AutoCloseable {
     private void appendSession(
             StringBuilder text, int routerIndex, Neighbor neighbor, Collection<Announcement> announcements) {
         String name = neighbor.getLinkName(routerIndex);
-        // FRR 10.3 does not resolve the next hops of a link-local neighbor that opened the connection.
-        StringBuilder channels =
-                new StringBuilder(neighbor.isLinkLocal() && routerKind == RouterKind.CURRENT_FRR ? "passive;" : "");
+        if (neighbor.isLinkLocal()) {
+            // FRR learns the address of an unnumbered neighbor from its router advertisements.
+            text.append(
+                    "protocol radv { interface \"%s\" { max ra interval 4; default lifetime 0; }; }\n".formatted(name));
+        }
+        StringBuilder channels = new StringBuilder();
         for (int version : List.of(4, 6)) {
             text.append("ipv%1$d table %2$s_%1$d;\nprotocol static %2$s_static%1$d { ipv%1$d { table %2$s_%1$d; };\n"
                     .formatted(version, name));
@@ -103,11 +104,6 @@ final class Neighbors implements AutoCloseable {
                         neighbor.isLinkLocal() ? "%" + name : "",
                         channels,
                         neighbor.getRouterAsn()));
-    }
-
-    /** Like {@link #controlSession}, for the routes of a session that stays up. */
-    void controlRoutes(String command, int routerIndex, Neighbor neighbor) throws IOException {
-        namespace.runScript(CLIENT + command + " '\"" + neighbor.getLinkName(routerIndex) + "_static?\"'");
     }
 
     /** {@code command} is {@code restart}, {@code disable} or {@code enable}. */

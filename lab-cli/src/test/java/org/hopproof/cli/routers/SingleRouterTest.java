@@ -44,7 +44,7 @@ class SingleRouterTest {
     @BeforeAll
     static void startLab() throws Exception {
         lab = new RouterLab(directory, "--hosts 3");
-        neighbors = new Neighbors(Files.createDirectory(directory.resolve("neighbors")), RouterKind.BIRD);
+        neighbors = new Neighbors(Files.createDirectory(directory.resolve("neighbors")));
         neighbors.connectRouter(lab.namespace);
         neighbors.start();
     }

@@ -27,6 +27,7 @@ final class AttributeEncoder {
             | 1L << AttributeType.LARGE_COMMUNITY.code;
 
     private final int asn;
+    private final int routerId;
     private final int clusterId;
     private final UpdateParser parser = new UpdateParser();
     private final ByteReader value = new ByteReader();
@@ -39,6 +40,7 @@ final class AttributeEncoder {
     /** The cluster id differs for each router, so that a route that one router relays to another is verified. */
     AttributeEncoder(int asn, int routerId) {
         this.asn = asn;
+        this.routerId = routerId;
         clusterId = ~routerId;
     }
 
@@ -53,9 +55,9 @@ final class AttributeEncoder {
         return false;
     }
 
-    /** Returns the cluster id with which the router last reflected a route to the node, or 0. */
-    int getRouterClusterId() {
-        return routerClusterId;
+    /** Returns the cluster id with which the router last reflected a route to the node, or 0 if that is its router id. */
+    int getConfiguredClusterId() {
+        return routerClusterId == routerId ? 0 : routerClusterId;
     }
 
     /** Returns a hash of the AS path that is the same on every node and in every version. */

@@ -141,10 +141,10 @@ final class BgpSession extends RouterConnection {
             }
             if (firstPrefix.readPrefix(
                     messages.readField("BGP message", bodyLength, body), encoding.addPathFamilies())) {
-                routes.prefixes.noteSlot(firstPrefix.getRoute());
+                routes.prefixes.queuePrefetch(firstPrefix.getRoute());
             }
         }
-        routes.prefixes.loadNotedSlots();
+        routes.prefixes.prefetchQueuedSlots();
     }
 
     private int getMaxLength(int type) {
@@ -226,9 +226,11 @@ final class BgpSession extends RouterConnection {
         } else {
             state = State.OPEN_CONFIRM;
             encoding = routerOpen.negotiateEncoding(ownOpen);
+            // A short hold time is for the router to detect a hung node. The node keeps its own, because BIRD 2 sends
+            // nothing for seconds while it scans a full kernel table, and a reset would bring the leaks back.
             getChannel()
                     .pipeline()
-                    .replace(IdleStateHandler.class, null, new IdleStateHandler(holdSeconds, holdSeconds / 3, 0));
+                    .replace(IdleStateHandler.class, null, new IdleStateHandler(HOLD_SECONDS, holdSeconds / 3, 0));
             sendKeepalive();
         }
     }

@@ -315,7 +315,7 @@ final class CandidateRoutes {
     }
 
     RouterEnforcement createStatus(String address, Mode mode) {
-        int clusterId = encoder.getRouterClusterId();
+        int clusterId = encoder.getConfiguredClusterId();
         return new RouterEnforcement(
                 address,
                 mode,

@@ -33,7 +33,7 @@ final class BmpSession extends RouterConnection {
     private final Map<PeerKey, MonitoredPeer> peers = new HashMap<>();
     private final UpdateParser parser = new UpdateParser();
     private final FirstPrefixReader firstPrefix = new FirstPrefixReader();
-    private final List<MonitoredPeer> notedPeers = new ArrayList<>();
+    private final List<MonitoredPeer> prefetchingPeers = new ArrayList<>();
     private final ByteReader body = new ByteReader();
 
     BmpSession(BmpSettings settings, IntPredicate isListed, ConfiguredRouter router) {
@@ -73,13 +73,13 @@ final class BmpSession extends RouterConnection {
                 body.skip(1);
                 MonitoredPeer peer = peers.get(readPeerKey(peerType, body));
                 body.skip(PEER_TRAILER_LENGTH + Integer.BYTES + MessageHeader.LENGTH);
-                if (peer != null && peer.noteSlot(body, firstPrefix)) {
-                    notedPeers.add(peer);
+                if (peer != null && peer.queuePrefetch(body, firstPrefix)) {
+                    prefetchingPeers.add(peer);
                 }
             }
         }
-        notedPeers.forEach(MonitoredPeer::loadNotedSlots);
-        notedPeers.clear();
+        prefetchingPeers.forEach(MonitoredPeer::prefetchQueuedSlots);
+        prefetchingPeers.clear();
     }
 
     private static PeerKey readPeerKey(int peerType, ByteReader message) {

@@ -54,15 +54,15 @@ final class MonitoredPeer {
         role = PeeringRoles.getOpposite(sentOpen.role);
     }
 
-    /** Returns whether the slot of {@code update} is the first that awaits {@link #loadNotedSlots}. */
-    boolean noteSlot(ByteReader update, FirstPrefixReader reader) {
+    /** Returns whether the slot of {@code update} is the first that awaits {@link #prefetchQueuedSlots}. */
+    boolean queuePrefetch(ByteReader update, FirstPrefixReader reader) {
         return reader.readPrefix(update, encoding.getAddPathFamilies())
-                && getRoutes(reader.getRoute()).getPrefixes().noteSlot(reader.getRoute());
+                && getRoutes(reader.getRoute()).getPrefixes().queuePrefetch(reader.getRoute());
     }
 
-    void loadNotedSlots() {
+    void prefetchQueuedSlots() {
         for (RouteStore routes : routesByFamily) {
-            routes.getPrefixes().loadNotedSlots();
+            routes.getPrefixes().prefetchQueuedSlots();
         }
     }
 

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param unroutedPrefixCount the prefixes that have only rejected routes
  * @param isOverLimit whether those are so many that they keep their routes
  * @param missingTokenCount the routes from the router's own neighbors that lack this network's import token
- * @param clusterId the router's cluster id, once it has passed on an iBGP route
+ * @param clusterId the router's cluster id if it is not its router id, once it has reflected an iBGP route to the node
  */
 public record RouterEnforcement(
         String address,

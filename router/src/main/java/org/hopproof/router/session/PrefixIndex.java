@@ -31,8 +31,8 @@ public final class PrefixIndex {
 
     private volatile long[] entries = new long[ENTRY_LENGTH * INITIAL_CAPACITY];
     private long[] slots = new long[2 * INITIAL_CAPACITY];
-    private final int[] notedPositions = new int[32];
-    private int notedCount;
+    private final int[] queuedPositions = new int[32];
+    private int queuedCount;
 
     /** Keeps the compiler from dropping the loads. */
     @SuppressWarnings("UnusedVariable")
@@ -64,23 +64,23 @@ public final class PrefixIndex {
         return getIndex(slots[findPosition(route, hashPrefix(route))]);
     }
 
-    /** Notes the slot of {@code route}'s prefix for the next {@link #loadNotedSlots}, and returns whether it is the first. */
-    public boolean noteSlot(Update route) {
-        if (notedCount == notedPositions.length) {
-            loadNotedSlots();
+    /** Queues the slot of {@code route}'s prefix for the next {@link #prefetchQueuedSlots}, and returns whether it is the first. */
+    public boolean queuePrefetch(Update route) {
+        if (queuedCount == queuedPositions.length) {
+            prefetchQueuedSlots();
         }
-        notedPositions[notedCount++] = wrapPosition(hashPrefix(route));
-        return notedCount == 1;
+        queuedPositions[queuedCount++] = wrapPosition(hashPrefix(route));
+        return queuedCount == 1;
     }
 
     /** Brings the noted slots into the CPU cache. In so short a loop their misses overlap. */
-    public void loadNotedSlots() {
+    public void prefetchQueuedSlots() {
         long sum = 0;
-        for (int index = 0; index < notedCount; index++) {
-            sum += slots[notedPositions[index]];
+        for (int index = 0; index < queuedCount; index++) {
+            sum += slots[queuedPositions[index]];
         }
         loadedSlotSum = sum;
-        notedCount = 0;
+        queuedCount = 0;
     }
 
     /** Returns the index of the route, which is added if it is new. */
