@@ -14,7 +14,7 @@ No run broke P1, P2 or P4.
 |---|---|---|
 | With one relay cut off, two watched routes were Unknown for 2.9 s although their provers were up | 1 of 3 sealed | The likely cause, not traced, was the 3 s wait for an awaited bundle. It is now 900 ms. A bundle that takes longer to spread costs its prover live questions; that cost is not measured |
 | One silent relay of three cost 1 to 3 updates in its first 2 s, which exceeds 0.1% of that step | 6 of 48 | Fixed, 0 of 48. See below |
-| Each new epoch restarted the wait for a bundle. A network that committed three times in 1.6 s, with one relay silent, left watched routes Unknown for 3 s; one that kept committing would never have been asked | 1 of 48 | Fixed: one wait for each network in 3 s |
+| Each new epoch restarted the wait for a bundle. A network that committed three times in 1.6 s, with one relay silent, left watched routes Unknown for 3 s; one that kept committing would never have been asked | 1 of 48, after the fix above | Fixed: one wait for each network in 3 s |
 
 ## One silent relay
 
