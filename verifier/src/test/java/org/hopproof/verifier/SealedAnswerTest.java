@@ -1,6 +1,7 @@
 package org.hopproof.verifier;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.hopproof.verifier.SimulatedFederation.createSealedPath;
 
 import java.util.Arrays;
 import org.hopproof.core.path.LinkTokens;
@@ -88,18 +89,5 @@ class SealedAnswerTest extends SimulationTestBase {
     private static byte[] flipBit(byte[] answer, int index) {
         answer[index] ^= 1;
         return answer;
-    }
-
-    private static Update createSealedPath(int... path) {
-        Update update = SimulatedFederation.createTaggedPath(path);
-        for (int index = 1; index < path.length; index++) {
-            int sender = path[index];
-            int receiver = path[index - 1];
-            LinkTokens.attachToken(
-                    update, sender, LinkTokens.EXPORT_SECOND_MARKER, SimulatedRelay.getSecondHalf(sender, receiver));
-            LinkTokens.attachToken(
-                    update, receiver, LinkTokens.IMPORT_SECOND_MARKER, SimulatedRelay.getSecondHalf(receiver, sender));
-        }
-        return update;
     }
 }

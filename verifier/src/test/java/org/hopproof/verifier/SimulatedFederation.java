@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongBiFunction;
 import java.util.stream.Stream;
 import org.hopproof.core.commitment.PeerClaims;
 import org.hopproof.core.path.LinkTokens;
@@ -79,14 +80,31 @@ final class SimulatedFederation implements Clock {
 
     /** Returns an observed path, neighbor first, with the tokens of both ends of each hop. */
     static Update createTaggedPath(int... path) {
-        Update update = Update.of(Role.OBSERVER, path);
+        return attachTokens(
+                Update.of(Role.OBSERVER, path),
+                path,
+                LinkTokens.EXPORT_MARKER,
+                LinkTokens.IMPORT_MARKER,
+                SimulatedProver::getLinkToken);
+    }
+
+    /** Like {@link #createTaggedPath}, with the second halves of the tokens too. */
+    static Update createSealedPath(int... path) {
+        return attachTokens(
+                createTaggedPath(path),
+                path,
+                LinkTokens.EXPORT_SECOND_MARKER,
+                LinkTokens.IMPORT_SECOND_MARKER,
+                SimulatedRelay::getSecondHalf);
+    }
+
+    private static Update attachTokens(
+            Update update, int[] path, int exportMarker, int importMarker, ToLongBiFunction<Integer, Integer> tokens) {
         for (int index = 1; index < path.length; index++) {
             int sender = path[index];
             int receiver = path[index - 1];
-            LinkTokens.attachToken(
-                    update, sender, LinkTokens.EXPORT_MARKER, SimulatedProver.getLinkToken(sender, receiver));
-            LinkTokens.attachToken(
-                    update, receiver, LinkTokens.IMPORT_MARKER, SimulatedProver.getLinkToken(receiver, sender));
+            LinkTokens.attachToken(update, sender, exportMarker, tokens.applyAsLong(sender, receiver));
+            LinkTokens.attachToken(update, receiver, importMarker, tokens.applyAsLong(receiver, sender));
         }
         return update;
     }

@@ -47,6 +47,7 @@ final class ProcessTable {
         }
         return process.kind() == ProcessKind.RELAY
                 ? "relay"
-                : process.networkCount() + " networks, HTTP on " + process.httpAddress();
+                : process.networkCount() + (process.networkCount() == 1 ? " network" : " networks") + ", HTTP on "
+                        + process.httpAddress();
     }
 }
