@@ -46,6 +46,10 @@ the compiler the exact class.
 | The same with AVX2 only | 0.61 | 0 |
 | The same on JDK 25: AVX-512, AVX2 | 0.51, 0.57 | 0 |
 
+The vector code still needs the speculative traps: with `PerMethodSpecTrapLimit=0` it allocates again. In a whole batch of 16 openings, the loop
+that expanded the schedule took twice the time of the rounds, because it loads unaligned vectors that it has just stored. Three JVMs each: 14.0 to
+16.7 µs; 13.1 to 15.6 with the last two words in registers; 11.2 to 12.1 inside the loop of the rounds (chosen); 21 to 22.5 with `MessageDigest`.
+
 The measurement used to end after 2 s, when the vector code could still be in the compiler's queue. It now lasts as long as the warm-up.
 
 ## Decryption

@@ -153,33 +153,8 @@ public final class LaneHasher {
     }
 
     private void compressBlock() {
-        expandSchedule();
         runRounds();
         addWorkingVariables();
-    }
-
-    private void expandSchedule() {
-        int[] words = schedule;
-        for (int index = BLOCK_WORD_COUNT * LANE_COUNT; index < ROUND_COUNT * LANE_COUNT; index += LANE_COUNT) {
-            IntVector far = IntVector.fromArray(SPECIES, words, index - 15 * LANE_COUNT);
-            IntVector near = IntVector.fromArray(SPECIES, words, index - 2 * LANE_COUNT);
-            IntVector oldest = IntVector.fromArray(SPECIES, words, index - 16 * LANE_COUNT);
-            IntVector middle = IntVector.fromArray(SPECIES, words, index - 7 * LANE_COUNT);
-            if (far.getClass() != CLASS
-                    || near.getClass() != CLASS
-                    || oldest.getClass() != CLASS
-                    || middle.getClass() != CLASS) {
-                throw WRONG_CLASS;
-            }
-            oldest.add(middle)
-                    .add(far.lanewise(ROR, 7)
-                            .lanewise(XOR, far.lanewise(ROR, 18))
-                            .lanewise(XOR, far.lanewise(LSHR, 3)))
-                    .add(near.lanewise(ROR, 17)
-                            .lanewise(XOR, near.lanewise(ROR, 19))
-                            .lanewise(XOR, near.lanewise(LSHR, 10)))
-                    .intoArray(words, index);
-        }
     }
 
     /** The variables have the names that FIPS 180-4 gives them, and end up in the first words of the schedule. */
@@ -208,6 +183,25 @@ public final class LaneHasher {
                     || g.getClass() != CLASS
                     || h.getClass() != CLASS) {
                 throw WRONG_CLASS;
+            }
+            // Expanded here, the schedule waits for its own recent stores while the round computes.
+            int next = index + BLOCK_WORD_COUNT * LANE_COUNT;
+            if (next < words.length) {
+                IntVector far = IntVector.fromArray(SPECIES, words, next - 15 * LANE_COUNT);
+                IntVector near = IntVector.fromArray(SPECIES, words, next - 2 * LANE_COUNT);
+
+                IntVector middle = IntVector.fromArray(SPECIES, words, next - 7 * LANE_COUNT);
+                if (far.getClass() != CLASS || near.getClass() != CLASS || middle.getClass() != CLASS) {
+                    throw WRONG_CLASS;
+                }
+                word.add(middle)
+                        .add(far.lanewise(ROR, 7)
+                                .lanewise(XOR, far.lanewise(ROR, 18))
+                                .lanewise(XOR, far.lanewise(LSHR, 3)))
+                        .add(near.lanewise(ROR, 17)
+                                .lanewise(XOR, near.lanewise(ROR, 19))
+                                .lanewise(XOR, near.lanewise(LSHR, 10)))
+                        .intoArray(words, next);
             }
             IntVector t1 = word.add(constant)
                     .add(h)
