@@ -19,6 +19,7 @@ final class ChangeCheck {
     private final Load load;
     private final Report report;
     private final long lastChangeMs;
+    private final Set<Integer> reportedMarkers = new HashSet<>();
 
     ChangeCheck(PolicyHistory policy, Load load, Report report) {
         this.policy = policy;
@@ -92,7 +93,7 @@ final class ChangeCheck {
             if (change.sentMs() <= read.receivedMs() && !wasRejected) {
                 expectedSize += (hasPeer ? 1 : 0) + (hasCustomer ? 1 : 0);
             }
-            if (change.changesCommitment() && hasPeer != hasCustomer) {
+            if (change.changesCommitment() && hasPeer != hasCustomer && reportedMarkers.add(change.marker())) {
                 report.addViolation(
                         Promise.CHANGE_ATOMICITY,
                         describeRead(read) + " has only the " + (hasPeer ? "peer" : "customer"),
