@@ -68,6 +68,9 @@ public final class JvmOptions {
         if (Runtime.version().feature() < 20) {
             command.addAll(readOptions("java17.jvm.options"));
         }
+        if (kind == ProcessKind.RELAY) {
+            command.addAll(readOptions("relay.jvm.options"));
+        }
         if (kind == ProcessKind.HOST && coreCount >= MIN_MULTICORE_COUNT) {
             command.addAll(readOptions("multicore.jvm.options"));
             command.add("-XX:CICompilerCount=" + Math.min(coreCount, MAX_COMPILER_COUNT));

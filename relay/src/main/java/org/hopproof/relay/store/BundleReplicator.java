@@ -30,8 +30,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>Download from a peer that has offered the bundle: the host, a near relay, or a parent.
+ *   <li>Try the host again after a failure, since no relay may have the bundle yet.
  *   <li>Subscribe at the parent in the {@link RelayTopology}'s tree. After a timeout, leave that parent out.
- *   <li>Without a parent, download from the nearest relay that has announced the bundle.
+ *   <li>Without a parent, or after four have failed, download from the nearest relay that has announced the bundle.
  *   <li>Wait for the {@link QuerySchedule} to find a source.
  * </ol>
  *
@@ -273,15 +274,18 @@ final class BundleReplicator implements Downloader.Listener {
 
     private void chooseSource(Fetch fetch) {
         int source = findNearest(fetch.directHolders, fetch.failedHolders);
-        boolean isDirect = source != RelayTopology.NONE;
-        if (!isDirect && (fetch.isRunning() || subscribeAtParent(fetch))) {
-            return;
-        }
-        source = isDirect ? source : findNearest(fetch.holders, fetch.failedHolders);
-        source = source != RelayTopology.NONE ? source : findNearest(fetch.holders, IntSet.of());
         if (source != RelayTopology.NONE) {
-            fetch.isFromAnnouncer = !isDirect;
+            fetch.isFromAnnouncer = false;
             downloader.startDownload(fetch, source);
+        } else if (!fetch.isRunning()) {
+            source = findNearest(fetch.holders, fetch.failedHolders);
+            source = source != RelayTopology.NONE ? source : findNearest(fetch.holders, IntSet.of());
+            boolean skipsTree = source != RelayTopology.NONE
+                    && (BundlePeers.isHost(source) || fetch.excludedParents.size() > MAX_DOUBLING_COUNT);
+            if ((skipsTree || !subscribeAtParent(fetch)) && source != RelayTopology.NONE) {
+                fetch.isFromAnnouncer = true;
+                downloader.startDownload(fetch, source);
+            }
         }
     }
 

@@ -95,10 +95,13 @@ final class Downloader {
             this.id = id;
         }
 
-        /** After a reply that was not queued, the rate was limited by this relay's windows and not by the source. */
+        /**
+         * After a reply that was not queued, the rate was limited by this relay's windows and not by the source. A host
+         * has no minimum rate: it builds each bundle first, and delays only its own networks.
+         */
         void extendDeadline(Read read, long nowNanos) {
             long nanosPerByte = Math.max(MAX_NANOS_PER_BYTE, roundTripNanos / MIN_BYTES_PER_ROUND_TRIP);
-            boolean wasQueued = nowNanos - read.sendNanos > 2 * roundTripNanos;
+            boolean wasQueued = !BundlePeers.isHost(id) && nowNanos - read.sendNanos > 2 * roundTripNanos;
             long remainingNanos = wasQueued ? deadlineNanos - nowNanos + read.costBytes * nanosPerByte : STALL_NANOS;
             deadlineNanos = nowNanos + Math.min(STALL_NANOS, remainingNanos);
         }
