@@ -111,6 +111,20 @@ class BundleReplicatorTest {
     }
 
     @Test
+    void hostThatStalledIsReadAgainBeforeTheTreeIsExhausted() {
+        addRelays(40, 1, CAPACITY_BYTES);
+        relays.areHostsSilent = true;
+        List<Bundle> bundles = new ArrayList<>();
+        for (int count = 0; count < 5; count++) {
+            bundles.add(publishEpoch(relays.addMember(0), 0, 1, 32));
+        }
+        relays.advanceUntil(() -> relays.nodes.get(0).counters.sourceFaults.sum() >= bundles.size());
+        relays.areHostsSilent = false;
+
+        assertThat(waitUntilSpread(bundles)).isLessThan(5_000);
+    }
+
+    @Test
     void relaysThatAlterOrWithholdOnlyDelayABundle() {
         addRelays(10, 2, CAPACITY_BYTES);
         Predicate<ByteBuf> isControl = frame -> BundleFrames.getOperation(frame) != BundleFrames.DATA;

@@ -43,6 +43,8 @@ final class SimulatedRelays implements AutoCloseable {
     long totalBytes;
     long distantDataBytes;
 
+    boolean areHostsSilent;
+
     /** Limits each connection between two sites, as packet loss does. */
     double distantNanosPerByte;
 
@@ -86,7 +88,7 @@ final class SimulatedRelays implements AutoCloseable {
         @Override
         public void sendFrame(int peerId, ByteBuf frame) {
             int operation = BundleFrames.getOperation(frame);
-            if (peerId < 0 && operation == BundleFrames.READ) {
+            if (peerId < 0 && operation == BundleFrames.READ && !areHostsSilent) {
                 queueFrame(peerId, createReply(frame, asn -> List.of(offeredBundles.get(asn))));
             } else if (peerId >= 0 && peerId != index && filter.test(frame)) {
                 Node target = nodes.get(peerId);
