@@ -26,6 +26,10 @@ The first guess was a slow retry, and `BATCHING_MILLIS` 16 in place of 48 did cu
 
 The three fixes were measured together, on seeds 1 to 24, sealed and unsealed. `BATCHING_MILLIS` stays at 48.
 
+Of 80 runs on new seeds, 2 still lost one update. A host that replied on one route was never silent, so the relays of its other route were not suspected, and the questions on that
+route were retried one timeout after another. The probes now depend only on the oldest question's age, and a retry takes every question on a suspect relay. After that, 0 of 92 runs
+failed: those two seeds, seeds 1 to 24, and 20 new ones, each sealed and unsealed.
+
 ## Replay
 
 A run has a class loader of its own, which replaces `SecureRandom` and `ThreadLocalRandom` with a seeded generator and makes parallel streams sequential. An injected generator

@@ -468,15 +468,13 @@ final class RelayedSender implements QuestionSender {
             boolean isSilent = destination.silenceMillis > retryMillis - RETRY_MILLIS / 2;
             rerouteOverdue(
                     destination, isSilent, nowMillis - (isSilent ? 0 : retryMillis - 2 * TIMER_MILLIS), nowMillis);
-        } else if (!destination.isRouteChecked
-                && Math.min(destination.waitMillis, destination.silenceMillis)
-                        > Math.max(expectedMillis, RETRY_MILLIS / 2)) {
+        } else if (!destination.isRouteChecked && destination.waitMillis > Math.max(expectedMillis, RETRY_MILLIS / 2)) {
             checkRoute(destination, nowMillis);
         }
     }
 
     /**
-     * Probes the relays of a silent route ahead of the retry, so that a working one is cleared by then. Otherwise, of the
+     * Probes the relays of an overdue attempt ahead of the retry, so that a working one is cleared by then. Otherwise, of the
      * routes (A, B) and (C, A) each would be retried on the other, and a failed A would block both.
      */
     private void checkRoute(Destination destination, int nowMillis) {
@@ -500,6 +498,11 @@ final class RelayedSender implements QuestionSender {
             destination.hasRetriedSilence = true;
             destination.peer.degradeHealth(Health.SUSPECT);
         }
-        repeatAttempts(destination, id -> attempts.getStartMillis(id) - latestStartMillis <= 0, isSilent);
+        repeatAttempts(
+                destination,
+                id -> attempts.getStartMillis(id) - latestStartMillis <= 0
+                        || loop.links.isSuspect(attempts.getLocalRelay(id))
+                        || loop.links.isSuspect(attempts.getRemoteRelay(id)),
+                isSilent);
     }
 }

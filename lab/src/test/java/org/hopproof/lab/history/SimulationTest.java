@@ -30,9 +30,11 @@ class SimulationTest {
                 .flatMap(seed -> Stream.of(Arguments.of(seed, false), Arguments.of(seed, true)));
     }
 
-    /** In seeds 5 and 22 a silent relay is at both ends of the routes. In 21 a network commits three times during one. */
+    /** A relay is silent in the further seeds: at both ends of the routes (5, 22), on one of two routes in use (57), and
+     * while a network commits three times (21).
+     */
     @ParameterizedTest
-    @CsvSource({"5, false", "22, false", "21, true"})
+    @CsvSource({"5, false", "22, false", "57, false", "21, true"})
     @MethodSource("listSeeds")
     void everyPromiseHolds(int seed, boolean isSealing) throws Exception {
         HistoryReport report = HistoryChecker.checkHistory(recordHistory(seed, isSealing, "run"), true);
