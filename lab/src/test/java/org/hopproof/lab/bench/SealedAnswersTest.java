@@ -178,7 +178,9 @@ class SealedAnswersTest {
     @Test
     void unansweredLookupsCauseLiveQuestions() throws IOException {
         killRelays();
-        mutateLookups("boolean hasRoom = true;", "boolean hasRoom = true; lookups.skipBytes(lookups.readableBytes());");
+        mutateLookups(
+                "boolean hasCapacity = true;",
+                "boolean hasCapacity = true; lookups.skipBytes(lookups.readableBytes());");
         startProcesses();
 
         assertThat(decideTableLive().getIncrease(Counter.LOOKUP_HITS)).isZero();
