@@ -113,7 +113,8 @@ public final class StandbyCommand {
         }
         int position = secrets.findHostPosition(fingerprint);
         if (position < 0) {
-            throw new BadInputException("give --local-address, such as node.example.net:8475, for the first standby");
+            throw new BadInputException(
+                    "give --local-address, such as node.example.net:8475; it is required until a running node has added the first standby");
         }
         return secrets.hosts().get(position);
     }

@@ -751,7 +751,9 @@ components:
             properties:
               neighbor: {$ref: "#/components/schemas/Asn"}
               import_community: {type: string}
+              import_second_community: {type: string}
               export_community: {type: string}
+              export_second_community: {type: string}
     NetworkStatus:
       type: object
       properties:
