@@ -21,8 +21,8 @@ import org.slf4j.helpers.NOPLogger;
 
 /** Sends a table to the warm-up's federation over BGP, in both modes, and over BMP, each only if the node is configured for it. */
 final class RouterWarmUp implements AutoCloseable {
-    private static final int ROUTE_COUNT = 60_000;
-    private static final int PATH_COUNT = 2048;
+    private static final int ROUTE_COUNT = 6_000;
+    private static final int PATH_COUNT = 512;
     private static final int ASN = WarmUpTopology.MEMBER_COUNT;
     private static final List<String> ROUTERS = List.of("127.0.0.1");
     private static final List<Address> ANY_PORT = List.of(new Address("127.0.0.1", 0));
@@ -49,12 +49,13 @@ final class RouterWarmUp implements AutoCloseable {
         server = new RouterServer(host, NOPLogger.NOP_LOGGER);
     }
 
-    static Tables encodeTables(NodeConfig config) {
+    static Tables encodeTables(NodeConfig config, WarmUpTokens tokens) {
         return new Tables(
-                config.bgp.isEmpty() ? Unpooled.EMPTY_BUFFER : encodeBgpTable(createEncoder()),
+                config.bgp.isEmpty() ? Unpooled.EMPTY_BUFFER : encodeBgpTable(createEncoder(tokens)),
                 config.bmp.isEmpty()
                         ? Unpooled.EMPTY_BUFFER
-                        : Unpooled.wrappedBuffer(createEncoder().encodeBmp().bytes()));
+                        : Unpooled.wrappedBuffer(
+                                createEncoder(tokens).encodeBmp().bytes()));
     }
 
     private static ByteBuf encodeBgpTable(TableEncoder encoder) {
@@ -93,13 +94,14 @@ final class RouterWarmUp implements AutoCloseable {
                 ignored -> connected.channel().writeAndFlush(Unpooled.wrappedBuffer(head, stream.retainedDuplicate())));
     }
 
-    private static TableEncoder createEncoder() {
+    private static TableEncoder createEncoder(WarmUpTokens tokens) {
         SplittableRandom random = new SplittableRandom(1);
         List<Update> paths = new ArrayList<>();
         Update drawn = new Update();
         while (paths.size() < PATH_COUNT) {
             drawn.clear();
             if (WarmUpTopology.drawRoute(random, drawn) == ASN) {
+                tokens.attachTokens(random, ASN, drawn);
                 paths.add(drawn.copy());
             }
         }

@@ -36,11 +36,11 @@ final class WarmUp implements AutoCloseable {
     private static final int HTTP_UPDATE_COUNT = 200;
     private static final long ROUND_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** The compiler's time in a round below which it is idle: a fifth of a core, or a fortieth of a larger machine. */
+    /** The compiler's time in a round below which it is idle: half of one thread, or a fortieth of a larger machine. */
     private static final long IDLE_COMPILATION_MILLIS =
-            Math.max(200, 25L * Runtime.getRuntime().availableProcessors());
+            Math.max(500, 25L * Runtime.getRuntime().availableProcessors());
 
-    private static final long MIN_DECIDED_COUNT = 100_000;
+    private static final long MIN_DECIDED_COUNT = 50_000;
 
     private static final int EVICTIONS_PER_ROUND = 4;
 
@@ -89,13 +89,14 @@ final class WarmUp implements AutoCloseable {
     /** Returns the number of Valid and Invalid verdicts. */
     private long runRounds() throws IOException, ExecutionException, InterruptedException {
         long endNanos = System.nanoTime() + timeLimit.toNanos();
-        RouterWarmUp.Tables tables = RouterWarmUp.encodeTables(config);
         long decidedCount = 0;
         try (PrivateFederation federation =
-                new PrivateFederation(WarmUpTopology.createPolicies(), NON_MEMBER_COUNT, environment)) {
+                new PrivateFederation(WarmUpTopology.POLICIES, NON_MEMBER_COUNT, environment)) {
+            WarmUpTokens tokens = new WarmUpTokens(federation);
+            RouterWarmUp.Tables tables = RouterWarmUp.encodeTables(config, tokens);
             federation.getDaemon().whenReady().get(endNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
             sendHttpRequests(new ApiClient(federation.getProfiles().get(0)));
-            try (WarmUpLoad load = new WarmUpLoad(federation)) {
+            try (WarmUpLoad load = new WarmUpLoad(federation, tokens)) {
                 long compilationMillis;
                 int round = 0;
                 do {

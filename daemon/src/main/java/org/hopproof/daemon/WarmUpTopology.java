@@ -17,6 +17,8 @@ final class WarmUpTopology {
     private static final int TRANSIT_COUNT = 40;
     private static final int FIRST_STUB = CORE_COUNT + TRANSIT_COUNT + 1;
 
+    static final List<Policy> POLICIES = createPolicies();
+
     private WarmUpTopology() {}
 
     private static int getProvider(int asn, int choice) {
@@ -29,7 +31,7 @@ final class WarmUpTopology {
         return asn <= CORE_COUNT ? new int[0] : new int[] {getProvider(asn, 0), getProvider(asn, 1)};
     }
 
-    static List<Policy> createPolicies() {
+    private static List<Policy> createPolicies() {
         return IntStream.rangeClosed(1, MEMBER_COUNT)
                 .mapToObj(asn -> new Policy(
                         asn,
@@ -46,13 +48,13 @@ final class WarmUpTopology {
 
     /** Returns the policy of the first transit network without one of its providers in an even round, and with it in an odd one. */
     static Policy createChangedPolicy(int round) {
-        Policy policy = createPolicies().get(CORE_COUNT);
+        Policy policy = POLICIES.get(CORE_COUNT);
         return round % 2 == 1
                 ? policy
                 : new Policy(policy.asn(), new int[] {policy.providers()[0]}, policy.peers(), policy.customers());
     }
 
-    /** Fills the cleared {@code update} with a route of any role, leaked one time in ten, and returns its verifier. */
+    /** Fills the cleared {@code update} with a route of any role, leaked one time in 25, and returns its verifier. */
     static int drawRoute(SplittableRandom random, Update update) {
         // The chain runs from the verifier up to the core and down to the origin.
         int verifier = 1 + random.nextInt(MEMBER_COUNT);
@@ -67,7 +69,7 @@ final class WarmUpTopology {
         for (int count = random.nextInt(4) == 0 ? 3 : 1; count > 0; count--) {
             update.addAsn(origin);
         }
-        if (random.nextInt(10) == 0) {
+        if (random.nextInt(25) == 0) {
             int otherProvider = getProvider(origin, transit == getProvider(origin, 0) ? 1 : 0);
             update.addAsn(otherProvider);
             addIrregularHops(random, otherProvider, update);
@@ -84,7 +86,7 @@ final class WarmUpTopology {
 
     /** Adds what is rare in a real table: a long path, an ASN that runs no node, a link that nobody lists, AS 0. */
     private static void addIrregularHops(SplittableRandom random, int lastAsn, Update update) {
-        switch (random.nextInt(40)) {
+        switch (random.nextInt(16)) {
             case 0 -> update.addAsn(MEMBER_COUNT + 1);
             case 1 -> update.addAsn(0);
             case 2 -> {

@@ -27,7 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 class WarmUpTest {
     @Test
     void loadsItsFederationWithValidAndLeakedRoutes() throws Exception {
-        try (var federation = new PrivateFederation(WarmUpTopology.createPolicies(), 0, Environment.SYSTEM);
+        try (var federation = new PrivateFederation(WarmUpTopology.POLICIES, 0, Environment.SYSTEM);
                 var client = new VerifyClient()) {
             federation.getDaemon().whenReady().join();
             List<ClientProfile> profiles = federation.getProfiles();
@@ -38,7 +38,7 @@ class WarmUpTest {
                 ClientProfile profile = profiles.get(WarmUpTopology.drawRoute(random, update) - 1);
                 verdicts.add(client.verify(profile, update, false).join().verdict);
             }
-            try (WarmUpLoad load = new WarmUpLoad(federation)) {
+            try (WarmUpLoad load = new WarmUpLoad(federation, new WarmUpTokens(federation))) {
                 while (load.getDecidedCount() < 5000) {
                     Thread.sleep(10);
                 }

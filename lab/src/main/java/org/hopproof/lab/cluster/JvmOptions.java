@@ -74,6 +74,8 @@ public final class JvmOptions {
         if (kind == ProcessKind.HOST && coreCount >= MIN_MULTICORE_COUNT) {
             command.addAll(readOptions("multicore.jvm.options"));
             command.add("-XX:CICompilerCount=" + Math.min(coreCount, MAX_COMPILER_COUNT));
+        } else if (kind == ProcessKind.HOST) {
+            command.addAll(readOptions("small.jvm.options"));
         }
         if (sharesMachine) {
             command.add("-Xmx" + heapBytes / MIB + "m");
