@@ -1,6 +1,7 @@
 package org.hopproof.router.bgp;
 
 import io.netty.util.NetUtil;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -39,6 +40,7 @@ final class CandidateRoutes {
     private static final byte EXEMPT = 8;
 
     private static final byte[] NO_BYTES = {};
+    private static final int INTERN_BATCH_SIZE = 64;
 
     /** The arrays of this class and of {@link ReturnedRoutes}, and the latter's queue. */
     private static final int BYTES_PER_ROUTE = 28;
@@ -58,6 +60,11 @@ final class CandidateRoutes {
 
     /** Null for a withdrawn route, which keeps its index until the router has been told. */
     private final PagedArray<ReceivedAttributes> attributes = new PagedArray<>();
+
+    private final AttributeSet distinctAttributes = new AttributeSet();
+
+    /** The latest routes, whose attributes are interned together. */
+    private final IntArrayList uninternedIndices = new IntArrayList();
 
     private byte[] verdictCodes = {};
 
@@ -198,7 +205,25 @@ final class CandidateRoutes {
             returnedRoutes.setCapacity(capacity);
         }
         setAttributes(index, received);
+        uninternedIndices.add(index);
+        if (uninternedIndices.size() == INTERN_BATCH_SIZE) {
+            internAttributes();
+        }
         return index;
+    }
+
+    private void internAttributes() {
+        @Nullable ReceivedAttributes[] batch = new ReceivedAttributes[INTERN_BATCH_SIZE];
+        Arrays.setAll(batch, position -> attributes.get(uninternedIndices.getInt(position)));
+        distinctAttributes.prefetchEntries(batch);
+        for (int position = 0; position < batch.length; position++) {
+            if (batch[position] != null) {
+                ReceivedAttributes interned = distinctAttributes.addOrGet(batch[position]);
+                interned.isInterned = true;
+                setAttributes(uninternedIndices.getInt(position), interned);
+            }
+        }
+        uninternedIndices.clear();
     }
 
     private void announceRoute(Update route, int pathId, ReceivedAttributes received) {
@@ -233,6 +258,9 @@ final class CandidateRoutes {
         }
         ReceivedAttributes replaced = attributes.get(index);
         if (replaced != null && --replaced.routeCount == 0) {
+            if (replaced.isInterned) {
+                distinctAttributes.remove(replaced);
+            }
             connection.addMemoryUsage(-replaced.getByteCount());
         }
         missingTokenCount += (received != null && received.lacksImportToken ? 1 : 0)
@@ -243,12 +271,7 @@ final class CandidateRoutes {
     /** Brings a route into the CPU cache. Called for a burst of verdicts before any is sent, so that the misses overlap. */
     void prefetchRoute(int index) {
         ReceivedAttributes received = attributes.get(index);
-        int sum = prefixes.getPathId(index);
-        if (received != null && received.encoded.length > 0) {
-            int last = received.encoded.length - 1;
-            sum += received.encoded[last / 3] + received.encoded[2 * last / 3] + received.encoded[last];
-        }
-        prefetchedSum = sum;
+        prefetchedSum = prefixes.getPathId(index) + (received == null ? 0 : received.prefetchBytes());
     }
 
     private void handleVerdict(int index, byte code, int leaker) {

@@ -5,7 +5,6 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.hopproof.core.crypto.SecretHash;
 import org.hopproof.core.path.Role;
-import org.hopproof.core.path.Update;
 
 /**
  * The number of routes that a connection holds from each neighbor in each role. One event loop changes it, and takes
@@ -18,10 +17,12 @@ final class NeighborCounts {
     private final Long2ObjectOpenCustomHashMap<AtomicInteger> counts =
             new Long2ObjectOpenCustomHashMap<>(SecretHash.LONG_STRATEGY);
 
-    /** Counts a route with a non-empty path, and returns the key for {@link #removeRoute}. */
-    long addRoute(Update route) {
-        int asn = route.neighborAsn == 0 ? route.path[0] : route.neighborAsn;
-        long key = Integer.toUnsignedLong(asn) << Byte.SIZE | route.role.ordinal();
+    private static long createKey(int asn, Role role) {
+        return Integer.toUnsignedLong(asn) << Byte.SIZE | role.ordinal();
+    }
+
+    void addRoute(int asn, Role role) {
+        long key = createKey(asn, role);
         AtomicInteger count = counts.get(key);
         if (count == null) {
             synchronized (this) {
@@ -30,10 +31,10 @@ final class NeighborCounts {
         } else {
             count.setOpaque(count.getPlain() + 1);
         }
-        return key;
     }
 
-    void removeRoute(long key) {
+    void removeRoute(int asn, Role role) {
+        long key = createKey(asn, role);
         AtomicInteger count = counts.get(key);
         if (count.getPlain() == 1) {
             synchronized (this) {

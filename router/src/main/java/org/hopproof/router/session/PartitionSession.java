@@ -93,8 +93,7 @@ final class PartitionSession {
             verdicts.add((int) routeId);
             verdicts.add(RouteVerdict.encodeResult(result));
             if (result.leakProven) {
-                verdicts.add(
-                        RouteVerdict.findLeaker(result, ROLES[indicesById[(int) routeId] / PrefixIndex.MAX_CAPACITY]));
+                verdicts.add(RouteVerdict.findLeaker(result, getRole((int) routeId)));
             }
         }
 
@@ -137,7 +136,7 @@ final class PartitionSession {
     int announceRoute(RouteStore store, int index, Update route, long contentHash) {
         int routeId = freeIds.isEmpty() ? idLimit++ : freeIds.popInt();
         if (routeId == indicesById.length) {
-            int capacity = Math.max(16, 2 * routeId);
+            int capacity = routeId + Math.max(16, routeId / 2);
             connection.addMemoryUsage((long) (capacity - routeId) * BYTES_PER_ID);
             indicesById = Arrays.copyOf(indicesById, capacity);
             isWatchedById = Arrays.copyOf(isWatchedById, capacity);
@@ -156,6 +155,10 @@ final class PartitionSession {
 
     private RouteStore getStore(int routeId) {
         return Objects.requireNonNull(storesById.get(routeId));
+    }
+
+    Role getRole(int routeId) {
+        return ROLES[indicesById[routeId] / PrefixIndex.MAX_CAPACITY];
     }
 
     private int getIndex(int routeId) {

@@ -1,6 +1,5 @@
 package org.hopproof.router.session;
 
-import java.util.Arrays;
 import org.hopproof.core.crypto.SecretHash;
 import org.hopproof.core.path.Update;
 
@@ -17,7 +16,7 @@ public final class PrefixIndex {
     /*
      * An entry has four words: the address, the IP version with the prefix length, and the path identifier above the
      * next index. The routes of one prefix form a circular list, and the free entries a linear one.
-     * The slots are a linear-probing table, at most half full, of a prefix's hash above the index plus 1 of one of its
+     * The slots are a linear-probing table, at most three quarters full, of a prefix's hash above the index plus 1 of one of its
      * routes. A lookup of a new prefix thus reads one cache line, and growth reads no entry.
      */
     private static final int ENTRY_LENGTH = 4;
@@ -26,10 +25,10 @@ public final class PrefixIndex {
     private static final int LINK = 3;
     private static final int INITIAL_CAPACITY = 16;
 
-    /** The memory of one unit of capacity: an entry and two slots. */
+    /** The memory of one unit of capacity: an entry, and two slots on average. */
     static final int BYTES_PER_ROUTE = (ENTRY_LENGTH + 2) * Long.BYTES;
 
-    private volatile long[] entries = new long[ENTRY_LENGTH * INITIAL_CAPACITY];
+    private final PagedLongArray entries = new PagedLongArray();
     private long[] slots = new long[2 * INITIAL_CAPACITY];
     private final int[] queuedPositions = new int[32];
     private int queuedCount;
@@ -38,6 +37,7 @@ public final class PrefixIndex {
     @SuppressWarnings("UnusedVariable")
     private long loadedSlotSum;
 
+    private int capacity;
     private int indexLimit;
     private int firstFreeIndex = ABSENT;
     private int size;
@@ -50,7 +50,7 @@ public final class PrefixIndex {
 
     /** Returns the length that an array needs for every index. */
     public int getCapacity() {
-        return slots.length / 2;
+        return capacity;
     }
 
     /** Returns the index of {@code route}'s prefix with that path identifier, or {@link #ABSENT}. */
@@ -101,11 +101,10 @@ public final class PrefixIndex {
         } else {
             firstFreeIndex = getNextIndex(index);
         }
-        long[] words = entries;
-        words[ENTRY_LENGTH * index] = route.prefixHigh;
-        words[ENTRY_LENGTH * index + PREFIX_LOW] = route.prefixLow;
-        words[ENTRY_LENGTH * index + QUALIFIER] = packQualifier(route);
-        words[ENTRY_LENGTH * index + LINK] = (long) pathId << 32 | index;
+        entries.set(ENTRY_LENGTH * index, route.prefixHigh);
+        entries.set(ENTRY_LENGTH * index + PREFIX_LOW, route.prefixLow);
+        entries.set(ENTRY_LENGTH * index + QUALIFIER, packQualifier(route));
+        entries.set(ENTRY_LENGTH * index + LINK, (long) pathId << 32 | index);
         if (sibling == ABSENT) {
             slots[position] = packSlot(hash, index);
         } else {
@@ -119,8 +118,9 @@ public final class PrefixIndex {
     /** Lookups no longer find the route, but its prefix stays readable until {@link #freeIndex}. */
     void removeRoute(int index) {
         int offset = ENTRY_LENGTH * index;
-        int hash = hashKey(entries[offset], entries[offset + PREFIX_LOW], entries[offset + QUALIFIER]);
-        int position = findPosition(entries[offset], entries[offset + PREFIX_LOW], entries[offset + QUALIFIER], hash);
+        int hash = hashKey(entries.get(offset), entries.get(offset + PREFIX_LOW), entries.get(offset + QUALIFIER));
+        int position = findPosition(
+                entries.get(offset), entries.get(offset + PREFIX_LOW), entries.get(offset + QUALIFIER), hash);
         int previous = index;
         while (getNextIndex(previous) != index) {
             previous = getNextIndex(previous);
@@ -142,20 +142,20 @@ public final class PrefixIndex {
 
     /** Returns the next route of the same prefix. The list is circular. */
     public int getNextIndex(int index) {
-        return (int) entries[ENTRY_LENGTH * index + LINK];
+        return (int) entries.get(ENTRY_LENGTH * index + LINK);
     }
 
     public int getPathId(int index) {
-        return (int) (entries[ENTRY_LENGTH * index + LINK] >> 32);
+        return (int) (entries.get(ENTRY_LENGTH * index + LINK) >> 32);
     }
 
     /** Sets the prefix of {@code target} to that of the route at {@code index}. */
     public void readPrefix(int index, Update target) {
         int offset = ENTRY_LENGTH * index;
-        target.prefixHigh = entries[offset];
-        target.prefixLow = entries[offset + PREFIX_LOW];
-        target.prefixLength = (int) entries[offset + QUALIFIER] & 0xFF;
-        target.ipVersion = (int) entries[offset + QUALIFIER] >>> 8;
+        target.prefixHigh = entries.get(offset);
+        target.prefixLow = entries.get(offset + PREFIX_LOW);
+        target.prefixLength = (int) entries.get(offset + QUALIFIER) & 0xFF;
+        target.ipVersion = (int) entries.get(offset + QUALIFIER) >>> 8;
     }
 
     /** Returns a keyed hash of everything that a verdict on {@code route} depends on. It is never 0. */
@@ -189,9 +189,9 @@ public final class PrefixIndex {
         for (; slots[position] != 0; position = wrapPosition(position + 1)) {
             int offset = ENTRY_LENGTH * getIndex(slots[position]);
             if (getHash(slots[position]) == hash
-                    && entries[offset] == prefixHigh
-                    && entries[offset + PREFIX_LOW] == prefixLow
-                    && entries[offset + QUALIFIER] == qualifier) {
+                    && entries.get(offset) == prefixHigh
+                    && entries.get(offset + PREFIX_LOW) == prefixLow
+                    && entries.get(offset + QUALIFIER) == qualifier) {
                 break;
             }
         }
@@ -211,7 +211,7 @@ public final class PrefixIndex {
     }
 
     private void setNextIndex(int index, int nextIndex) {
-        entries[ENTRY_LENGTH * index + LINK] = (long) getPathId(index) << 32 | Integer.toUnsignedLong(nextIndex);
+        entries.set(ENTRY_LENGTH * index + LINK, (long) getPathId(index) << 32 | Integer.toUnsignedLong(nextIndex));
     }
 
     private static long packQualifier(Update route) {
@@ -245,7 +245,14 @@ public final class PrefixIndex {
     }
 
     private void growCapacity() {
-        entries = Arrays.copyOf(entries, 2 * entries.length);
+        capacity += Math.max(INITIAL_CAPACITY, capacity / 4);
+        entries.growTo(ENTRY_LENGTH * capacity);
+        if (capacity > slots.length / 4 * 3) {
+            growSlots();
+        }
+    }
+
+    private void growSlots() {
         long[] oldSlots = slots;
         slots = new long[2 * oldSlots.length];
         for (long slot : oldSlots) {

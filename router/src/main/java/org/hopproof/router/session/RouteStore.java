@@ -27,16 +27,17 @@ public final class RouteStore {
     /** A route's words. The hash is 0 while the route is not watched, and also selects its partition. */
     private static final int CONTENT_HASH = 0;
 
-    private static final int NEIGHBOR_KEY = 1;
-    private static final int ROUTE_ID = 2;
-    private static final int ENTRY_LENGTH = 3;
+    /** The neighbor's ASN in the upper half, and the route's id in its partition, which also has its role. */
+    private static final int ROUTE_ID = 1;
+
+    private static final int ENTRY_LENGTH = 2;
     private static final int BYTES_PER_ROUTE =
             PrefixIndex.BYTES_PER_ROUTE + ENTRY_LENGTH * Long.BYTES + Integer.BYTES + 1;
 
     private final PrefixIndex prefixes = new PrefixIndex();
     private final RouterConnection connection;
     private final Listener listener;
-    private long[] entries = {};
+    private final PagedLongArray entries = new PagedLongArray();
 
     /** 0 for a route that has its first verdict. */
     private byte[] pendingWeights = {};
@@ -63,7 +64,7 @@ public final class RouteStore {
         if (index == pendingWeights.length) {
             int capacity = prefixes.getCapacity();
             connection.addMemoryUsage((long) (capacity - index) * BYTES_PER_ROUTE);
-            entries = Arrays.copyOf(entries, ENTRY_LENGTH * capacity);
+            entries.growTo(ENTRY_LENGTH * capacity);
             pendingWeights = Arrays.copyOf(pendingWeights, capacity);
             referenceCounts = Arrays.copyOf(referenceCounts, capacity);
         }
@@ -81,14 +82,16 @@ public final class RouteStore {
     public void watchRoute(int index, Update route) {
         long contentHash = prefixes.hashContent(route);
         int offset = ENTRY_LENGTH * index;
-        if (contentHash == entries[offset + CONTENT_HASH]) {
+        if (contentHash == entries.get(offset + CONTENT_HASH)) {
             return;
         }
         unwatchRoute(index);
-        entries[offset + CONTENT_HASH] = contentHash;
-        entries[offset + NEIGHBOR_KEY] = connection.neighbors.addRoute(route);
+        entries.set(offset + CONTENT_HASH, contentHash);
+        int neighborAsn = route.neighborAsn == 0 ? route.path[0] : route.neighborAsn;
+        connection.neighbors.addRoute(neighborAsn, route.role);
         PartitionSession partition = connection.getPartition(contentHash);
-        entries[offset + ROUTE_ID] = partition.announceRoute(this, index, route, contentHash);
+        entries.set(
+                offset + ROUTE_ID, (long) neighborAsn << 32 | partition.announceRoute(this, index, route, contentHash));
         referenceCounts[index]++;
         setPendingWeight(index, contentHash == lastContentHash ? 1 : RouterConnection.NEW_PATH_WEIGHT);
         lastContentHash = contentHash;
@@ -101,10 +104,12 @@ public final class RouteStore {
     /** Ends the verdicts for {@code index}, which stays reserved until {@link #removeRoute}. */
     public void unwatchRoute(int index) {
         int offset = ENTRY_LENGTH * index;
-        if (entries[offset + CONTENT_HASH] != 0) {
-            connection.getPartition(entries[offset + CONTENT_HASH]).withdrawRoute((int) entries[offset + ROUTE_ID]);
-            connection.neighbors.removeRoute(entries[offset + NEIGHBOR_KEY]);
-            entries[offset + CONTENT_HASH] = 0;
+        if (entries.get(offset + CONTENT_HASH) != 0) {
+            PartitionSession partition = connection.getPartition(entries.get(offset + CONTENT_HASH));
+            long word = entries.get(offset + ROUTE_ID);
+            connection.neighbors.removeRoute((int) (word >>> 32), partition.getRole((int) word));
+            partition.withdrawRoute((int) word);
+            entries.set(offset + CONTENT_HASH, 0);
             setPendingWeight(index, (byte) 0);
         }
     }

@@ -375,6 +375,22 @@ class BgpSessionTest {
     }
 
     @Test
+    void storesEqualAttributesOnceAndFreesThemWithTheirLastRoute() {
+        TestRouter router = establish(ALL, ALL);
+        long emptyBytes = memory.getUsedBytes();
+        for (int round = 0; round < 50; round++) {
+            String attribute = encodeAttribute(0xC0, 99, "%02x".formatted(round).repeat(4000));
+            String table = IntStream.range(0, 200)
+                    .mapToObj(index ->
+                            encodeUpdate("", encodePath(7, 100) + attribute, "00000001 20" + encodeInts(index)))
+                    .collect(Collectors.joining());
+            assertThat(exchange(router, table)).isEmpty();
+            // Up to 63 routes await their batch.
+            assertThat(memory.getUsedBytes() - emptyBytes).isLessThan(80 * 4000);
+        }
+    }
+
+    @Test
     void boundsTheConnectionsOfOneRouter() {
         List<TestRouter> routers =
                 IntStream.range(0, 10).mapToObj(index -> connect("ff")).toList();
