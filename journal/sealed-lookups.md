@@ -15,3 +15,18 @@ and evidence do not know where an answer came from. A rewrite on flat arrays was
 - **Second halves are not cached,** so halves of two routes are never paired. A typed path asks live with the first half.
 
 Open: a live question of another event loop still holds its link against lookups until it ends.
+
+## Second halves only while sealing is on
+
+At first every network exported both halves, so that `sealing enable` needed no change on the routers. But a verifier that sees both halves looks
+the link up first, and for a network that does not seal that lookup must miss. `bench mass-reset --condition live-only` at 1,000,000 updates/s
+(20,000 networks, 32 cores, three alternating runs each) showed the cost:
+
+| Build | Decided in time |
+|---|---|
+| Release 0.2.0 | 99.9 to 100% |
+| Both halves, no sealing | 93 to 96% |
+
+Now the export has second halves only while the setting is on, so a route itself says whether a lookup can succeed. The price is one more export and
+load after `sealing enable`. The export follows the setting and not the bundle: a `disclosure_limit` or a host of 0.2.0 suspends sealing and
+ends without a command that could ask for a new export. The simulation still attaches both halves without sealing, to cover lookups that miss.

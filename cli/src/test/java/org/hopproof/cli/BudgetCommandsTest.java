@@ -126,6 +126,26 @@ class BudgetCommandsTest {
     }
 
     @Test
+    void tokensHaveSecondHalvesOnlyWhileSealingIsEnabled() throws IOException {
+        String sealingJson = runCommand(0, "tokens export --json");
+        assertThat(sealingJson).contains("import_second_community", "export_second_community");
+        LinkTokenList.Link link =
+                Json.MAPPER.readValue(sealingJson, LinkTokenList.class).links().get(0);
+
+        assertThat(runCommand(0, "sealing disable")).contains("hopproof tokens export");
+        assertThat(runCommand(0, "tokens export --json"))
+                .contains(link.importCommunity(), link.exportCommunity())
+                .doesNotContain("second");
+        assertThat(runCommand(0, "tokens export --format frr"))
+                .contains(link.importCommunity() + " additive", link.exportCommunity() + " additive");
+        assertThat(runCommand(0, "tokens export").split("bgp_large_community.add"))
+                .hasSize(3);
+
+        assertThat(runCommand(0, "sealing enable")).contains("hopproof tokens export");
+        assertThat(runCommand(0, "tokens export --json")).isEqualTo(sealingJson);
+    }
+
+    @Test
     void setChangesOnlyTheNamedLimits() throws IOException {
         runCommand(0, "budget set --disclosure-limit 5 --public-threshold 0");
         assertThat(runForReport("budget set --guess-limit 4").settings()).isEqualTo(new BudgetSettings(4, 16, 0, 5));

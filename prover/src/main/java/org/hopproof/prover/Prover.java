@@ -19,6 +19,7 @@ import org.hopproof.core.policy.Relation;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.prover.budget.Budget;
 import org.hopproof.prover.budget.BudgetState;
+import org.hopproof.prover.budget.LinkTokenList;
 import org.hopproof.prover.replication.CustomerChange;
 import org.hopproof.prover.replication.Partner;
 import org.hopproof.prover.replication.PartnerTable;
@@ -201,6 +202,19 @@ public final class Prover {
     public CompletableFuture<Integer> updatePolicy(UnaryOperator<Policy> update, int @Nullable [] namedCustomers) {
         return submitChange(
                 result -> new ChangeRequest.OfPolicy(asn, () -> update.apply(getPolicy()), namedCustomers, result));
+    }
+
+    /**
+     * Returns the tokens that the network's routers should attach. They have second halves only while sealing is
+     * enabled, because a verifier that sees both halves sends a lookup before it asks live.
+     */
+    public LinkTokenList exportLinkTokens() {
+        CommittedPolicy committed = current;
+        return getBudget()
+                .exportLinkTokens(
+                        committed == null
+                                ? network.isSealingEnabled()
+                                : committed.getMetadata().isSealingEnabled());
     }
 
     /** Turns sealing on or off for all hosts of the network, and returns the new epoch that holds the choice. */

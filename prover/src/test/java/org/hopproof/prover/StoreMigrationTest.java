@@ -35,8 +35,7 @@ class StoreMigrationTest extends ProverTestBase {
         Prover prover = host.getProver(1);
         assertThat(prover.getStatus().epoch()).isEqualTo(2);
         assertThat(prover.getPolicy()).isEqualTo(new Policy(1, asns(3), NONE, asns(2)));
-        assertThat(Json.MAPPER.writeValueAsString(prover.getBudget().exportLinkTokens()))
-                .contains("1:3902538330:2452977700");
+        assertThat(Json.MAPPER.writeValueAsString(prover.exportLinkTokens())).contains("1:3902538330:2452977700");
         prover.getBudget().reset().join();
         assertThat(fixture.verifyReply(host.sendQuestion(1, 3))).isTrue();
     }
@@ -65,8 +64,10 @@ class StoreMigrationTest extends ProverTestBase {
         prover.setPolicy(new Policy(1, asns(2), NONE, NONE)).join();
         assertThat(prover.getCurrent().excludesOutsideProviders()).isTrue();
         assertThat(SealingStatus.read(prover, 0).sealed()).isFalse();
+        assertThat(prover.exportLinkTokens().links()).hasSize(1).allMatch(link -> link.importSecondCommunity() == null);
         prover.setSealing(true).join();
         assertThat(SealingStatus.read(prover, 0).sealed()).isTrue();
+        assertThat(prover.exportLinkTokens().links()).hasSize(1).allMatch(link -> link.importSecondCommunity() != null);
     }
 
     private TestHost startFromResource(int version, String fileName) throws IOException {

@@ -27,6 +27,8 @@ import picocli.CommandLine.Spec;
 /** The {@code tokens} commands. */
 @Command(name = "tokens", description = "Exports or rotates the link tokens that a network's routers attach to routes.")
 public final class TokensCommand {
+    static final String EXPORT_INSTRUCTION = "Run 'hopproof tokens export' and load the result into each router.";
+
     @Spec
     private CommandSpec spec;
 
@@ -114,7 +116,7 @@ public final class TokensCommand {
                 + (result.hasNonNull("overlap_end")
                         ? "work until " + result.path("overlap_end").asText()
                         : "no longer work")
-                + ". Run 'hopproof tokens export' and load the result into each router.");
+                + ". " + EXPORT_INSTRUCTION);
     }
 
     private static Duration parseOverlap(String text) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.hopproof.core.BadInputException;
 import org.hopproof.formats.text.JsonValues;
+import org.hopproof.prover.Prover;
 import org.hopproof.prover.budget.Budget;
 import org.hopproof.prover.budget.BudgetSettings;
 import org.hopproof.prover.budget.LinkTokenList;
@@ -54,7 +55,7 @@ final class BudgetEndpoints {
                         HttpMethod.GET,
                         "tokens",
                         Access.OPERATOR,
-                        request -> getBudget(request).exportLinkTokens()),
+                        request -> getProver(request).exportLinkTokens()),
                 new Endpoint(HttpMethod.POST, "tokens/rotate", Access.OPERATOR, BudgetEndpoints::rotateTokenKey));
     }
 
@@ -67,8 +68,12 @@ final class BudgetEndpoints {
     }
 
     private static Budget getBudget(ApiRequest request) {
+        return getProver(request).getBudget();
+    }
+
+    private static Prover getProver(ApiRequest request) {
         request.getQuery().checkNames();
-        return request.getNode().getBudget();
+        return request.getNode().getProver();
     }
 
     private static int readQuerier(ApiRequest request) throws IOException {
@@ -86,7 +91,7 @@ final class BudgetEndpoints {
                 : request.readBody(RotationBody.class).overlapSeconds();
         Duration overlap = overlapSeconds == null ? Budget.DEFAULT_OVERLAP : Duration.ofSeconds(overlapSeconds);
         return budget.rotateTokenKey(overlap).thenApply(ignored -> {
-            LinkTokenList tokens = budget.exportLinkTokens();
+            LinkTokenList tokens = budget.exportLinkTokens(false);
             return new RotationResult(tokens.asn(), tokens.overlapEnd());
         });
     }

@@ -226,6 +226,7 @@ paths:
     post:
       operationId: enableSealing
       summary: Commits an epoch with sealed answers (operator)
+      description: Read the tokens again afterwards, and load their second halves into the routers.
       responses:
         "200": {$ref: "#/components/responses/Epoch"}
         default: {$ref: "#/components/responses/Error"}
@@ -234,6 +235,7 @@ paths:
     post:
       operationId: disableSealing
       summary: Commits an epoch without sealed answers (operator)
+      description: Read the tokens again afterwards, and load them into the routers without the second halves.
       responses:
         "200": {$ref: "#/components/responses/Epoch"}
         default: {$ref: "#/components/responses/Error"}
@@ -751,9 +753,9 @@ components:
             properties:
               neighbor: {$ref: "#/components/schemas/Asn"}
               import_community: {type: string}
-              import_second_community: {type: string}
+              import_second_community: {type: string, description: Present only while sealing is enabled}
               export_community: {type: string}
-              export_second_community: {type: string}
+              export_second_community: {type: string, description: Present only while sealing is enabled}
     NetworkStatus:
       type: object
       properties:

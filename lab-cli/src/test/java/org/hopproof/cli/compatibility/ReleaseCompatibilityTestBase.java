@@ -3,7 +3,6 @@ package org.hopproof.cli.compatibility;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
@@ -127,8 +126,6 @@ abstract class ReleaseCompatibilityTestBase {
         assertThat(budget.path("blocked_queriers")).hasToString("[64507]");
         assertThat(budget.at("/queriers/0/subjects")).hasToString("[64505]");
         JsonNode links = requestJson(64502, "GET", "tokens", "").path("links");
-        links.forEach(
-                link -> ((ObjectNode) link).remove(List.of("import_second_community", "export_second_community")));
         assertThat(links)
                 .isEqualTo(Json.MAPPER
                         .readTree(directory.resolve("tokens.json").toFile())

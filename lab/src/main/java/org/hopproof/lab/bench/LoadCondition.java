@@ -31,8 +31,8 @@ public enum LoadCondition {
     }
 
     /**
-     * Returns the tokens that reach the verifiers. With {@link #LIVE_ONLY} no second half is the real one, so every
-     * lookup misses also in a federation that seals.
+     * Returns the tokens that reach the verifiers. With {@link #LIVE_ONLY} in a federation that seals, no second half
+     * is the real one, so every lookup misses as on empty relays. A federation that does not seal has no second halves.
      */
     LinkTokenSource adaptTokens(LinkTokenSource source, Topology topology, long seed) {
         return switch (this) {

@@ -14,7 +14,6 @@ import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.net.Address;
 import org.hopproof.net.Fingerprint;
-import org.hopproof.prover.budget.BudgetState;
 import org.hopproof.prover.store.StoredNetwork;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param asns the networks whose first host it is
  * @param standbyCount how many standbys each of those networks has
  * @param standbyHosts the hosts over which those standbys are spread
+ * @param isInitiallySealing whether those networks are provisioned with sealing enabled
  */
 public record HostSpec(
         String name,
@@ -36,7 +36,8 @@ public record HostSpec(
         int[] asns,
         byte[] secret,
         int standbyCount,
-        List<Endpoint> standbyHosts) {
+        List<Endpoint> standbyHosts,
+        boolean isInitiallySealing) {
     private static final int DERIVATION_INPUT_LENGTH = 52;
 
     /** The public part of a host. */
@@ -83,10 +84,9 @@ public record HostSpec(
                 .array());
     }
 
-    /** Returns the link token of {@code asn} for each of {@code neighborAsns}, before any key rotation. */
+    /** Returns the link token of {@code asn} for each of {@code neighborAsns}, before any key rotation or change of sealing. */
     public LinkToken[] deriveLinkTokens(int asn, int... neighborAsns) {
-        return LinkToken.derive(
-                BudgetState.decode(createStoredNetwork(asn, null).budgetState()), asn, neighborAsns);
+        return LinkToken.derive(createStoredNetwork(asn, null), neighborAsns);
     }
 
     StoredNetwork createStoredNetwork(int asn, @Nullable Policy initialPolicy) {
@@ -99,7 +99,7 @@ public record HostSpec(
         List<HostRecord> hosts = listHosts(asn).stream()
                 .map(host -> new HostRecord(host.replicationAddress(), host.fingerprint()))
                 .toList();
-        return network.withSecrets(network.secrets().withHosts(hosts), null);
+        return network.withSecrets(network.secrets().withHosts(hosts), null).withInitialSealing(isInitiallySealing);
     }
 
     private List<ClientProfile> createProfiles(int asn, String purpose) {

@@ -182,7 +182,7 @@ public final class Lab implements Cluster, AutoCloseable {
         return getHost(asn).name();
     }
 
-    /** Returns the token that the routers of {@code asn} attach for {@code neighborAsn}, before any key rotation. */
+    /** Returns the token that the routers of {@code asn} attach for {@code neighborAsn}, before any key rotation or change of sealing. */
     public LinkToken findLinkToken(int asn, int neighborAsn) {
         return isLocal(asn) ? getHost(asn).deriveLinkTokens(asn, neighborAsn)[0] : LinkToken.NONE;
     }

@@ -2,15 +2,20 @@ package org.hopproof.lab.cluster;
 
 import java.util.Arrays;
 import org.hopproof.prover.budget.BudgetState;
+import org.hopproof.prover.store.StoredNetwork;
 
 /** Both halves of one network's token for one neighbor. A half of 0 is not attached. */
 public record LinkToken(long firstHalf, long secondHalf) {
     public static final LinkToken NONE = new LinkToken(0, 0);
 
-    /** Returns the token of network {@code asn} for each of {@code neighborAsns}, under the token key of {@code state}. */
-    public static LinkToken[] derive(BudgetState state, int asn, int... neighborAsns) {
+    /** Returns the token that {@code network} exports for each of {@code neighborAsns}: no second half unless it seals. */
+    public static LinkToken[] derive(StoredNetwork network, int... neighborAsns) {
+        int asn = network.asn();
+        BudgetState state = BudgetState.decode(network.budgetState());
         long[] firstHalves = state.createLinkTokens(asn, neighborAsns);
-        long[] secondHalves = state.createSecondHalves(asn, neighborAsns);
+        long[] secondHalves = network.isSealingEnabled()
+                ? state.createSecondHalves(asn, neighborAsns)
+                : new long[neighborAsns.length];
         LinkToken[] tokens = new LinkToken[neighborAsns.length];
         Arrays.setAll(tokens, index -> new LinkToken(firstHalves[index], secondHalves[index]));
         return tokens;

@@ -202,7 +202,8 @@ public record Provisioner(
                             standbyCount,
                             IntStream.of(selectStandbyHosts(index, sites))
                                     .mapToObj(endpoints::get)
-                                    .toList());
+                                    .toList(),
+                            isSealing);
                 })
                 .toList();
     }
@@ -213,8 +214,7 @@ public record Provisioner(
         for (HostSpec host : hosts) {
             List<StoredNetwork> ownNetworks = IntStream.of(host.asns())
                     .parallel()
-                    .mapToObj(asn -> host.createStoredNetwork(asn, topology.getPolicy(topology.findIndex(asn)))
-                            .withInitialSealing(isSealing))
+                    .mapToObj(asn -> host.createStoredNetwork(asn, topology.getPolicy(topology.findIndex(asn))))
                     .toList();
             for (StoredNetwork network : ownNetworks) {
                 host.listHosts(network.asn())

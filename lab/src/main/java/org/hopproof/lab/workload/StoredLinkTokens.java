@@ -12,7 +12,6 @@ import org.hopproof.core.BadInputException;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.lab.cluster.Lab;
 import org.hopproof.lab.cluster.LinkToken;
-import org.hopproof.prover.budget.BudgetState;
 import org.hopproof.prover.store.NodeStore;
 import org.hopproof.prover.store.StoredNetwork;
 import org.slf4j.Logger;
@@ -79,7 +78,6 @@ public final class StoredLinkTokens implements LinkTokenSource {
                 .sorted()
                 .distinct()
                 .toArray();
-        return new NetworkTokens(
-                neighborAsns, LinkToken.derive(BudgetState.decode(network.budgetState()), network.asn(), neighborAsns));
+        return new NetworkTokens(neighborAsns, LinkToken.derive(network, neighborAsns));
     }
 }

@@ -76,6 +76,15 @@ class LabTest {
     }
 
     @Test
+    void tokensOfALabWithoutSealingHaveNoSecondHalf() {
+        LinkToken token = lab.findLinkToken(ORIGIN, LEFT_TRANSIT);
+        assertThat(token.firstHalf()).isNotZero();
+        assertThat(token.secondHalf()).isZero();
+        assertThat(new StoredLinkTokens(lab).findLinkToken(ORIGIN, LEFT_TRANSIT))
+                .isEqualTo(token);
+    }
+
+    @Test
     void policyChangeFlipsTheVerdictAndItsCitedEpoch() throws IOException {
         Update path = Update.of(Role.PROVIDER, RIGHT_TRANSIT, MULTIHOMED, LEFT_TRANSIT, ORIGIN);
         int transitHop = 1;

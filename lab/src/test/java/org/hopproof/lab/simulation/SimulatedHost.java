@@ -94,6 +94,7 @@ final class SimulatedHost extends SimulatedMachine {
         return epoch;
     }
 
+    /** Returns both halves also without sealing, like routers after {@code sealing disable}, so that lookups miss. */
     LinkToken findLinkToken(int asn, int neighborAsn) {
         Budget budget = provers.findProver(asn).getBudget();
         return new LinkToken(budget.findLinkToken(neighborAsn), budget.findSecondHalf(neighborAsn));

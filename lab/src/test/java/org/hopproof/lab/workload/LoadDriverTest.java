@@ -37,7 +37,7 @@ import org.hopproof.net.Environment;
 import org.hopproof.net.Transport;
 import org.hopproof.node.Host;
 import org.hopproof.prover.budget.BudgetSettings;
-import org.hopproof.prover.budget.BudgetState;
+import org.hopproof.prover.store.StoredNetwork;
 import org.hopproof.verifier.Verifier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -250,9 +250,8 @@ class LoadDriverTest {
         Workload withTokens = new LinkTokenWorkload(
                 plain,
                 (asn, neighbor) -> LinkToken.derive(
-                        BudgetState.derive(
-                                federation.getNetworks().get(asn - 1).keys().toBytes()),
-                        asn,
+                        StoredNetwork.create(
+                                asn, federation.getNetworks().get(asn - 1).keys(), "router", "operator", null),
                         neighbor)[0]);
         try (LoadDriver driver = LoadDriver.connect(federation.getProfiles(), 1)) {
             assertThat(driver.run(plain, () -> ResultInspector.NONE).getCount(Verdict.VALID))

@@ -2,11 +2,13 @@ package org.hopproof.lab.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.lab.cluster.ExampleTopology.LEFT_TRANSIT;
+import static org.hopproof.lab.cluster.ExampleTopology.MULTIHOMED;
 import static org.hopproof.lab.cluster.ExampleTopology.NON_MEMBER;
 import static org.hopproof.lab.cluster.ExampleTopology.ORIGIN;
 import static org.hopproof.lab.cluster.ExampleTopology.RIGHT_TRANSIT;
 import static org.hopproof.lab.cluster.ExampleTopology.VERIFIER;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Set;
@@ -31,6 +33,7 @@ class StoredLinkTokensTest {
         options.hostCount = 1;
         try (Lab lab = Lab.createTemporary(ExampleTopology.create(), options)) {
             new ApiClient(lab.getProfile(ORIGIN)).changePolicy(new PolicyChange().add(PolicyList.PEERS, VERIFIER));
+            new ApiClient(lab.getProfile(MULTIHOMED)).post("sealing/disable", Map.of(), JsonNode.class);
             lab.kill(lab.getHostName(ORIGIN));
             LinkTokenSource source = new StoredLinkTokens(lab, Map.of(VERIFIER, Set.of(LEFT_TRANSIT)));
 
@@ -39,6 +42,11 @@ class StoredLinkTokensTest {
             assertThat(source.findLinkToken(VERIFIER, LEFT_TRANSIT)).isNotEqualTo(LinkToken.NONE);
             assertThat(source.findLinkToken(VERIFIER, ORIGIN)).isEqualTo(LinkToken.NONE);
             assertThat(source.findLinkToken(NON_MEMBER, LEFT_TRANSIT)).isEqualTo(LinkToken.NONE);
+
+            LinkToken initialToken = lab.findLinkToken(MULTIHOMED, LEFT_TRANSIT);
+            assertThat(initialToken.secondHalf()).isNotZero();
+            assertThat(source.findLinkToken(MULTIHOMED, LEFT_TRANSIT))
+                    .isEqualTo(new LinkToken(initialToken.firstHalf(), 0));
 
             // The hop between the two transit networks is no link.
             Update update = Update.of(Role.PROVIDER, RIGHT_TRANSIT, LEFT_TRANSIT, ORIGIN, ORIGIN);

@@ -201,14 +201,14 @@ public final class Budget {
     }
 
     /** Returns the current link token of each neighbor. */
-    public LinkTokenList exportLinkTokens() {
+    public LinkTokenList exportLinkTokens(boolean includesSecondHalves) {
         BudgetState state = this.state;
         int[] neighbors = limiter.getNeighbors();
         return LinkTokenList.of(
                 asn,
                 neighbors,
                 state.createLinkTokens(asn, neighbors),
-                state.createSecondHalves(asn, neighbors),
+                includesSecondHalves ? state.createSecondHalves(asn, neighbors) : null,
                 isInOverlap(state) ? state.overlapEndMillis : 0);
     }
 

@@ -1,5 +1,6 @@
 package org.hopproof.prover.budget;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
@@ -15,9 +16,10 @@ import org.jspecify.annotations.Nullable;
  */
 public record LinkTokenList(long asn, @Nullable String overlapEnd, List<Link> links) {
     /**
-     * The communities to attach to routes received from, and sent to, one neighbor. The second halves are null in the
-     * reply of a node of version 0.2.0.
+     * The communities to attach to routes received from, and sent to, one neighbor. The second halves are null unless
+     * the network's sealing is enabled.
      */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
     public record Link(
             long neighbor,
             String importCommunity,
@@ -25,7 +27,8 @@ public record LinkTokenList(long asn, @Nullable String overlapEnd, List<Link> li
             @Nullable String importSecondCommunity,
             @Nullable String exportSecondCommunity) {}
 
-    static LinkTokenList of(int asn, int[] neighbors, long[] firstHalves, long[] secondHalves, long overlapEndMillis) {
+    static LinkTokenList of(
+            int asn, int[] neighbors, long[] firstHalves, long @Nullable [] secondHalves, long overlapEndMillis) {
         return new LinkTokenList(
                 Asn.toLong(asn),
                 overlapEndMillis == 0
@@ -36,8 +39,12 @@ public record LinkTokenList(long asn, @Nullable String overlapEnd, List<Link> li
                                 Asn.toLong(neighbors[index]),
                                 formatCommunity(asn, LinkTokens.IMPORT_MARKER, firstHalves[index]),
                                 formatCommunity(asn, LinkTokens.EXPORT_MARKER, firstHalves[index]),
-                                formatCommunity(asn, LinkTokens.IMPORT_SECOND_MARKER, secondHalves[index]),
-                                formatCommunity(asn, LinkTokens.EXPORT_SECOND_MARKER, secondHalves[index])))
+                                secondHalves == null
+                                        ? null
+                                        : formatCommunity(asn, LinkTokens.IMPORT_SECOND_MARKER, secondHalves[index]),
+                                secondHalves == null
+                                        ? null
+                                        : formatCommunity(asn, LinkTokens.EXPORT_SECOND_MARKER, secondHalves[index])))
                         .sorted(Comparator.comparingLong(Link::neighbor))
                         .toList());
     }

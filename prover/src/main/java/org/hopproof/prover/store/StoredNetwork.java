@@ -71,6 +71,13 @@ public record StoredNetwork(
         return commitments.isEmpty() ? initialPolicy : getEditedPolicy(commitments.get(commitments.size() - 1));
     }
 
+    /** Returns the sealing setting of the latest commitment, which the log may not hold, or else the initial one. */
+    public boolean isSealingEnabled() {
+        return commitments.isEmpty()
+                ? isInitiallySealing
+                : commitments.get(commitments.size() - 1).metadata().isSealingEnabled();
+    }
+
     /** Returns the policy that is in effect while the log holds the root of {@code row}. */
     public Policy getEditedPolicy(StoredCommitment row) {
         return customerEdits.merge(row.metadata().customerEdits()).applyTo(row.policy());

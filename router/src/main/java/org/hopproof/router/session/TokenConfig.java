@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 import org.hopproof.prover.budget.LinkTokenList;
 import org.hopproof.prover.budget.LinkTokenList.Link;
 
-/** Router configuration that attaches both halves of a network's link tokens. */
+/** Router configuration that attaches each exported half of a network's link tokens. */
 public final class TokenConfig {
     /** FRR tries the entries of a route map in turn, so the neighbors are grouped by the last two digits of their ASNs. */
     private static final int GROUP_COUNT = 100;
