@@ -52,6 +52,57 @@ class SchedulingTest extends SimulationTestBase {
         assertThat(federation.questions).extracting(question -> question.prover).containsExactly(STUB, EAST);
     }
 
+    @ParameterizedTest
+    @CsvSource({"2, 150", "130, 0", "160, 20", "300, 0"})
+    void likelyProviderGetsNoQuestionWithoutATokenWhileItsCustomerMayAnswer(int roundTripMillis, int delayMillis) {
+        federation.provers.values().forEach(prover -> prover.roundTripMillis = roundTripMillis);
+        federation.batchingMillis = delayMillis;
+
+        router.session.announce(1, createPath(WEST, EAST, STUB));
+        federation.advanceTime(900);
+
+        assertThat(federation.questions).extracting(question -> question.prover).contains(STUB);
+        assertThat(federation.questions)
+                .extracting(question -> question.subject)
+                .doesNotContain(STUB);
+    }
+
+    @Test
+    void lateAnswerStartsTheNextRoundAtOnce() {
+        federation.provers.values().forEach(prover -> prover.roundTripMillis = 300);
+
+        router.session.announce(1, createPath(LEAKED_PATH));
+        federation.advanceTime(2 * 300 + 10);
+
+        assertThat(router.results.get(1L).leakProven).isTrue();
+    }
+
+    @Test
+    void refusedRouteIsRetriedSoonAfterTheBacklogEnds() {
+        announceAfterDeadline(1);
+        assertThat(router.results.get(1L).reason).isEqualTo(Reason.OVERLOADED);
+
+        waitUntil(200, () -> router.results.get(1L).verdict == Verdict.VALID);
+    }
+
+    @Test
+    void lastingBacklogSlowsTheRetriesOfRefusedRoutesAndDoesNotStopThem() {
+        for (int route = 0; route < 1_000; route++) {
+            announceAfterDeadline(route);
+            federation.advanceTime(1);
+        }
+
+        assertThat(router.changeCount).isBetween(100, 200);
+    }
+
+    /** Each route has a path of its own, whose first hop stays unproven unless {@code routeId} is 1. */
+    private void announceAfterDeadline(int routeId) {
+        router.session.beginBatch(federation.getMonotonicNanos() - TimeUnit.MILLISECONDS.toNanos(TIME_LIMIT_MILLIS));
+        router.session.announce(
+                routeId, routeId == 1 ? createTaggedPath(PEERING_PATH) : createPath(WEST, 100_000 + routeId));
+        router.session.endBatch();
+    }
+
     @Test
     void deadlineCountsFromArrivalAndALaterRequestMayEndFirst() {
         federation.provers.get(ORIGIN).behavior = Behavior.STALLS;

@@ -103,6 +103,11 @@ public final class NormalizedPath {
         return Math.max(0, getCandidate(endIndex, isSecondHalf));
     }
 
+    /** Returns whether the first half of the token of the end at {@code endIndex} has any candidate. */
+    public boolean hasCandidate(int endIndex) {
+        return getCandidate(endIndex, false) != 0;
+    }
+
     /** Returns whether the first half of the token of the end at {@code endIndex} has several distinct candidates. */
     public boolean hasAmbiguousToken(int endIndex) {
         return getCandidate(endIndex, false) == AMBIGUOUS;

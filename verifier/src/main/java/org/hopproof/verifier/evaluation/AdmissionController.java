@@ -54,6 +54,7 @@ final class AdmissionController {
 
     private long firstRefusalMillis;
     private long lastRefusalMillis = Long.MIN_VALUE / 2;
+    private long lastBacklogMillis = Long.MIN_VALUE / 2;
     private long progressMillis = Long.MIN_VALUE / 2;
     private long progressCount;
     private double recentAnswerCount;
@@ -62,6 +63,15 @@ final class AdmissionController {
     private int queueDelayMillis;
     private boolean isTransportSlow;
     private float roundTripMillis;
+
+    /** Records how long a new request has waited for the event loop. */
+    void recordArrival(long arrivalMillis, long nowMillis) {
+        lastBacklogMillis = nowMillis - arrivalMillis > MIN_WAIT_MILLIS ? nowMillis : lastBacklogMillis;
+    }
+
+    boolean hasBacklog(long nowMillis) {
+        return nowMillis - lastBacklogMillis < RECOVERY_MILLIS;
+    }
 
     void recordRoundTrip(int millis) {
         roundTripMillis += (millis - roundTripMillis) / 64;

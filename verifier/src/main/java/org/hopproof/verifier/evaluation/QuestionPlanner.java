@@ -11,7 +11,7 @@ import org.hopproof.verifier.fetch.AnswerFetcher;
  * Chooses the questions for the gap of the path that a {@link PathEvaluator} has just read. Confined to one event loop.
  *
  * <p>An unproven hop is asked at its likely customer, and at the other end if that fails or is too distant for a second
- * round. Only the path and that hop decide this, or a prover could read the cache from the questions that it gets. The
+ * round. Where the direction is nearly certain, the other end is asked that early only with a link token. Only the path and that hop decide this, or a prover could read the cache from the questions that it gets. The
  * missing end of a proven hop is asked once the settled answers leave that hop in the gap, also when the verdict must
  * stay Unknown, because the neighbors of a silent leaker still prove its leak. See journal/questioning.md.
  */
@@ -104,13 +104,16 @@ final class QuestionPlanner {
         boolean isExpectedUp = !evaluator.isDownstream || (hop == 0 && hopCount >= 2);
         boolean isExpectedDown = evaluator.isDownstream && hop == hopCount - 1 && hopCount >= 4;
         int endIndex = isExpectedUp || (!isExpectedDown && 2 * hop <= hopCount) ? 2 * hop : 2 * hop + 1;
+        boolean isExpected = isExpectedUp || isExpectedDown;
+        // The likely provider would be charged for each customer that its policy omits, and could prove no leak.
+        boolean mayAskEarly = !isExpected || request.path.hasCandidate(endIndex ^ 1);
         request.maxTwoRoundsMillis =
-                isExpectedUp || isExpectedDown ? MAX_TWO_ROUNDS_MILLIS : MAX_GUESSED_TWO_ROUNDS_MILLIS;
+                !mayAskEarly ? Integer.MAX_VALUE : isExpected ? MAX_TWO_ROUNDS_MILLIS : MAX_GUESSED_TWO_ROUNDS_MILLIS;
         fetchIfMissing(request, endIndex);
         // A lookup goes no further than this host's relay.
         boolean isLookup = AnswerFetcher.hasTokenPair(request.path, endIndex);
         int roundTripMillis = isLookup ? 0 : getRoundTripMillis(endIndex);
-        if (request.isHedged
+        if ((request.isHedged && mayAskEarly)
                 || !isPending(endIndex)
                 || LinkEnd.getFailure(words[endIndex]) != Reason.NONE
                 || (!isLookup && roundTripMillis + getRoundTripMillis(endIndex ^ 1) > request.maxTwoRoundsMillis)) {

@@ -136,6 +136,12 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
         return retryCount < MAX_BACKGROUND_COUNT;
     }
 
+    /** Returns whether new requests have lately waited neither for this event loop nor for the window. */
+    public boolean hasSpareCapacity() {
+        recordProgress(log.getNowMillis());
+        return !isWindowFull() && !admission.hasBacklog(log.getNowMillis());
+    }
+
     /** Reads the time and the log for the following requests. Deferred requests go before them. */
     public void beginBatch() {
         log.refresh();
@@ -199,6 +205,7 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
         if (tokenSource != null) {
             request.path.loadTokens(tokenSource);
         }
+        admission.recordArrival(arrivalMillis, log.getNowMillis());
         request.arrivalMillis = arrivalMillis;
         request.hedgeMillis = NEVER;
         request.isHedged = false;
@@ -225,7 +232,7 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
                 if (--late.awaitedAnswerCount == 0) {
                     lateRequests.remove(handle);
                 }
-                late.source.handleLateOutcome(late.requestId);
+                late.source.handleLateOutcome(late.requestId, late.awaitedAnswerCount == 0);
             }
         }
     }

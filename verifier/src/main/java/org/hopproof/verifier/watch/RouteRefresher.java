@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * a window sized so that the network would get {@link #TARGET_QUESTIONS_PER_SECOND} if every member needed as many
  * answers as this session. Both windows use public data only. The work is a scan of the paths in small slices.
  *
- * <p>Changes and retries have a scan each. That of the changes never waits for a prover: when too many requests are
+ * <p>Retries have queues of their own. The scan for changes never waits for a prover: when too many requests are
  * open, it evaluates a path from the cache and leaves the questions to a retry. It also ends the verdicts that have
  * expired, so no other member can delay that.
  */
@@ -66,6 +66,9 @@ final class RouteRefresher {
     private static final int EXPIRY_RESOLUTION_MILLIS = 500;
 
     private static final int MAX_TRACKED_CHANGES = 4_096;
+    /** The refused paths that are retried in each tick even without spare capacity, so that no load starves them. */
+    private static final int MIN_POSTPONED_COUNT = 8;
+
     private static final int SCAN_COST = 1;
     private static final int EVALUATION_COST = 16;
 
@@ -113,11 +116,13 @@ final class RouteRefresher {
     private final LogReader log;
     private final RequestScheduler scheduler;
     private final PathRefresher pathRefresher;
+    private final RetryQueue failedPaths;
+    private final RetryQueue tokenlessPaths;
+    private final RetryQueue postponedPaths;
     private final Timer changeTimer = new Timer();
     private final Timer deferredTimer = new Timer();
     private final Timer expiryTimer = new Timer();
     private final Timer retryTimer = new Timer();
-    private final Timer postponedTimer = new Timer();
     private final Timer tokenTimer = new Timer();
     private @Nullable Changes waitingChanges;
     private @Nullable Changes scannedChanges;
@@ -126,13 +131,9 @@ final class RouteRefresher {
     private int lastWriteCount;
     private boolean wasLogUsable;
     private int scannedFlags;
-    private int retriedFlags;
 
     /** The next path of the running scan for changes, or 0. */
     private int cursor;
-
-    /** The same for retries. */
-    private int retryCursor;
 
     RouteRefresher(
             WatchedPaths paths,
@@ -146,6 +147,9 @@ final class RouteRefresher {
         log = watcher.log;
         scheduler = watcher.scheduler;
         this.pathRefresher = pathRefresher;
+        failedPaths = new RetryQueue(paths, RETRY);
+        tokenlessPaths = new RetryQueue(paths, LACKS_TOKEN);
+        postponedPaths = new RetryQueue(paths, POSTPONED);
         lastSnapshot = ownPolicy.findSnapshot(log.getDirectory());
         wasLogUsable = log.isUsable();
     }
@@ -164,12 +168,14 @@ final class RouteRefresher {
         openChanges(getNowMillis() + REFRESH_MARGIN_MILLIS, 0).affectsAllPaths = true;
     }
 
-    /** Retries the paths that lack a link token, once the cache has an answer that another route may have got. */
-    void scheduleTokenRetry() {
+    /** Retries a path that lacks a link token, once the cache has an answer that another route may have got. */
+    void scheduleTokenRetry(int pathId) {
+        tokenlessPaths.addPath(pathId);
         tokenTimer.setIfEarlier(getNowMillis() + TOKEN_RETRY_INTERVAL_MILLIS);
     }
 
-    void scheduleRetry() {
+    void scheduleRetry(int pathId) {
+        failedPaths.addPath(pathId);
         retryTimer.setIfEarlier(getNowMillis() + RETRY_INTERVAL_MILLIS);
     }
 
@@ -180,9 +186,9 @@ final class RouteRefresher {
         }
     }
 
-    /** Retries the postponed paths once none has been refused for a while, so that they do not prolong an overload. */
-    void postponeRetry() {
-        postponedTimer.set(getNowMillis() + RETRY_INTERVAL_MILLIS);
+    /** Retries a refused path as soon as the event loop has spare capacity, so that it does not prolong an overload. */
+    void postponeRetry(int pathId) {
+        postponedPaths.addPath(pathId);
     }
 
     /** Returns the expiry for a verdict whose renewal failed before a scan reached its path. */
@@ -210,30 +216,47 @@ final class RouteRefresher {
                     | (expiryTimer.resetIfDue(nowMillis) ? EXPIRING : 0);
             cursor = scannedChanges != null || scannedFlags != 0 ? WatchedPaths.FIRST_ID : 0;
         }
-        if (retryCursor == 0) {
-            retriedFlags = (wasLogUsable && retryTimer.resetIfDue(nowMillis) ? RETRY : 0)
-                    | (wasLogUsable && postponedTimer.resetIfDue(nowMillis) ? POSTPONED : 0);
-            if (tokenTimer.isDue(nowMillis) && cache.getWriteCount() != lastWriteCount) {
-                tokenTimer.resetIfDue(nowMillis);
-                lastWriteCount = cache.getWriteCount();
-                retriedFlags |= LACKS_TOKEN;
-            }
-            retryCursor = retriedFlags != 0 ? WatchedPaths.FIRST_ID : 0;
+        if (wasLogUsable && failedPaths.getDueCount() == 0 && retryTimer.resetIfDue(nowMillis)) {
+            failedPaths.setDueCount(Integer.MAX_VALUE);
         }
+        if (tokenTimer.isDue(nowMillis) && cache.getWriteCount() != lastWriteCount) {
+            tokenTimer.resetIfDue(nowMillis);
+            lastWriteCount = cache.getWriteCount();
+            tokenlessPaths.setDueCount(Integer.MAX_VALUE);
+        }
+        postponedPaths.setDueCount(scheduler.hasSpareCapacity() ? Integer.MAX_VALUE : MIN_POSTPONED_COUNT);
     }
 
     boolean isScanning() {
-        return cursor != 0 || retryCursor != 0;
+        return cursor != 0 || findDueQueue() != null;
+    }
+
+    private @Nullable RetryQueue findDueQueue() {
+        return postponedPaths.getDueCount() > 0
+                ? postponedPaths
+                : failedPaths.getDueCount() > 0
+                        ? failedPaths
+                        : tokenlessPaths.getDueCount() > 0 ? tokenlessPaths : null;
     }
 
     /** Continues a scan for about {@code workUnits} paths. Returns false if it must wait for open requests to end. */
     boolean continueScan(int workUnits) {
         if (cursor != 0) {
             scanChanges(workUnits);
-        } else if (scheduler.acceptsRetry()) {
-            scanRetries(workUnits);
-        } else {
+            return true;
+        }
+        if (postponedPaths.getDueCount() > MIN_POSTPONED_COUNT && !scheduler.hasSpareCapacity()) {
+            postponedPaths.setDueCount(0);
+        }
+        RetryQueue queue = findDueQueue();
+        if (queue == null || !scheduler.acceptsRetry()) {
             return false;
+        }
+        for (int units = 0; units < workUnits && queue.getDueCount() > 0; units += EVALUATION_COST) {
+            int pathId = queue.pollPath();
+            if (pathId != RetryQueue.NO_PATH) {
+                pathRefresher.refreshPath(pathId, Mode.RETRY);
+            }
         }
         return true;
     }
@@ -266,20 +289,6 @@ final class RouteRefresher {
         if (cursor >= paths.getEndId()) {
             finishScan();
         }
-    }
-
-    private void scanRetries(int workUnits) {
-        int remainingUnits = workUnits;
-        while (remainingUnits > 0 && retryCursor < paths.getEndId()) {
-            int pathId = retryCursor;
-            retryCursor = paths.getNextId(pathId);
-            remainingUnits -= SCAN_COST;
-            if (!paths.hasFlag(pathId, FREE | EVALUATING) && paths.hasFlag(pathId, retriedFlags)) {
-                pathRefresher.refreshPath(pathId, Mode.RETRY);
-                remainingUnits -= EVALUATION_COST;
-            }
-        }
-        retryCursor = retryCursor < paths.getEndId() ? retryCursor : 0;
     }
 
     /** Returns whether the path must be refreshed now. A path that only rests on a changed peering is deferred. */

@@ -3,10 +3,8 @@ package org.hopproof.verifier.watch;
 import static org.hopproof.verifier.watch.WatchedPaths.DECIDED;
 import static org.hopproof.verifier.watch.WatchedPaths.DEFERRED;
 import static org.hopproof.verifier.watch.WatchedPaths.EVALUATING;
-import static org.hopproof.verifier.watch.WatchedPaths.LACKS_TOKEN;
 import static org.hopproof.verifier.watch.WatchedPaths.MIXED;
 import static org.hopproof.verifier.watch.WatchedPaths.NO_ROUTE;
-import static org.hopproof.verifier.watch.WatchedPaths.POSTPONED;
 import static org.hopproof.verifier.watch.WatchedPaths.RETRY;
 
 import org.hopproof.core.path.NormalizedPath;
@@ -173,12 +171,19 @@ public final class RouteTable extends RequestSource {
     }
 
     @Override
-    protected void handleLateOutcome(long requestId) {
+    protected void handleLateOutcome(long requestId, boolean isLast) {
         int pathId = (int) requestId;
-        if (!isClosed && paths.hasFlag(pathId, RETRY) && !paths.hasFlag(pathId, EVALUATING)) {
-            // A route that lacks more than this answer gets it from its next retry.
+        // The answer counts at once, before a further round that may wait for a silent prover.
+        if (needsRetry(pathId)) {
             refreshPath(pathId, RouteRefresher.Mode.CACHE_ONLY);
         }
+        if (isLast && needsRetry(pathId) && watcher.scheduler.acceptsRetry()) {
+            refreshPath(pathId, RouteRefresher.Mode.RETRY);
+        }
+    }
+
+    private boolean needsRetry(int pathId) {
+        return !isClosed && paths.hasFlag(pathId, RETRY) && !paths.hasFlag(pathId, EVALUATING);
     }
 
     @Override
@@ -213,16 +218,13 @@ public final class RouteTable extends RequestSource {
     }
 
     private void scheduleRetry(PathRequest request, Result result, int pathId) {
-        if (result.verdict == Verdict.REFUSED && !paths.hasFlag(pathId, DECIDED)) {
+        if (result.verdict == Verdict.REFUSED && !request.isBackground && !paths.hasFlag(pathId, DECIDED)) {
             paths.setFlags(pathId, RETRY, false);
-            paths.setFlags(pathId, POSTPONED, true);
-            refresher.postponeRetry();
+            refresher.postponeRetry(pathId);
         } else if (request.isRetryable || result.verdict == Verdict.REFUSED) {
-            paths.setFlags(pathId, RETRY, true);
-            refresher.scheduleRetry();
+            refresher.scheduleRetry(pathId);
         } else if (request.lacksLinkToken && !result.verdict.isDecided()) {
-            paths.setFlags(pathId, LACKS_TOKEN, true);
-            refresher.scheduleTokenRetry();
+            refresher.scheduleTokenRetry(pathId);
         }
     }
 

@@ -22,7 +22,7 @@ final class WatchedPaths {
     static final int EVALUATING = 1;
 
     /** The last result lacked an answer that another attempt might get. */
-    static final int RETRY = 2;
+    static final int RETRY = 64;
 
     /** An end of the path's peering has a new epoch, and the refresh waits for its window. */
     static final int DEFERRED = 4;
@@ -36,13 +36,19 @@ final class WatchedPaths {
     /** The routes were told different results. */
     static final int MIXED = 32;
 
-    static final int FREE = 64;
+    static final int FREE = 2;
 
     /** The path was refused as overload, and none of its routes holds a decided verdict that could become stale. */
     static final int POSTPONED = 128;
 
     /** The last result lacked an answer that another route's link tokens might get. */
     static final int LACKS_TOKEN = 256;
+
+    /** Shifts each of the three retry flags to the one that says that the id is in its {@link RetryQueue}. */
+    static final int QUEUED_SHIFT = 3;
+
+    /** These belong to the id, and so outlast a result and the path itself. */
+    private static final int QUEUED_FLAGS = (RETRY | POSTPONED | LACKS_TOKEN) << QUEUED_SHIFT;
 
     private static final int HASH = 0;
     private static final int FIRST_ROUTE = 1;
@@ -118,6 +124,7 @@ final class WatchedPaths {
             return endId - size;
         }
         freeIds.put(size, getPage(id)[getOffset(id) + FIRST_ROUTE]);
+        getPage(endId)[getOffset(endId) + STATE] = getPage(id)[getOffset(id) + STATE] & QUEUED_FLAGS;
         System.arraycopy(getPage(endId), getOffset(endId), getPage(id), getOffset(id), size);
         keys.add(getKey(id));
         return id;
@@ -133,7 +140,7 @@ final class WatchedPaths {
     void freeIfUnused(int id) {
         if (getFirstRoute(id) == NO_ROUTE && !hasFlag(id, EVALUATING)) {
             keys.remove(getKey(id));
-            getPage(id)[getOffset(id) + STATE] = FREE;
+            resetState(id, FREE);
             getPage(id)[getOffset(id) + FIRST_ROUTE] = freeIds.put(getNextId(id) - id, id);
         }
     }
@@ -222,7 +229,11 @@ final class WatchedPaths {
 
     /** Records the result that all routes were told, and clears the flags. */
     void setResult(int id, int resultCode, int peeringHop) {
-        getPage(id)[getOffset(id) + STATE] = (peeringHop + 1) << 24 | resultCode << 16;
+        resetState(id, (peeringHop + 1) << 24 | resultCode << 16);
+    }
+
+    private void resetState(int id, int state) {
+        getPage(id)[getOffset(id) + STATE] = (getPage(id)[getOffset(id) + STATE] & QUEUED_FLAGS) | state;
     }
 
     int getExpiryMillis(int id) {
