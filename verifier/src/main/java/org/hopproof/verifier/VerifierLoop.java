@@ -44,9 +44,14 @@ final class VerifierLoop {
         this.loops = loops;
         this.log = log;
         outboxes = new LongArrayList[loopCount];
-        scheduler = new RequestScheduler(
-                new RequestScheduler.Dependencies(loops.size(), log, sources, aspaSupplier, this::forwardHandle, (long)
-                        (Runtime.getRuntime().maxMemory() * WAITING_HEAP_SHARE / loopCount)));
+        scheduler = new RequestScheduler(new RequestScheduler.Dependencies(
+                loops.size(),
+                log,
+                sources,
+                aspaSupplier,
+                this::forwardHandle,
+                index -> loops.get(index).scheduler,
+                (long) (Runtime.getRuntime().maxMemory() * WAITING_HEAP_SHARE / loopCount)));
         watcher = new WatchScheduler(eventLoop, log, scheduler, aspaSupplier, routeMemory);
     }
 

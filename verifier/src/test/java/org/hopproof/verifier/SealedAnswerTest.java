@@ -26,6 +26,15 @@ class SealedAnswerTest extends SimulationTestBase {
         assertThat(federation.questions).isEmpty();
     }
 
+    @Test
+    void liveQuestionOfAnotherEventLoopToASilentProverDoesNotBlockALookup() {
+        federation.provers.values().forEach(prover -> prover.behavior = SimulatedProver.Behavior.STALLS);
+        new Router(verifier.createClient("other"), 1).session.verify(1, createPath(PEERING_PATH), false);
+        federation.advanceTime(5);
+
+        assertThat(router.verifyUpdate(createSealedPath(PEERING_PATH)).verdict).isEqualTo(Verdict.VALID);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"provider byte", "peer key", "length", "missing", "awaited"})
     void relayFaultCausesOnlyLiveQuestions(String fault) {

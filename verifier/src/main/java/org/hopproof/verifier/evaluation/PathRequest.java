@@ -29,9 +29,6 @@ public final class PathRequest extends AnswerRequest {
     /** When the request stops trusting its first guesses and asks for every missing answer. */
     long hedgeMillis;
 
-    /** Whether that time has come. */
-    boolean isHedged;
-
     /** The longest round trip among the questions of the first round. */
     int roundTripMillis;
 

@@ -6,6 +6,7 @@ import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.verifier.cache.LinkEnd;
 import org.hopproof.verifier.fetch.AnswerFetcher;
+import org.hopproof.verifier.fetch.QueryRunner;
 
 /**
  * Chooses the questions for the gap of the path that a {@link PathEvaluator} has just read. Confined to one event loop.
@@ -27,6 +28,7 @@ final class QuestionPlanner {
 
     private final PathEvaluator evaluator;
     private final AnswerFetcher fetcher;
+    private final QueryRunner runner;
     private final Result result;
     private final long[] words;
     private Reason missingCause = Reason.NONE;
@@ -42,7 +44,8 @@ final class QuestionPlanner {
     private boolean hasExclusion;
     private boolean hasRefusal;
 
-    QuestionPlanner(PathEvaluator evaluator, AnswerFetcher fetcher) {
+    QuestionPlanner(PathEvaluator evaluator, AnswerFetcher fetcher, QueryRunner runner) {
+        this.runner = runner;
         this.evaluator = evaluator;
         this.fetcher = fetcher;
         result = evaluator.result;
@@ -174,7 +177,7 @@ final class QuestionPlanner {
         // Both words are 0 for a link with an end that is not in the directory.
         return (words[endIndex] | words[endIndex ^ 1]) == 0
                 ? 0
-                : fetcher.getRoundTripMillis(LinkEnd.getIndex(words[endIndex]));
+                : runner.getRoundTripMillis(LinkEnd.getIndex(words[endIndex]));
     }
 
     private void fetchIfMissing(PathRequest request, int endIndex) {

@@ -4,6 +4,8 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.hopproof.core.path.Update;
@@ -17,6 +19,8 @@ import org.hopproof.verifier.fetch.AnswerSources;
 import org.hopproof.verifier.fetch.FetchCounters;
 import org.hopproof.verifier.fetch.LogReader;
 import org.hopproof.verifier.fetch.Pool;
+import org.hopproof.verifier.fetch.QueryRunner;
+import org.hopproof.verifier.fetch.Waiters;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,7 +32,7 @@ import org.slf4j.LoggerFactory;
  * when the awaited questions have ended, when the window of the {@link AdmissionController} has opened, or when the
  * request's timer expires. A waiting request always has a timer, so none is lost.
  */
-public final class RequestScheduler implements AnswerFetcher.Waiters {
+public final class RequestScheduler implements Waiters {
     /** Leaves 15 ms of the 200 ms for the way from the router and back. */
     public static final int TIME_LIMIT_MILLIS = 185;
 
@@ -64,6 +68,7 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
             AnswerSources sources,
             Supplier<AspaRecords> aspaSupplier,
             LongConsumer otherLoops,
+            IntFunction<RequestScheduler> schedulersByIndex,
             long maxWaitingBytes) {}
 
     /** A request that reached its deadline with questions in flight. */
@@ -84,7 +89,8 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
     private final LogReader log;
     private final LongConsumer otherLoops;
     private final long maxWaitingBytes;
-    private final AnswerFetcher fetcher;
+    private final IntFunction<RequestScheduler> schedulersByIndex;
+    private final QueryRunner runner;
     private final FetchCounters counters;
     private final PathEvaluator evaluator;
     private final QuestionPlanner planner;
@@ -119,9 +125,10 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
         requests = new Pool<>(id -> new PathRequest(id, dependencies.loopIndex()));
         evaluator = new PathEvaluator(log, dependencies.aspaSupplier());
         result = evaluator.result;
-        fetcher = new AnswerFetcher(loopIndex, log, dependencies.sources(), this);
-        counters = fetcher.getCounters();
-        planner = new QuestionPlanner(evaluator, fetcher);
+        schedulersByIndex = dependencies.schedulersByIndex();
+        runner = new QueryRunner(loopIndex, log, dependencies.sources(), this);
+        counters = runner.getCounters();
+        planner = new QuestionPlanner(evaluator, new AnswerFetcher(log, runner), runner);
     }
 
     public FetchCounters getCounters() {
@@ -160,7 +167,7 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
     @SuppressWarnings("ReferenceEquality")
     public PathRequest createRequest(RequestSource source) {
         if (!prefetcher.isEmpty()) {
-            prefetchSink = prefetchFreeRequests() + fetcher.prefetchFreeQueries(PREFETCH_COUNT);
+            prefetchSink = prefetchFreeRequests() + runner.prefetchFreeQueries(PREFETCH_COUNT);
             prefetcher.loadEntriesAndEnds(log.getDirectory());
         }
         PathRequest request = requests.acquire();
@@ -235,6 +242,12 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
                 late.source.handleLateOutcome(late.requestId, late.awaitedAnswerCount == 0);
             }
         }
+    }
+
+    @Override
+    public void executeOnLoop(int index, Consumer<QueryRunner> task) {
+        RequestScheduler target = schedulersByIndex.apply(index);
+        target.eventLoop.execute(() -> task.accept(target.runner));
     }
 
     @Override
@@ -404,7 +417,7 @@ public final class RequestScheduler implements AnswerFetcher.Waiters {
     private void recordProgress(long nowMillis) {
         if (nowMillis != progressMillis) {
             progressMillis = nowMillis;
-            admission.recordProgress(fetcher.getQueueDelayMillis(), counters.endedQuestionCount, nowMillis);
+            admission.recordProgress(runner.getQueueDelayMillis(), counters.endedQuestionCount, nowMillis);
         }
     }
 

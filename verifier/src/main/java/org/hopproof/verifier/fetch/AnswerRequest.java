@@ -11,7 +11,7 @@ public class AnswerRequest {
     public final NormalizedPath path = new NormalizedPath();
     public Querier querier;
 
-    /** What {@link AnswerFetcher.Waiters} gets when an awaited question ends. Bits 24 to 31 are the loop's index. */
+    /** What {@link Waiters} gets when an awaited question ends. Bits 24 to 31 are the loop's index. */
     public long handle;
 
     // Set by the caller of AnswerFetcher.fetchAnswer.
@@ -23,6 +23,9 @@ public class AnswerRequest {
     public boolean maySend;
     /** Whether no router waits for the result. Background work limits itself, so it is neither queued nor refused. */
     public boolean isBackground;
+    /** Whether the request's first round is overdue, so that it asks for every missing answer. */
+    public boolean isHedged;
+
     /** How often the request has had all the answers that it waited for. */
     public int round;
     /** If the round trips of a link's ends add up to more, a missed lookup is followed by questions to both. */

@@ -59,7 +59,7 @@ final class TokenSearcher {
 
     private final LogReader log;
     private final QuestionSender sender;
-    private final AnswerFetcher.Waiters waiters;
+    private final Waiters waiters;
     private final FetchCounters counters;
     private final Question question = new Question();
     private final Long2ObjectLinkedOpenHashMap<Search> searches = new Long2ObjectLinkedOpenHashMap<>();
@@ -67,7 +67,7 @@ final class TokenSearcher {
     private int nextTag;
     private int totalWeight;
 
-    TokenSearcher(LogReader log, QuestionSender sender, AnswerFetcher.Waiters waiters, FetchCounters counters) {
+    TokenSearcher(LogReader log, QuestionSender sender, Waiters waiters, FetchCounters counters) {
         this.log = log;
         this.sender = sender;
         this.waiters = waiters;
@@ -179,7 +179,7 @@ final class TokenSearcher {
     private void finishSearch(Search search) {
         search.discardUnsentCandidates();
         search.expiryMillis = log.getNowMillis()
-                + (search.failure == Reason.NONE ? RESULT_CACHE_MILLIS : AnswerFetcher.FAILURE_CACHE_MILLIS);
+                + (search.failure == Reason.NONE ? RESULT_CACHE_MILLIS : QueryRunner.FAILURE_CACHE_MILLIS);
     }
 
     private long hashSearch(Querier querier, LinkState link, int end, LongArrayList candidates) {
