@@ -49,8 +49,8 @@ import org.slf4j.LoggerFactory;
 public final class NodeDaemon implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(NodeDaemon.class);
 
-    /** Splitting and encrypting costs a small part of verifying, so one stream loop serves several verifier loops. */
-    private static final int VERIFIER_LOOPS_PER_STREAM_LOOP = 4;
+    /** Decrypting and splitting an update costs about half as much as a verdict from cached answers. */
+    private static final int VERIFIER_LOOPS_PER_STREAM_LOOP = 2;
 
     /** A host of more networks needs its cores to build their trees, and warms up afterwards. */
     private static final int MAX_EARLY_WARM_UP_NETWORK_COUNT = 16;
@@ -107,7 +107,7 @@ public final class NodeDaemon implements Closeable {
                 new NodeServices(leaks, startAspaSource(config), routerServer::getStatuses, enforcement);
         // A small host saves two thread hand-offs for each update by reading the streams on its verifiers' loops.
         Transport streamTransport = host.getTransport();
-        if (threadCount >= VERIFIER_LOOPS_PER_STREAM_LOOP) {
+        if (threadCount >= 2 * VERIFIER_LOOPS_PER_STREAM_LOOP) {
             streamTransport = Transport.createPaced(
                     "stream", threadCount / VERIFIER_LOOPS_PER_STREAM_LOOP, environment.interceptor());
             resources.push(streamTransport);

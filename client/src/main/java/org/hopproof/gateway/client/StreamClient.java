@@ -45,7 +45,9 @@ public final class StreamClient {
     private static final int WRITE_THRESHOLD_BYTES = 31 * 1024;
 
     private static final int OUTPUT_CAPACITY = 32 * 1024;
-    private static final int MAX_UNSENT_BYTES = 8 * 1024 * 1024;
+
+    /** A verdict's 200 ms at 1,000,000 updates a second, each with the link tokens of five hops. */
+    private static final int MAX_UNSENT_BYTES = 64 * 1024 * 1024;
 
     private final Address address;
     private final Channel channel;
