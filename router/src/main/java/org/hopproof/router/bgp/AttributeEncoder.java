@@ -173,6 +173,7 @@ final class AttributeEncoder {
         return output.writeInt(asn).writeInt(RouterCommunities.VERDICT_FUNCTION).writeInt(code);
     }
 
+    @SuppressWarnings("ReferenceEquality")
     private PathAttributes parseAttributes(ReceivedAttributes received) {
         if (received != parsed) {
             parser.parseTableEntry(value.wrap("path attributes", received.encoded, received.encoded.length), true);
