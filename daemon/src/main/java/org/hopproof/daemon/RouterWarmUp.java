@@ -21,7 +21,7 @@ import org.slf4j.helpers.NOPLogger;
 
 /** Sends a table to the warm-up's federation over BGP, in both modes, and over BMP, each only if the node is configured for it. */
 final class RouterWarmUp implements AutoCloseable {
-    private static final int ROUTE_COUNT = 6_000;
+    private static final int ROUTE_COUNT = WarmUp.IS_SMALL_MACHINE ? 6_000 : 30_000;
     private static final int PATH_COUNT = 512;
     private static final int ASN = WarmUpTopology.MEMBER_COUNT;
     private static final List<String> ROUTERS = List.of("127.0.0.1");

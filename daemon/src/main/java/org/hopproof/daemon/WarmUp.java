@@ -31,14 +31,17 @@ import org.slf4j.LoggerFactory;
  * share one federation, because starting one would take most of a small machine's time.
  */
 final class WarmUp implements AutoCloseable {
+    /** As in the launcher script. */
+    static final boolean IS_SMALL_MACHINE = Runtime.getRuntime().availableProcessors() < 4;
+
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
     private static final int NON_MEMBER_COUNT = 800;
     private static final int HTTP_UPDATE_COUNT = 200;
     private static final long ROUND_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** The compiler's time in a round below which it is idle: half of one thread, or a fortieth of a larger machine. */
+    /** The compiler's time in a round below which it is idle. On a small machine it includes the waits for a core. */
     private static final long IDLE_COMPILATION_MILLIS =
-            Math.max(500, 25L * Runtime.getRuntime().availableProcessors());
+            Math.max(IS_SMALL_MACHINE ? 500 : 200, 25L * Runtime.getRuntime().availableProcessors());
 
     private static final long MIN_DECIDED_COUNT = 50_000;
 
@@ -101,7 +104,7 @@ final class WarmUp implements AutoCloseable {
                 int round = 0;
                 do {
                     long previousMillis = readCompilationMillis();
-                    runRound(federation.getDaemon().getHost(), tables, round++, endNanos);
+                    runRound(federation.getDaemon().getHost(), load, tables, round++, endNanos);
                     load.reconnect();
                     compilationMillis = readCompilationMillis() - previousMillis;
                     decidedCount = load.getDecidedCount();
@@ -120,7 +123,7 @@ final class WarmUp implements AutoCloseable {
         return decidedCount;
     }
 
-    private void runRound(Host host, RouterWarmUp.Tables tables, int round, long endNanos)
+    private void runRound(Host host, WarmUpLoad load, RouterWarmUp.Tables tables, int round, long endNanos)
             throws IOException, InterruptedException {
         try (RouterWarmUp routers = new RouterWarmUp(host)) {
             routers.sendTables(tables);
@@ -130,6 +133,9 @@ final class WarmUp implements AutoCloseable {
             for (int step = 0; step < EVICTIONS_PER_ROUND; step++) {
                 closed.await(stepNanos, TimeUnit.NANOSECONDS);
                 host.getNodes().forEach(Node::evictAnswers);
+                if (step == 0) {
+                    load.sendSpike();
+                }
             }
         }
     }

@@ -13,13 +13,15 @@ import org.hopproof.gateway.client.StreamClient;
 import org.hopproof.gateway.client.StreamSession;
 import org.hopproof.net.Transport;
 
-/**
- * Sends the warm-up's routes over the stream protocol, in bursts of varying size, until it is closed. About 25,000 a second
- * keep the compiler busy, and more would take its cores.
- */
+/** Sends the warm-up's routes over the stream protocol, in bursts of varying size, until it is closed. */
 final class WarmUpLoad implements AutoCloseable {
     private static final int WINDOW_SIZE = 1024;
     private static final int MAX_BURST_SIZE = 1024;
+
+    /** A small machine gets 25,000 updates a second, since more would take the compiler's cores, and a large one 130,000. */
+    private static final int BURSTS_PER_LARGE_BURST = WarmUp.IS_SMALL_MACHINE ? 32 : 4;
+
+    private static final int SPIKE_GROWTH = WarmUp.IS_SMALL_MACHINE ? 500 : 4_000;
     private static final int ROUTE_IDS_PER_VERIFIER = 128;
 
     private final Transport transport = new Transport("warm-up-load", 1, Transport.Interceptor.NONE);
@@ -32,6 +34,7 @@ final class WarmUpLoad implements AutoCloseable {
     private final List<ClientProfile> profiles;
     private List<StreamSession> sessions = List.of();
     private int pendingCount;
+    private int spikeCount;
 
     WarmUpLoad(PrivateFederation federation, WarmUpTokens tokens) {
         this.tokens = tokens;
@@ -62,8 +65,20 @@ final class WarmUpLoad implements AutoCloseable {
     }
 
     private void sendBurst() {
-        int burstSize = 1 + random.nextInt(random.nextInt(32) == 0 ? MAX_BURST_SIZE : 16);
-        for (int count = 0; count < burstSize && pendingCount < WINDOW_SIZE && !sessions.isEmpty(); count++) {
+        int burstSize = 1 + random.nextInt(random.nextInt(BURSTS_PER_LARGE_BURST) == 0 ? MAX_BURST_SIZE : 16);
+        sendUpdates(Math.min(burstSize, WINDOW_SIZE - pendingCount));
+    }
+
+    /**
+     * Sends more updates at once than in any earlier call. Compiled code thus meets empty pools, growing tables and
+     * overload here, and is not discarded for them in the first reset.
+     */
+    void sendSpike() {
+        eventLoop.execute(() -> sendUpdates(++spikeCount * SPIKE_GROWTH));
+    }
+
+    private void sendUpdates(int updateCount) {
+        for (int count = 0; count < updateCount && !sessions.isEmpty(); count++) {
             update.clear();
             int verifier = WarmUpTopology.drawRoute(random, update);
             tokens.attachTokens(random, verifier, update);

@@ -92,7 +92,7 @@ final class WarmUpTopology {
             case 2 -> {
                 update.pathLength = 0;
                 update.addAsn(MEMBER_COUNT - random.nextInt(4));
-                update.addAsn(MEMBER_COUNT - 4 - random.nextInt(40));
+                update.addAsn(MEMBER_COUNT - 4 - random.nextInt(4));
             }
             case 3, 4, 5 -> {
                 int core = climbToCore(random, lastAsn, update);

@@ -20,7 +20,7 @@ import jdk.incubator.vector.VectorSpecies;
  *
  * <p>Loading this class needs {@code --add-modules jdk.incubator.vector}. A vector that is passed to or returned from a
  * method that the JIT compiler does not inline is allocated on the heap, so no method here takes or returns one.
- * Comparing each vector's class tells the compiler its exact type. Without that and without uncommon traps, Java 17 keeps
+ * Comparing each vector's class lets the compiler assume its exact type. Without that and without uncommon traps, Java 17 keeps
  * a virtual call beside every operation and allocates its operands. See journal/vector-hash.md.
  */
 public final class LaneHasher {
