@@ -32,7 +32,21 @@ networks without a bundle. Before that, the fills took 26 to 35 s and a lookup 8
 The second row predates the change to the tick, and exceeds the test's bound of 4.0 s; the cause was not examined.
 By the last column, one commitment a day from each of 40,000 networks would bring a relay about 1.04 GB.
 
+## On separate machines
+
+VMs on five continents, with 0.1% loss between sites. The simulation had no TCP and no slow host, and so missed both faults.
+
+| Symptom | Cause | Change | Result |
+|---|---|---|---|
+| 6 relays had 22,625 to 35,079 of 40,000 bundles after 5 minutes, and 38,547 after 12 | CUBIC sends about 50 KB in a round trip at that loss. A source under 1 MB/s counted as stalled, and was suspended for up to 60 s | A link that uses datagrams selects BBR. The minimum rate is 16 KiB a round trip, and counts only while replies are queued | Complete when the last network had committed, after 114 s. The two changes were not timed apart |
+| 81 relays in one site stopped at 37,400, and then gained 7 a second | A busy host stalled once. Its relay then tried every higher-ranked relay as a parent, for up to 16 s each, before that host again | A host has no minimum rate and comes before the tree. A fetch leaves the tree after four parents | All complete 53 to 69 s after their start, on five continents |
+
+A relay that restarted empty was full after 19 s among 6 relays, and after 32 s in a site of 5 among 81. The 81 relays received 72,315 MB for 892 MB of bundles, or 1.001 copies each.
+
+**Memory.** After a fill a relay had up to 2.9 GB resident, with a heap of 2.1 GB for 60 MB of live objects. G1 had grown the heap to collect less often.
+With a young generation of at most 96 MB and `GCTimeRatio=4`, the mean of 81 relays is 1.53 GB. The cost is more frequent collections when relays forward: 46 ms in a live-only phase of 5 s.
+
 ## Not measured
 
-Resident memory, a lookup without its socket, and a fill across real machines.
+A lookup without its socket.
 The datagram transport stays on the strength of [wide-area.md](wide-area.md#the-transport), which predates sealed answers.

@@ -199,3 +199,210 @@ some load generators; the manual's 30 s is right.
 TCP lets a new or idle connection send 10 packets, about 20 answers, in its first round trip. A reset that needs more on one connection
 misses deadlines for its first 0.2 s. With the sysctl at 0, a connection keeps the window that its earlier traffic opened. On 128 hosts,
 most misses were refusals as `overloaded`. [questioning.md](questioning.md) compares the questioning strategies.
+
+# Third round: live questions through relays (release 0.2.0)
+
+| Goal | Result |
+|---|---|
+| No wrong verdict | Met in every report that was collected |
+| 300,000 updates/s on 1,000 machines, 99.9% decided in 200 ms | Met as the first traffic (99.969%), **missed** narrowly in the second run (99.878%). Both are of an earlier commit |
+| The same with a p99.9 of 100 ms | **Missed**: 172 and 188 ms there, and 153 ms at best on 234 machines |
+| 99.9% for the other routers while one host loses power | Met: 99.961% |
+| The same while 5% of the hosts, two relays and the log's leader fail | **Missed**: 99.732% on 234 machines, 99.116% on 1,000 |
+| 2,000,000 updates/s on about 280 machines | **Missed**: at most 1,528,000/s in time on 234 |
+| Capacity per core falls by at most 30% from 16 to 1,000 machines | **Missed**: it falls by 66%, from 5,900 to 2,000 updates/s, in [earlier commits](relays.md#figures-from-before-the-datagrams) |
+| 300,000 updates/s across three sites, 80 ms apart, with packet loss | **Missed**: 96.1% to 99.1%. Met at 100,000/s: 99.994% |
+
+## Hardware and commands
+
+Machines are VMs (AMD EPYC, 4 GiB a core, Linux 7.3, JDK 17), and each host's machine also runs its load generator. The network runs
+through tunnels on the VMs' own cores, which cost CPU time for each byte. Speed varies between runs, and by up to a factor of 2
+between VMs. Each figure is one run of 5 s, with cold verifiers and link tokens.
+
+```sh
+hopproof deploy create --deployment fed --machines machines.txt --networks 40000 --listen 0.0.0.0 \
+    --standbys 1 --host-setting warm_up_seconds=50
+hopproof deploy start --deployment fed --machine ADDRESS --lab DIR --wait   # relays: --jvm-option=-XX:ActiveProcessorCount=2
+hopproof deploy bench --deployment fed --lab DIR --start-at START --phases phases.txt --output report.json.gz
+hopproof deploy merge --deployment fed reports/*/report.json.gz
+```
+
+See [deployment.md](../docs/developer/deployment.md) and [benchmarks.md](../docs/developer/benchmarks.md).
+
+## 234 machines
+
+Commit `6530279`: 150 hosts of 2 cores, 81 relays of 3 cores and 3 replicas of 1 core, with 1,500-byte packets, the default warm-up and
+default JVM options. Every machine reported, and no load generator started more than 18 ms late.
+
+### One site
+
+Every network has a standby. `phases.txt` is:
+
+```
+mass-reset --rate 300000,300000,600000,1000000,2000000,3000000 --gap 6
+question-flood --rate 1000000
+mass-reset --rate 300000 --pause host-7,host-26,host-45,host-64,host-83,host-102,host-121,host-140,relay-0,relay-40,log-leader
+hub-change
+```
+
+| `mass-reset` | Decided in 200 ms | Median | p99.9 | Machines busy |
+|---|---|---|---|---|
+| 300,000/s, the first traffic | 98.576% | 32 ms | 214 ms | 48% |
+| 300,000/s | 99.990% | 31 ms | 153 ms | 46% |
+| 600,000/s | 97.8% | 45 ms | 208 ms | 49% |
+| 1,000,000/s | 95.8% | 61 ms | 228 ms | 54% |
+| 2,000,000/s | 65.4%; 1,307,000/s | 92 ms | 283 ms | 63% |
+| 3,000,000/s | 50.9%; 1,528,000/s | 88 ms | 254 ms | 66% |
+
+The first second had 96% of the first traffic's misses, and 95% of those at 600,000/s.
+
+| Scenario | Traffic | Result |
+|---|---|---|
+| `question-flood` | 1,712,000 questions in 2.1 s | 98.6% in time |
+| 8 hosts, 2 relays and the log leader paused, 1 s into a reset at 300,000/s | The other routers | 99.732% in time |
+| | The routers of the paused hosts | On their standbys after at most 1,050 ms; 87.0% in time |
+| A host loses power 1 s into a later reset at 300,000/s (`--lost-hosts`) | The other routers | 99.961% in time |
+| `hub-change` | Loading 5,001,000 watched routes at 250,000/s | 99.994% in time |
+| | The 1,142,529 affected routes | All updated within 1.6 s |
+| | Other traffic during the change, 19,000/s | 100% in time; median of 7 ms, p99.9 of 57 ms |
+
+### Three sites
+
+The same machines without standbys, a third in each site, with 0.1% loss between sites and default kernel settings.
+
+| Round trip | `mass-reset` | Decided in 200 ms | Median |
+|---|---|---|---|
+| 80 ms | 300,000/s: the first traffic, and two later runs | 96.1%, 99.1%, 98.7% | 119, 117, 117 ms |
+| | 100,000/s | 99.994% | 101 ms |
+| 150 ms | 300,000/s | 37.1% | 186 ms |
+| | 100,000/s | 90.3% | 172 ms |
+
+At 80 ms the first second had 63% to 91% of the misses at 300,000/s. An update then needs 2.4 questions on average, because both ends of a hop
+are asked at once, and a question that queues for 100 ms is too late. At 150 ms, only 35 ms remain for batching and queues.
+[journal/wide-area.md](wide-area.md) has each change's gain.
+
+## 1,000 machines
+
+Commit `605fa24`, which precedes the datagrams and today's shorter batching: 947 hosts of 1 core, 48 relays of 4 cores with one event loop, and 5 replicas of 2 cores. Every network has a
+standby. All machines were ready 100 s after the start, and a host used 1.5 GiB. The phases ran in this order, and no load generator
+started more than 18 ms late.
+
+| `mass-reset` | Decided in 200 ms | Median | p99.9 | Questions for each update | Machines busy |
+|---|---|---|---|---|---|
+| 300,000/s, the first traffic | 99.969% | 51 ms | 172 ms | 2.00 | 44% |
+| 300,000/s | 99.878% | 50 ms | 188 ms | 1.97 | 34% |
+| 600,000/s | 99.899% | 53 ms | 189 ms | 1.72 | 37% |
+| 1,000,000/s | 98.825% | 59 ms | 197 ms | 1.59 | 42% |
+| 2,000,000/s | 91.9%; 1,838,000/s | 80 ms | 241 ms | 1.46 | 52% |
+| 3,000,000/s | 76.0%; 2,279,000/s | 92 ms | 256 ms | 1.30 | 56% |
+| 5,000,000/s | 38.5%; 1,925,000/s | 39 ms | 293 ms | 0.91 | 58% |
+
+Past its capacity the federation refuses updates as `overloaded`: at 5,000,000/s, 98.2% had a result within 200 ms.
+
+| Scenario | Traffic | Result |
+|---|---|---|
+| `question-flood` | 1,852,000 questions in 2.2 s | 99.03% in time |
+| 47 hosts, 2 relays and the log leader paused, 1 s into a reset at 300,000/s | The other routers, on all paths | 99.116% in time |
+| | The routers of the paused hosts | On their standbys after at most 950 ms; 86.2% in time |
+| `hub-change` (a) | Loading 4,936,000 watched routes at 247,000/s | 99.985% in time |
+| | The 1,232,166 affected routes | All updated within 1.8 s |
+| | Other traffic during the change, 19,000/s | 100% in time; p99.9 of 71 ms |
+
+(a) Of 987 machines. On 13 of the 47 machines whose host had been paused before, the load generator saved no report of this scenario
+([the likely cause](relays.md#1000-machines)).
+
+### Why the goals are missed
+
+**Batching sets the median.** Hosts and relays [hold messages](../docs/developer/architecture.md) to form batches. Shorter waits cost more CPU time.
+
+**The start of a reset has most misses:** its first second had 77% and 98% of them in the two runs at 300,000/s, and 88% at 1,000,000/s.
+
+**A question costs more in a large federation.** Two hosts exchange under one question a second at 300,000/s, so each question is
+encrypted and routed as its own message. Hosts, relays and replicas took 365 µs for each question at 300,000/s, idle work included, and 106 µs at
+3,000,000/s.
+
+## How many relays
+
+Give each site at least two, so that one can fail. The 1,000-machine run had one relay for 20 hosts, and at its peak
+74,000 questions/s for each relay. On these VMs the network, not the relay, was the limit: about 50,000 questions/s on a machine of 2 cores.
+Datagrams of 1,500 bytes cost more: across three sites, 81 relays of 3 cores met the deadline at 3,600 questions/s each and missed it at 8,900.
+
+## Sizing for production
+
+`hopproof bench relays --hosts N --relays R` on one machine of 32 cores at commit `51e6261`, two runs each, with no wrong
+result. See [benchmarks.md](../docs/developer/benchmarks.md).
+
+| Hosts (relays) | 400 (2) | 4,000 (2) | 40,000 (16) |
+|---|---|---|---|
+| The real host's sockets | 9 | 9 | 9 |
+| Its idle CPU time, ms/s | 45, 48 | 40, 38 | 24, 22 |
+| Its live heap, and that before the admissions, MB | 23.6 (22.5) | 31.5 (23.0) | 110 (28.2) |
+| From its start until it reaches every host, s | 3.8, 3.4 | 5.8, 5.0 | 27.0, 27.9 |
+| One route from each network: valid in 200 ms | 100%, 100% | 100%, 100% | 99.74%, 99.35% |
+| Relays' idle CPU time for each host, µs/s | 562, 662 | 161, 189 | 194, 184 |
+| Relays' live heap for each connection, KB | 7.2 | 6.8 | 6.8 |
+| Relays' resident memory for each connection, KB | 72, 63 | 25, 22 | 34, 25 |
+| Questions per second | 350 | 3,500 | 35,000 |
+| Relays' CPU time for each question, above idle, µs | 137, 65 | 76, 61 | 108, 104 |
+| Answered in 200 ms | 100%, 100% | 100%, 100% | 99.45%, 99.999% |
+
+A host's sockets and idle CPU time do not grow. Its heap grows by about 2 KB for each host: 0.5 KB of directory, and 1.5 KB of sessions and cached answers.
+
+The next table is computed, not measured: for 40,000 hosts with one event loop each, 1.73 questions an update, 108 µs for each question or probe, and event loops half busy.
+
+| | 20,000 updates/s | 300,000 updates/s |
+|---|---|---|
+| Questions per second | 35,000 | 520,000 |
+| Cores for pings, for 80,000 probes/s, for questions | 7.8, 8.6, 3.8 | 7.8, 8.6, 56 |
+| Relays of 8 cores (4 event loops) | 11 | 37 |
+| Connections of each, and their memory | 7,300, 250 MB | 2,200, 75 MB |
+| Questions and replies sent by each | 50 Mbit/s | 210 Mbit/s |
+
+Each further event loop of a host adds two connections. The highest rate that 40,000 simulated hosts sustained on one machine is 35,000 questions/s; at 120,000/s, 6% and 13% were in time.
+
+# Fourth round: sealed answers
+
+All runs have 40,000 networks, a standby for each, 1,500-byte packets and the shipped JVM options. "Five continents" has round trips of 90 to 320 ms and 0.1% loss between
+sites. No verdict was wrong. [bundle-distribution.md](bundle-distribution.md#on-separate-machines) has the two faults that kept relays from filling, which only these runs showed.
+
+## 16 machines, five continents
+
+| Build | Relays' bundles | 30,000/s | 100,000/s | Live only, 20,000/s: decided in two round trips and 100 ms |
+|---|---|---|---|---|
+| 1a9119f | 38,547 after 12 minutes | 89.7%, 90.0% | 92.5% | 97.4% |
+| 6916979 | All | 100%, 100%; p99.9 of 29 ms | 99.84% | 99.96% |
+
+At 100,000/s nearly all misses fell in 200 ms, in which 1,425 questions went live. A lookup ends after 80 ms, and a live question across an ocean is too late. A stalled VM is the likely cause.
+Before the fix, live questions that fell back to TCP also waited behind bundles.
+
+## 234 machines, first runs
+
+150 hosts of 2 cores, 81 relays of 3 and 3 replicas of 2. The verifier was still that of release 0.2.0, with lookups added.
+
+| Run | Phase | Decided in 200 ms | p99.9, ms |
+|---|---|---|---|
+| One site, 6916979. The relays lacked 3% of the bundles, so 5% of the questions were live | 300,000/s | 100% three times | 58, 93, 54 |
+| | 2,000,000/s | 99.950%, 99.931%, 99.988% | 171, 178, 150 |
+| | Live only, 300,000/s | 98.548% | 215 |
+| | 8 hosts, 2 relays and the leader paused: the other routers | 99.999% three times | 65, 79, 54 |
+| Five continents, 78e993e | 300,000/s | 100% three times | 31, 27, 30 |
+| | 1,000,000/s | 100%, 99.999%, 100% | 56, 89, 93 |
+| | Live only, 300,000/s | 40.5%; 98.6% in two round trips and 100 ms | |
+| | Stripped, 300,000/s | 93.3%, 92.0%, 93.2%; 99.1%, 97.9%, 98.2% in two round trips and 100 ms | |
+| | The same failures: the other routers | 100% three times | 36, 39, 34 |
+| | Asia cut off: the other continents | 100% three times | 42, 43, 43 |
+| | `hub-change`: other traffic | 99.954%; the last affected route after 3.1 s | 171 |
+
+The logs of all machines were copied during the first two phases on five continents, which can only have slowed them.
+
+**The first second** no longer stands out with sealed answers: no miss in 4,500,000 updates at 300,000/s, in either run. It had 98% of the misses of the live-only phase in one site, as in release 0.2.0.
+A reset starts with twice its mean rate of questions, and live ones then probably queue in the relays and the tunnels: the three hosts with most misses were only 34% to 44% busy.
+
+**The tail at 1,000,000/s and more** is on the hosts: garbage collection took 25 to 40 ms of each host's phase at 1,000,000/s, and 85 to 110 ms at 2,000,000/s.
+The worst hosts also compiled for 2 to 3 s of the phase, and lost up to 9% to the hypervisor.
+
+**Live only** missed because the verifier's admission window refused 0.9% of the updates, and asked for those only at its periodic retry, 1 to 3 s later.
+
+**Stripped** missed for two reasons. Five or six budgets ran out, which left 0.4% to 1.5% Unknown ([stripped-routes.md](stripped-routes.md)). Another 0.4% to 0.6% were decided late.
+
+**`hub-change`.** The hub's bundle of 5.8 MB needs longer than the 250 ms for which its root waits, so 34,233 lookups were answered as awaited, and 105 updates of the other traffic missed.

@@ -94,7 +94,7 @@ So a querier now counts late replies for each relay (`SlowRelays`), and sends ne
 penalty for a few seconds would end whenever both relays had been late once, so it avoids the one that was late more recently. Near hosts are left
 out: their retransmissions fit the deadline, and spreading an overload over both relays would halve the batches.
 
-234 machines ([docs/reference/scale.md](../docs/reference/scale.md#three-sites)), 80 ms. The same machines ran `6530279` first, and after a restart that commit
+234 machines ([scale.md](scale.md#three-sites)), 80 ms. The same machines ran `6530279` first, and after a restart that commit
 with `SLOW_PENALTY` at 0; the two did not alternate.
 
 | Offered | Without | With |

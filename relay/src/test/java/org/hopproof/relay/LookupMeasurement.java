@@ -24,7 +24,7 @@ import org.hopproof.relay.store.Member;
 /** Prints the time to fill a relay over loopback, and the CPU time of a lookup with TLS and the socket. Needs 4 GB of heap. */
 public final class LookupMeasurement {
     private static final int NETWORK_COUNT = 40_000;
-    private static final int LOOKUP_COUNT = 1 << 19;
+    private static final int LOOKUP_COUNT = 1 << 20;
 
     private LookupMeasurement() {}
 

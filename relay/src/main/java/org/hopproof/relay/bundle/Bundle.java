@@ -5,14 +5,20 @@ import static org.hopproof.core.sealed.SealedAnswerCipher.ID_LENGTH;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 
 /**
  * One network's sealed answers for one root: a {@link BundleHeader} and a body. The body has all ids in ascending
  * unsigned order, and then their sealed answers in the same order. Immutable; nobody may modify the body or its indexes.
  */
 public final class Bundle {
+    private static final int CACHE_LINE_LENGTH = 64;
+
     private final BundleHeader header;
     private final ByteBuf body;
+
+    /** The same memory as {@link #body}, whose reads take fewer instructions. */
+    private final ByteBuffer view;
 
     // Copies of the header's fields, which save a lookup two cache misses.
     private final int epoch;
@@ -23,6 +29,7 @@ public final class Bundle {
     public Bundle(BundleHeader header, ByteBuf body) {
         this.header = header;
         this.body = body;
+        view = body.nioBuffer(0, header.getBodyLength());
         epoch = header.getEpoch();
         entryCount = header.getEntryCount();
         sealedLength = header.getSealedLength();
@@ -66,16 +73,32 @@ public final class Bundle {
     }
 
     public long getIdHigh(int entryIndex) {
-        return body.getLong(entryIndex * ID_LENGTH);
+        return view.getLong(entryIndex * ID_LENGTH);
     }
 
     public long getIdLow(int entryIndex) {
-        return body.getLong(entryIndex * ID_LENGTH + Long.BYTES);
+        return view.getLong(entryIndex * ID_LENGTH + Long.BYTES);
     }
 
     /** Returns the index in the body at which the entry's sealed answer starts. */
     public int getAnswerOffset(int entryIndex) {
         return entryCount * ID_LENGTH + entryIndex * sealedLength;
+    }
+
+    /** Loads the entry's sealed answer into the processor's cache. The caller must use the result, which has no meaning. */
+    public int prefetchAnswer(int entryIndex) {
+        int start = getAnswerOffset(entryIndex);
+        int sum = view.get(start + sealedLength - 1);
+        for (int offset = 0; offset < sealedLength; offset += CACHE_LINE_LENGTH) {
+            sum += view.get(start + offset);
+        }
+        return sum;
+    }
+
+    /** Appends the entry's sealed answer to {@code output}. */
+    public void writeSealedAnswer(int entryIndex, ByteBuffer output) {
+        int position = output.position();
+        output.put(position, view, getAnswerOffset(entryIndex), sealedLength).position(position + sealedLength);
     }
 
     public byte[] copySealedAnswer(int entryIndex) {

@@ -1,6 +1,8 @@
 package org.hopproof.relay.store;
 
 import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.hopproof.relay.bundle.Bundle;
 import org.hopproof.relay.bundle.LookupFrames;
 import org.hopproof.relay.link.Frames;
@@ -15,6 +17,7 @@ public final class LookupHandler {
 
     private final BundleStore store;
     private final BundleCounters counters;
+    private final ByteBuffer batch = ByteBuffer.allocate(BATCH_COUNT * LookupFrames.LOOKUP_LENGTH);
     private final @Nullable Bundle[] bundles = new Bundle[BATCH_COUNT];
     private final int[] entryIndexes = new int[BATCH_COUNT];
 
@@ -31,41 +34,62 @@ public final class LookupHandler {
     public void writeResults(ByteBuf lookups, ByteBuf output) {
         int frameStart = Frames.beginFrame(output, Frames.LOOKUP_RESULTS, 0);
         int frameEnd = Math.min(frameStart + Frames.MAX_LENGTH, output.capacity());
+        ByteBuffer results = output.nioBuffer(output.writerIndex(), frameEnd - output.writerIndex());
         boolean hasCapacity = true;
         while (hasCapacity && lookups.isReadable(LookupFrames.LOOKUP_LENGTH)) {
             int count = Math.min(BATCH_COUNT, lookups.readableBytes() / LookupFrames.LOOKUP_LENGTH);
             findEntries(lookups, count);
-            hasCapacity = writeBatch(lookups, count, output, frameEnd);
+            hasCapacity = writeBatch(lookups, count, results);
         }
-        Frames.endFrame(output, frameStart);
+        Frames.endFrame(output.writerIndex(output.writerIndex() + results.position()), frameStart);
     }
 
+    /** Each loop is short and misses the cache once in an iteration, so that the processor overlaps many iterations. */
     private void findEntries(ByteBuf lookups, int count) {
-        BundleStore.Snapshot snapshot = store.getSnapshot();
-        int start = lookups.readerIndex();
-        for (int index = 0; index < count; index++) {
-            int prover = lookups.getInt(start + index * LookupFrames.LOOKUP_LENGTH + LookupFrames.PROVER);
-            bundles[index] = snapshot == null ? null : snapshot.findCurrent(prover);
-        }
+        lookups.getBytes(lookups.readerIndex(), batch.array(), 0, count * LookupFrames.LOOKUP_LENGTH);
+        findCurrentBundles(count);
         long sum = 0;
         for (int index = 0; index < count; index++) {
             Bundle bundle = bundles[index];
-            if (bundle != null && bundle.getEntryCount() > 0) {
-                long idHigh = lookups.getLong(start + index * LookupFrames.LOOKUP_LENGTH + LookupFrames.ID_HIGH);
-                sum += bundle.getIdHigh(bundle.estimateEntry(idHigh));
-            }
+            entryIndexes[index] = bundle == null || bundle.getEntryCount() == 0
+                    ? -1
+                    : bundle.estimateEntry(batch.getLong(index * LookupFrames.LOOKUP_LENGTH + LookupFrames.ID_HIGH));
+        }
+        for (int index = 0; index < count; index++) {
+            Bundle bundle = bundles[index];
+            sum += bundle == null || entryIndexes[index] < 0 ? 0 : bundle.getIdHigh(entryIndexes[index]);
+        }
+        for (int index = 0; index < count; index++) {
+            findEntry(index);
+        }
+        for (int index = 0; index < count; index++) {
+            Bundle bundle = bundles[index];
+            sum += bundle == null ? 0 : bundle.prefetchAnswer(entryIndexes[index]);
         }
         loadedSum = sum;
+    }
+
+    private void findCurrentBundles(int count) {
+        BundleStore.Snapshot snapshot = store.getSnapshot();
+        if (snapshot == null) {
+            Arrays.fill(bundles, null);
+            return;
+        }
         for (int index = 0; index < count; index++) {
-            findEntry(lookups, start + index * LookupFrames.LOOKUP_LENGTH, index);
+            int prover = batch.getInt(index * LookupFrames.LOOKUP_LENGTH + LookupFrames.PROVER);
+            entryIndexes[index] = snapshot.directory().findIndex(prover);
+        }
+        for (int index = 0; index < count; index++) {
+            bundles[index] = entryIndexes[index] < 0 ? null : snapshot.currentBundles().get(entryIndexes[index]);
         }
     }
 
     /** Leaves the bundle with the entry, or null and the kind of miss, at {@code index} of the two arrays. */
-    private void findEntry(ByteBuf lookups, int offset, int index) {
-        int epoch = lookups.getInt(offset + LookupFrames.EPOCH);
-        long idHigh = lookups.getLong(offset + LookupFrames.ID_HIGH);
-        long idLow = lookups.getLong(offset + LookupFrames.ID_LOW);
+    private void findEntry(int index) {
+        int offset = index * LookupFrames.LOOKUP_LENGTH;
+        int epoch = batch.getInt(offset + LookupFrames.EPOCH);
+        long idHigh = batch.getLong(offset + LookupFrames.ID_HIGH);
+        long idLow = batch.getLong(offset + LookupFrames.ID_LOW);
         Bundle current = bundles[index];
         if (current != null && current.getEpoch() == epoch) {
             entryIndexes[index] = current.findEntry(idHigh, idLow);
@@ -75,7 +99,7 @@ public final class LookupHandler {
             }
             return;
         }
-        int prover = lookups.getInt(offset + LookupFrames.PROVER);
+        int prover = batch.getInt(offset + LookupFrames.PROVER);
         boolean hasEpoch = false;
         for (Bundle bundle : store.findBundles(prover)) {
             hasEpoch |= bundle.getEpoch() == epoch;
@@ -90,26 +114,25 @@ public final class LookupHandler {
     }
 
     /** Returns false if a result did not fit. */
-    private boolean writeBatch(ByteBuf lookups, int count, ByteBuf output, int frameEnd) {
+    private boolean writeBatch(ByteBuf lookups, int count, ByteBuffer results) {
         int hitCount = 0;
         int index = 0;
         for (; index < count; index++) {
             Bundle bundle = bundles[index];
             int length = bundle == null ? 0 : bundle.getSealedLength();
-            if (output.writerIndex() + LookupFrames.RESULT_HEADER_LENGTH + length > frameEnd) {
+            if (LookupFrames.RESULT_HEADER_LENGTH + length > results.remaining()) {
                 break;
             }
-            output.writeInt(lookups.getInt(lookups.readerIndex()));
-            lookups.skipBytes(LookupFrames.LOOKUP_LENGTH);
+            results.putInt(batch.getInt(index * LookupFrames.LOOKUP_LENGTH));
             if (bundle != null) {
-                output.writeShort(length)
-                        .writeBytes(bundle.getBody(), bundle.getAnswerOffset(entryIndexes[index]), length);
+                bundle.writeSealedAnswer(entryIndexes[index], results.putShort((short) length));
                 hitCount++;
             } else {
-                output.writeShort(entryIndexes[index]);
+                results.putShort((short) entryIndexes[index]);
                 (entryIndexes[index] == LookupFrames.AWAITED ? counters.awaitedLookups : counters.misses).increment();
             }
         }
+        lookups.skipBytes(index * LookupFrames.LOOKUP_LENGTH);
         counters.hits.add(hitCount);
         return index == count;
     }
