@@ -406,3 +406,20 @@ The worst hosts also compiled for 2 to 3 s of the phase, and lost up to 9% to th
 **Stripped** missed for two reasons. Five or six budgets ran out, which left 0.4% to 1.5% Unknown ([stripped-routes.md](stripped-routes.md)). Another 0.4% to 0.6% were decided late.
 
 **`hub-change`.** The hub's bundle of 5.8 MB needs longer than the 250 ms for which its root waits, so 34,233 lookups were answered as awaited, and 105 updates of the other traffic missed.
+
+## Two open results of release 0.2.0
+
+**215 of 40,000 hosts were never asked** in one run of `bench relays`, in which 260 routes missed the deadline. That benchmark sends one-time queries, and a query that is refused as `overloaded` sends no
+question and is not repeated. The old report had no reasons, so for that run this is an inference. An overloaded run with 4,000 hosts showed the effect: 2,263 refusals, and 634 hosts asked.
+Without a refusal all 4,000 were asked ([transport-deletions.md](transport-deletions.md#sessions-in-advance-are-back)). The size 40,000 was not run again.
+
+**A rolling restart left 6 of 622,200 updates undecided**, across two sites with loss. It was repeated at 8d64d4c: 4 hosts, 4 relays and 3 replicas of 2 cores, 80 ms and 0.1% loss between the sites, 6,000 networks,
+`steady` at 3,000/s for 240 s with one new hop an update, and SIGTERM for each process in turn. One run each.
+
+| Condition | Undecided of 720,000 | Decided late |
+|---|---|---|
+| Sealed | 0 | 962, nearly all in the 400 ms in which a stopping host's routers moved |
+| Live only | 1,783, all timeouts | 1,150 |
+
+Sealed answers remove the result, since no answer depends on a distant process. With live questions nothing is lost, but the deadline has room for two round trips at most: a question that is on its way to a stopping host bounces
+there, and its standby answers a round trip later. Each relay's stop also cost 150 to 190 timeouts, within 100 ms of the signal. Their cause was not found.

@@ -37,3 +37,17 @@ The VM was contended: its CPUs waited 128 to 198 s for the physical ones in a ru
 - **Paced polling stays.** It has the lower p99.9 at 300,000/s in each of the three pairs, although the ranges overlap, and [critical-path.md](critical-path.md) has its earlier gain.
   At 1,000,000/s, which was past capacity, unpaced polling decided more.
 - No build met 1,500,000/s with live questions alone.
+
+## Sessions in advance are back
+
+Without them, the first full table of a host that asks live costs a key agreement at both ends for each prover. `bench relays --hosts 4000 --relays 2` offers one route from each network.
+Each row is one run on a shared machine, whose load average was about 35 and 18.
+
+| Build | Decided in 200 ms | Hosts asked |
+|---|---|---|
+| Release 0.2.0 ([relay-sizing.md](relay-sizing.md)) | 100% | 4,000 |
+| Sessions at the first question | 0%: 2,263 refused and 1,732 timed out | 634 |
+| The monitor contacts 160 hosts a second, and the table follows that | 100%; p99.9 of 47 ms | 4,000 |
+
+An upgraded federation does not seal, so it would have lost this. Unlike in release 0.2.0, a start does not wait for the sessions: among 40,000 hosts they take 250 s, and a table before that may miss.
+The cursor keeps no state for a probe. It returns to each host that has not replied, which also covers restarts.

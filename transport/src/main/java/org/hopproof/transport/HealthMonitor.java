@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Measures the round trip to each relay, which is all that a first question to a host needs. It also probes hosts, at a
  * rate that does not grow with the federation: a sample at the start, to learn that others know this host's new key;
- * those that have failed, until they reply; and one more in each round, so that the status shows a dead host without
- * any traffic. Confined to the endpoint's first event loop.
+ * those that have failed, until they reply; one more in each round, so that the status shows a dead host without
+ * any traffic; and those that it has no session with, so that a reset needs no key agreement. Confined to the endpoint's first event loop.
  */
 final class HealthMonitor {
     /** The size of the first sample, and the most hosts that are probed in a round. */
@@ -22,6 +22,9 @@ final class HealthMonitor {
 
     /** A round takes one tick for each so many hosts, which bounds the probes that all hosts send to a dead one. */
     private static final int HOSTS_PER_TICK = 1_000;
+
+    /** The hosts that each tick checks for a session. 40,000 take 250 s, in which key agreements use about a tenth of a core. */
+    static final int CONTACTS_PER_TICK = 32;
 
     private record Probe(Peer peer, int sentMillis) {}
 
@@ -33,6 +36,7 @@ final class HealthMonitor {
     private @Nullable List<Peer> sample;
 
     private int hostCursor;
+    private int contactCursor;
     private int roundCount;
     private int remainingTickCount;
     private volatile boolean isSettled;
@@ -54,6 +58,7 @@ final class HealthMonitor {
         }
         if (sample == null) {
             hostCursor = peers.findOwnIndex(directory);
+            contactCursor = hostCursor;
             sample = takeNextPeers(directory, SAMPLE_SIZE);
             sample.forEach(Peer::requestProbe);
         }
@@ -66,6 +71,22 @@ final class HealthMonitor {
         }
         sample.removeIf(peer -> peer.hasReplied() || !isCurrent(directory, peer));
         isSettled = probeRelays(directory, sweptRelay, nowMillis) && sample.isEmpty();
+        // Until half of the sample has replied, most hosts would reject this host's new key.
+        if (sample.size() <= SAMPLE_SIZE / 2) {
+            contactHosts(directory);
+        }
+    }
+
+    /** A probe that is lost is repeated when the cursor returns, and so is one for a host that has restarted. */
+    private void contactHosts(Directory directory) {
+        int hostCount = directory.getHostCount();
+        for (int count = 0; count < Math.min(CONTACTS_PER_TICK, hostCount); count++) {
+            contactCursor = Math.floorMod(contactCursor + 1, hostCount);
+            Peer peer = directory.getHostedCount(contactCursor) > 0 ? peers.findPeer(contactCursor) : null;
+            if (peer != null && !peer.hasReplied() && !peer.isProbed.get()) {
+                loop.sender.probePeer(peer);
+            }
+        }
     }
 
     private List<Peer> takeNextPeers(Directory directory, int count) {

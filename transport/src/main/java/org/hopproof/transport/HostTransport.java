@@ -81,6 +81,11 @@ public final class HostTransport implements AutoCloseable {
         return publisher.replacement.copy();
     }
 
+    /** Returns how long a host that others know needs to derive its sessions with {@code hostCount} hosts. */
+    public static long estimateContactMillis(int hostCount) {
+        return (1L + hostCount / HealthMonitor.CONTACTS_PER_TICK) * Timing.TICK_MILLIS;
+    }
+
     /** Takes time linear in the number of hosts. */
     public int countReachableHosts() {
         return countReachableHosts(Integer.MAX_VALUE);

@@ -147,6 +147,29 @@ class HostTransportTest {
     }
 
     @Test
+    void hostDerivesAllSessionsOnceTheSampleHasReplied() throws Exception {
+        addRelay();
+        int otherCount = 10 * HealthMonitor.CONTACTS_PER_TICK;
+        for (int asn = 2; asn < 2 + otherCount; asn++) {
+            network.addMember(asn, Identity.generate(), new HostRoute(new MessageKeys().getPublicKey(), new int[] {0}));
+        }
+        HostTransport host = startHost(admitMember(1));
+        Polling.waitUntil(() -> host.countReachableHosts() > 0);
+        List<Peer> others = IntStream.range(0, otherCount)
+                .mapToObj(host.getEndpoint().peers::findPeer)
+                .toList();
+        Polling.waitUntil(() -> others.get(0).findOutbound() != null);
+
+        others.subList(0, HealthMonitor.SAMPLE_SIZE).forEach(peer -> peer.recordReply(0, false));
+
+        // The probe of one host in each round would take twice this bound.
+        long startNanos = System.nanoTime();
+        Polling.waitUntil(
+                () -> others.stream().skip(HealthMonitor.SAMPLE_SIZE).allMatch(peer -> peer.findOutbound() != null));
+        assertThat(System.nanoTime() - startNanos).isLessThan(otherCount * Timing.TICK_MILLIS * 1_000_000L / 2);
+    }
+
+    @Test
     void hostYieldsToACopyThatStartsLater() throws Exception {
         addRelay();
         Member member = admitMember(1);

@@ -80,7 +80,8 @@ public final class LookupHandler {
             entryIndexes[index] = snapshot.directory().findIndex(prover);
         }
         for (int index = 0; index < count; index++) {
-            bundles[index] = entryIndexes[index] < 0 ? null : snapshot.currentBundles().get(entryIndexes[index]);
+            bundles[index] =
+                    entryIndexes[index] < 0 ? null : snapshot.currentBundles().get(entryIndexes[index]);
         }
     }
 

@@ -34,6 +34,7 @@ import org.hopproof.lab.cluster.ProcessKind;
 import org.hopproof.lab.topology.Shuffles;
 import org.hopproof.log.client.LogMirror;
 import org.hopproof.log.directory.HostRoute;
+import org.hopproof.transport.HostTransport;
 
 /** Measures what a federation of many single-network hosts costs one real host and the relays. Not thread-safe. */
 public final class RelayBench {
@@ -144,6 +145,8 @@ public final class RelayBench {
         workers.runStep(Step.CONNECT);
         reportProgress("starting the real host");
         double reachSeconds = measureReachSeconds();
+        reportProgress("waiting for its sessions");
+        Thread.sleep(LogMirror.getIntervalMillis(hostCount) + HostTransport.estimateContactMillis(hostCount));
         reportProgress("verifying a route from each network");
         Map<Reason, Long> unknownCounts = new ConcurrentSkipListMap<>();
         Outcomes table = Outcomes.of(verifyTable(unknownCounts));
