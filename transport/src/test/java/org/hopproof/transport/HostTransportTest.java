@@ -166,7 +166,7 @@ class HostTransportTest {
         long startNanos = System.nanoTime();
         Polling.waitUntil(
                 () -> others.stream().skip(HealthMonitor.SAMPLE_SIZE).allMatch(peer -> peer.findOutbound() != null));
-        assertThat(System.nanoTime() - startNanos).isLessThan(otherCount * Timing.TICK_MILLIS * 1_000_000L / 2);
+        assertThat(System.nanoTime() - startNanos).isLessThan(1_000_000L * otherCount * Timing.TICK_MILLIS / 2);
     }
 
     @Test
