@@ -46,6 +46,21 @@ A relay that restarted empty was full after 19 s among 6 relays, and after 32 s 
 **Memory.** After a fill a relay had up to 2.9 GB resident, with a heap of 2.1 GB for 60 MB of live objects. G1 had grown the heap to collect less often.
 With a young generation of at most 96 MB and `GCTimeRatio=4`, the mean of 81 relays is 1.53 GB. The cost is more frequent collections when relays forward: 46 ms in a live-only phase of 5 s.
 
+## A lookup's cost
+
+`LookupMeasurement` on a VM of 4 cores, with TLS and the loopback socket. The builds ran alternately; each figure is the mean of a run's last three rounds, in µs.
+
+| Build | Batches of 256 | Batches of 16 |
+|---|---|---|
+| One loop for the bundle and the id | 2.69, 1.46, 1.75, 1.46 | 8.2, 4.4, 5.2, 4.4 |
+| One short loop for each cache miss, the answer's included, and plain `ByteBuffer`s | 2.15, 1.45, 1.47, 1.49 | 6.2, 4.1, 4.4, 4.0 |
+
+The VM's speed changed between runs by more than the builds differ. The second is kept because it wins in the slow runs and with small batches. The goal of 1 µs is missed.
+Of 1.5 µs, 47% are five dependent cache and TLB misses in 1 GB of bundles, 32% the kernel, and 3% the cipher.
+
+Huge pages for the bodies (a pooled allocator and `glibc.malloc.hugetlb=1`) lowered the handler's share of the samples only from 53.5% to 49%, in one run each. That did not justify an environment
+variable in every launcher. A relay's limit is its bandwidth anyway: one core answers 3 Gbit/s.
+
 ## Not measured
 
 A lookup without its socket.
