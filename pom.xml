@@ -169,6 +169,8 @@
           <plugin>
             <artifactId>maven-compiler-plugin</artifactId>
             <configuration>
+              <!-- Counts every class as stale. Otherwise those that a -Dquick build has compiled are never linted. -->
+              <staleMillis>-2000000000</staleMillis>
               <annotationProcessorPaths>
                 <path>
                   <groupId>com.google.errorprone</groupId>
