@@ -82,6 +82,26 @@ class FencingTest extends StandbyTestBase {
         assertThat(fixture.log.getDirectory().getHeight()).isEqualTo(height);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void takeoverOrdersTheCustomerChangesOfBothSidesOfAPartition(boolean isReplacement) {
+        first.getProver(1).setPolicy(withCustomers(5, 6)).join();
+        setPartitioned(true);
+        first.getProver(1).setPolicy(withCustomers(6, 7)).join();
+        // The new provider makes the standby take over, without having seen that AS7 replaced AS5.
+        assertThat(second.getProver(1)
+                        .updatePolicy(
+                                policy -> new Policy(1, asns(3), NONE, asns(5, 6, 8)), isReplacement ? null : asns(8))
+                        .join())
+                .isEqualTo(2);
+        setPartitioned(false);
+        waitUntilReplicated();
+        for (TestHost host : List.of(first, second)) {
+            waitUntilProves(host, new Policy(1, asns(3), NONE, isReplacement ? asns(5, 6, 8) : asns(6, 7, 8)));
+        }
+        assertThat(fixture.getLoggedEpoch(1)).isEqualTo(2);
+    }
+
     @Test
     void standbyChangesCustomersOnceItsDeadCommitterIsRemoved() throws IOException {
         first.stop();

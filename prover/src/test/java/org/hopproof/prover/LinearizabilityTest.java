@@ -69,6 +69,11 @@ class LinearizabilityTest extends StandbyTestBase {
                 crashed.stop();
             }
             List<Policy> allowed = checkAcknowledgements(writes, startEpoch);
+            if (crashed == null) {
+                assertThat(writes)
+                        .as("the writes of round %d, without a crash", round)
+                        .anyMatch(Write::isAcknowledged);
+            }
             if (writes.stream()
                     .map(Write::policy)
                     .allMatch(policy -> policy.hasSameCommittedLists(lastRead) && !policy.equals(lastRead))) {
