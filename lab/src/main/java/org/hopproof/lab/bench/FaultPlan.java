@@ -92,7 +92,9 @@ final class FaultPlan {
         for (Traffic part : traffic) {
             UpdatePlan plan = part.plan();
             IntPredicate isDisplaced = index -> displaced.get(topology.findIndex(plan.getVerifier(index)));
-            IntPredicate isCrossing = index -> plan.hasAsn(index, this::hasNoHost);
+            // With sealed answers, an update of a displaced router is late because of that router, whatever its path.
+            IntPredicate isCrossing =
+                    index -> plan.hasAsn(index, this::hasNoHost) && (needsProvers || !isDisplaced.test(index));
             UpdatePlan others = plan.filterUpdates(isDisplaced.or(isCrossing).negate());
             String othersName = unavailable.isEmpty() ? " of other routers" : " avoiding lost hosts";
             parts.add(part.derive(part.name() + othersName, others, part.passingShare()));
