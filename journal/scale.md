@@ -415,11 +415,11 @@ Without a refusal all 4,000 were asked ([transport-deletions.md](transport-delet
 
 **A rolling restart left 6 of 622,200 updates undecided**, across two sites with loss. It was repeated at 8d64d4c: 4 hosts, 4 relays and 3 replicas of 2 cores, 80 ms and 0.1% loss between the sites, 6,000 networks,
 `steady` at 3,000/s for 240 s with one new hop an update, and SIGTERM for each process in turn. One run each.
+A lab's process had no shutdown hook then, so each stop was a crash.
 
 | Condition | Undecided of 720,000 | Decided late |
 |---|---|---|
 | Sealed | 0 | 962, nearly all in the 400 ms in which a stopping host's routers moved |
 | Live only | 1,783, all timeouts | 1,150 |
 
-Sealed answers remove the result, since no answer depends on a distant process. With live questions nothing is lost, but the deadline has room for two round trips at most: a question that is on its way to a stopping host bounces
-there, and its standby answers a round trip later. Each relay's stop also cost 150 to 190 timeouts, within 100 ms of the signal. Their cause was not found.
+Sealed answers remove the result, since no answer depends on a distant process. A live question that is in flight to a crashed process is repeated only after its timeout, too late for the deadline.

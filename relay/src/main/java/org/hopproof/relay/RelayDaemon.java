@@ -13,6 +13,7 @@ import org.hopproof.net.Identity;
 import org.hopproof.net.MetricSet;
 import org.hopproof.net.MetricsServer;
 import org.hopproof.net.Transport;
+import org.hopproof.relay.link.Frames;
 import org.hopproof.relay.link.QueueBudget;
 import org.hopproof.relay.store.BundleSettings;
 
@@ -74,6 +75,13 @@ public final class RelayDaemon implements AutoCloseable {
 
     public Relay getRelay() {
         return relay;
+    }
+
+    /** Lets the questions in flight and the writes of bundles complete, and closes the links. The process may then end. */
+    public void drainLinks() {
+        relay.startDrain();
+        Frames.waitForDrain();
+        relay.close();
     }
 
     private void addMetrics(MetricSet metrics, Environment environment) {

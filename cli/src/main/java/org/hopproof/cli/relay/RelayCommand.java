@@ -14,7 +14,6 @@ import org.hopproof.net.Environment;
 import org.hopproof.net.Identity;
 import org.hopproof.relay.RelayConfig;
 import org.hopproof.relay.RelayDaemon;
-import org.hopproof.relay.link.Frames;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,11 +45,9 @@ public final class RelayCommand implements Callable<Integer> {
         return new CompletableFuture<Integer>().join();
     }
 
-    /** Lets the questions in flight and the writes of bundles complete, and sets the exit status. */
+    /** A requested stop is a success, but the JVM would exit with 128 plus the signal's number. */
     private static void stopDaemon(RelayDaemon daemon) {
-        daemon.getRelay().startDrain();
-        Frames.waitForDrain();
-        daemon.getRelay().close();
+        daemon.drainLinks();
         Runtime.getRuntime().halt(ExitCode.OK);
     }
 

@@ -67,6 +67,7 @@ public final class LabProcess {
 
     private void run() throws IOException, InterruptedException {
         applyFaults();
+        Runtime.getRuntime().addShutdownHook(new Thread(this::drainDaemon, "shutdown"));
         new Thread(this::startDaemon, "daemon-start").start();
         Report lastReport = null;
         while (!checkOrphaned()) {
@@ -110,6 +111,12 @@ public final class LabProcess {
         } catch (IOException | RuntimeException | Error e) {
             exitAfterFailure(e);
         }
+    }
+
+    /** The lab itself only kills, but a SIGTERM must have the effect that it has on the release. */
+    private void drainDaemon() {
+        Optional.ofNullable(daemon).ifPresent(NodeDaemon::drainAndClose);
+        Optional.ofNullable(relay).ifPresent(RelayDaemon::drainLinks);
     }
 
     private static void exitOnCompletion(CompletableFuture<?> stopped) {
