@@ -10,8 +10,8 @@ import java.util.concurrent.locks.LockSupport;
 /**
  * Keeps a minimum interval between an event loop's polls, as interrupt moderation does for a network card. A write
  * and the wake-up that it causes cost more than several questions, so a loop that polls as fast as it can spends most
- * of its time on them. A loop that was idle for the interval, or has tasks to run, polls at once, and one
- * with little work waits less.
+ * of its time on them. A loop that was idle for the interval, has tasks to run, or has lately been busy for less than
+ * a quarter of the time, polls at once. One with little work waits less.
  *
  * <p>The interval can grow with the number of sockets that the last poll found ready, which bounds a relay's packet rate.
  */
@@ -20,6 +20,9 @@ final class PacedIoHandler implements IoHandler {
 
     /** A loop that is busy for less than one part in this of the full interval can afford a shorter one. */
     private static final int INTERVAL_PER_WORK = 4;
+
+    /** Pacing starts when a loop's work has exceeded that part of the time by this much, and ends as it falls back. */
+    private static final long BURST_NANOS = 2_000_000;
 
     /** Ready sockets lengthen the interval only until the loop is busy for this share of it. See journal/wide-area.md. */
     private static final double TARGET_UTILIZATION = 0.4;
@@ -30,6 +33,8 @@ final class PacedIoHandler implements IoHandler {
     private final WorkMeter meter = new WorkMeter();
     private long pollStartNanos = System.nanoTime();
     private long pollEndNanos = pollStartNanos;
+    private long lastRunNanos = pollStartNanos;
+    private long excessWorkNanos;
     private int eventCount;
 
     PacedIoHandler(IoHandler delegate, long intervalNanos, AtomicLong nanosPerEvent) {
@@ -42,6 +47,9 @@ final class PacedIoHandler implements IoHandler {
     public int run(IoHandlerContext context) {
         long nowNanos = System.nanoTime();
         long workNanos = meter.ioNanos + nowNanos - pollEndNanos;
+        excessWorkNanos += workNanos - (nowNanos - lastRunNanos) / INTERVAL_PER_WORK;
+        excessWorkNanos = Math.max(0, Math.min(2 * BURST_NANOS, excessWorkNanos));
+        lastRunNanos = nowNanos;
         // Counted from the start of the last poll, so that a loop with an interval's worth of work never sleeps.
         long delayNanos = pollStartNanos + getIntervalNanos(workNanos) - nowNanos;
         if (delayNanos > 0 && context.canBlock()) {
@@ -57,8 +65,8 @@ final class PacedIoHandler implements IoHandler {
 
     private long getIntervalNanos(long workNanos) {
         long eventNanos = Math.min(eventCount * nanosPerEvent.get(), (long) (workNanos / TARGET_UTILIZATION));
-        return Math.max(
-                Math.min(intervalNanos, INTERVAL_PER_WORK * workNanos), Math.min(MAX_INTERVAL_NANOS, eventNanos));
+        long loadNanos = excessWorkNanos < BURST_NANOS ? 0 : Math.min(intervalNanos, INTERVAL_PER_WORK * workNanos);
+        return Math.max(loadNanos, Math.min(MAX_INTERVAL_NANOS, eventNanos));
     }
 
     /** Passes the event loop's context on, and takes the time that a poll spent on ready sockets. */
