@@ -28,7 +28,7 @@ public final class LoadDriver implements AutoCloseable {
     static final long START_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     /** One thread, and one TLS connection, carry this many updates a second with time to spare. */
-    private static final int MAX_SESSION_RATE = 1_000_000;
+    private static final int MAX_SESSION_RATE = 750_000;
 
     /** A router with several sessions sends this many consecutive route ids on each. */
     private static final int ROUTE_BLOCK_SIZE = 256;
