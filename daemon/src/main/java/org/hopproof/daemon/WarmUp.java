@@ -81,7 +81,8 @@ final class WarmUp implements AutoCloseable {
         try {
             long startNanos = System.nanoTime();
             long decidedCount = runRounds();
-            // Otherwise the first real traffic would pause for the warm-up's garbage. The daemon's options make it concurrent.
+            // Otherwise the first real traffic would pause for the warm-up's garbage. The daemon's options make it
+            // concurrent.
             System.gc();
             LOG.info("warmed up with {} verdicts in {} ms", decidedCount, (System.nanoTime() - startNanos) / 1_000_000);
         } catch (IOException | ExecutionException | InterruptedException | RuntimeException e) {

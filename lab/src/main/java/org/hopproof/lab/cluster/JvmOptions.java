@@ -97,6 +97,9 @@ public final class JvmOptions {
         int coreCount = options.dedicatedCoreCount;
         List<String> command = new ArrayList<>(createCommand(ProcessKind.HOST, 1, 0, coreCount, false, options));
         command.add(1, "-XX:MaxRAM=" + coreCount * DEDICATED_GIB_PER_CORE + "g");
+        if (coreCount < MIN_MULTICORE_COUNT) {
+            command.addAll(0, List.of("env", "MALLOC_ARENA_MAX=2"));
+        }
         int lastCore = findLastCore();
         command.addAll(0, List.of("taskset", "--cpu-list", (lastCore - coreCount + 1) + "-" + lastCore));
         return command;
