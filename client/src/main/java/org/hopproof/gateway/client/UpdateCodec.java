@@ -114,9 +114,9 @@ public final class UpdateCodec {
         for (int count = 0; count < pathLength; count++, position += 4) {
             update.addAsn((int) INT.get(bytes, position));
         }
-        for (; position < expectedLength; position += 12) {
-            update.addCommunity((int) INT.get(bytes, position), (int) INT.get(bytes, position + 4), (int)
-                    INT.get(bytes, position + 8));
+        int[] communities = update.resizeCommunities(communityCount);
+        for (int word = 0; word < 3 * communityCount; word++) {
+            communities[word] = (int) INT.get(bytes, position + 4 * word);
         }
         return checkSize(update);
     }

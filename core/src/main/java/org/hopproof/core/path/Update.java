@@ -79,6 +79,15 @@ public final class Update {
         communities[offset + 2] = localData2;
     }
 
+    /** Sets {@link #communityCount} and returns {@link #communities}, which the caller must fill. */
+    public int[] resizeCommunities(int count) {
+        if (3 * count > communities.length) {
+            communities = new int[3 * count];
+        }
+        communityCount = count;
+        return communities;
+    }
+
     public void copyPrefix(Update source) {
         ipVersion = source.ipVersion;
         prefixHigh = source.prefixHigh;

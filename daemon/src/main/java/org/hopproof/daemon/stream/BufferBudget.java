@@ -49,7 +49,7 @@ final class BufferBudget {
     /** The buffers of one connection. */
     final class Account {
         private final Runnable evictor;
-        private long heldBytes;
+        private long reservedBytes;
         private volatile boolean isClosed;
 
         private Account(Runnable evictor) {
@@ -67,12 +67,12 @@ final class BufferBudget {
             if (isClosed) {
                 return 0;
             }
-            heldBytes += byteCount;
+            reservedBytes += byteCount;
             return totalBytes.addAndGet(byteCount);
         }
 
         private synchronized long getHeldBytes() {
-            return heldBytes;
+            return reservedBytes;
         }
 
         /** Returns whether a connection must stop reading until it has released some of its {@code backlogBytes}. */
@@ -86,7 +86,7 @@ final class BufferBudget {
         }
 
         synchronized void close() {
-            updateTotal(-heldBytes);
+            updateTotal(-reservedBytes);
             isClosed = true;
             accounts.remove(this);
         }

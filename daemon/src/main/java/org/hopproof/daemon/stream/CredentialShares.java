@@ -44,11 +44,11 @@ final class CredentialShares {
             return false;
         }
         // Among equal connections the newest is closed, because an older one is more likely to watch routes.
-        Map.Entry<FlowControl, Integer> victim = largest.getValue().countsByConnection.entrySet().stream()
+        Map.Entry<FlowControl, Integer> evicted = largest.getValue().countsByConnection.entrySet().stream()
                 .reduce((older, newer) -> newer.getValue() >= older.getValue() ? newer : older)
                 .orElseThrow();
-        FlowControl connection = victim.getKey();
-        release(largest.getKey(), connection, victim.getValue());
+        FlowControl connection = evicted.getKey();
+        release(largest.getKey(), connection, evicted.getValue());
         connection.abortConnection(
                 "the host is at its limit of " + resourceName + ", and this credential has most", null);
         return true;

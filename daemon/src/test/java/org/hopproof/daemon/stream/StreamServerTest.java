@@ -136,8 +136,8 @@ class StreamServerTest {
             router.openSession();
             try (var idle = fixture.new RawClient()) {
                 idle.greetServer();
-                try (var newcomer = fixture.new RawClient()) {
-                    newcomer.openSession();
+                try (var lateClient = fixture.new RawClient()) {
+                    lateClient.openSession();
                     assertClosed(idle);
                 }
             }

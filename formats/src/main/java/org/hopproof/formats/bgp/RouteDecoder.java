@@ -35,13 +35,9 @@ public final class RouteDecoder {
         if (usesAs4Path) {
             appendHops(attributes.getValue(AttributeType.AS4_PATH, value), true, as4HopCount, route);
         }
-        int intCount =
-                attributes.getValue(AttributeType.LARGE_COMMUNITY, communities).getRemaining() / Integer.BYTES;
-        if (intCount > route.communities.length) {
-            route.communities = new int[intCount];
-        }
-        communities.readInts(route.communities, 0, intCount);
-        route.communityCount = intCount / 3;
+        int count =
+                attributes.getValue(AttributeType.LARGE_COMMUNITY, communities).getRemaining() / (3 * Integer.BYTES);
+        communities.readInts(route.resizeCommunities(count), 0, 3 * count);
     }
 
     /** Returns whether the last decoded route came from another member of the receiver's confederation. */

@@ -90,8 +90,9 @@ final class RouteBatch {
         for (int end = position + words[offset + 1]; position < end; position++) {
             route.addAsn(words[position]);
         }
-        for (int end = getNextOffset(offset); position < end; position += 3) {
-            route.addCommunity(words[position], words[position + 1], words[position + 2]);
+        if (words[offset + 1] > 0) {
+            int count = words[offset + 2];
+            System.arraycopy(words, position, route.resizeCommunities(count), 0, 3 * count);
         }
     }
 
