@@ -67,3 +67,13 @@ method is compiled without its untaken branches until one of them is taken. `ben
 | 1 (`afa6798`) | 66.9%, 68.2%, 75.7% | 92.5%, 96.3%, 93.2% | 21.0, 20.2, 20.2 |
 
 The first reset is the one that counts, so the limit stays 0.
+A compilation log of one table showed 83 distinct traps with the limit at 1, many of them in Netty and fastutil, where no warm-up can be sure to reach them.
+
+## Speculative traps
+
+Five traps remained with the limit at 0, because speculation on types has a limit of its own, which the vector code needs
+([vector-hash.md](vector-hash.md#vectors-without-uncommon-traps)). In a mass reset, three were null checks where a pool first ran empty, and discarded the code that creates a request.
+Each round of the warm-up now sends a larger spike than the last. The next log had no trap outside the HTTP API.
+
+The lighter warm-up of a [small node](small-node.md) was first used everywhere, with an earlier end. In `mass-reset --rate 1400000` as first traffic, it left 5.2 s of
+compilation against 3.7 s, and 94.6% in time against 98.2% (one clean lab each). Hosts on 4 cores or more have the full load again.

@@ -125,3 +125,21 @@ The verifier kept its own copy of each prefix, to name it in a leak or a dry run
 The verifier reads that store from its own threads. This is safe because an index is reference-counted, and is not reused until each
 partition that watched the route has applied the withdrawal. The alternative, adding the prefix on the router's loop as verdicts come
 back, would put every leak and every dry run on the busiest thread.
+
+## A table of real proportions
+
+The goal rose to 2,000,000 routes/s, or 500 ns on the router's loop, for 1,160,000 routes on 141,000 paths. The loop's CPU time in
+`benchmarks/run RouterTable` was 780 ns over BMP and 1,010 ns over BGP in strict mode. Over BMP: parsing 30%, the prefix table with its
+prefetch 18%, the content hash 8%, the socket 8%, the batch 6%.
+
+The machine was contended, and the same build took 1,010 to 1,800 ns, so only pairs of adjacent runs compare.
+
+| Change | ns for each route, before and after | Kept |
+|---|---|---|
+| Pages in place of doubling, and 8 bytes less for each route | BMP 1,290, 1,360: none on a pre-touched heap. In a lab, growth had been a fifth of the loop | Yes |
+| Also equal attributes stored once, looked up for each UPDATE | BGP 1,670, 2,700 | No |
+| The same, looked up for 64 routes together, so that the misses overlap | BGP 1,820, 2,310 | Yes |
+
+I expected interning to pay for itself through fewer copies by the collector. It does not: it takes 18% of the loop on a shuffled table,
+for three dependent misses and a second hash. It stays because it saves about 300 MB for each such router. Skipping the parse of known
+attributes was not built, since it would save less than those misses cost. The goal needs a second thread for one session.

@@ -1,0 +1,53 @@
+# A node of one network on 2 cores
+
+## Problem
+
+The goals were 300,000 updates/s with a full table, ready in 5 s, and 512 MB resident. Nothing measured such a node, and the generated
+table had only 40,000 paths. `bench interfaces --node-cores 2` now does, on 1,160,000 routes with 141,000 paths. That table has 77,000
+links, where a real one has 124,000.
+
+The trials below are single runs on JDK 17 with the memory of an 8 GB machine, beside other builds (load average 15 to 90). Their CPU
+times vary by half, and their memory figures little.
+
+## Start
+
+The first run was ready after 23.5 s and 42.7 CPU seconds, later ones after 14.5 and 16.6 s.
+
+| Part | CPU s |
+|---|---|
+| Until the listeners are open | 4.3 to 5.9, of which the main thread 1.4 to 2.1 |
+| C2, for 2,000 methods of which none exceeds 2% | 7.5 to 11.7 |
+| C1 | 2.0 to 3.4 |
+| The warm-up's own load | 11 to 21 |
+
+Two cores have 10 CPU seconds in 5 s, so on this JDK a node cannot be both compiled and ready in that time.
+
+| Change | Gain |
+|---|---|
+| The command line builds only the named subcommand | It was 35% of the main thread |
+| `JKS` for Netty's in-memory key stores, in place of PKCS #12 and its PBKDF2 | It was 4% of the first 5 s. With the row above, the listeners open after 3.3 to 3.9 CPU s |
+| Two C2 threads | 18.1 s to 13.1 s |
+| Also all thresholds at 0.3 | None: 14.5 s. Dropped |
+| 25,000 updates/s in the warm-up in place of 130,000, and router tables of 6,000 routes in place of 60,000 | With BGP and BMP configured, the tables had starved the rest: 1,730 verdicts in 25 s, and then 210,000 |
+| C2's thresholds alone at a third | 26.7 s to 20.4 s, on a busier machine |
+
+I expected the lighter load to halve the start. It did not, because code that runs once in a pass of an event loop needs thousands of
+passes at any load. The warm-up now ends before that tail does, at 500 ms of compilation in a round.
+
+## Memory
+
+The live heap is about 160 MB. The rest was G1, which doubles a small heap whenever pauses take 1% of the time, and the warm-up, whose
+tables left 2 GB of garbage.
+
+| Options, stream protocol | Resident MiB |
+|---|---|
+| Before | 1,819 |
+| `G1ExpandByPercentOfAvailable=0`, free ratios of 20 to 40%, a young generation of 48 MB | 1,005 |
+| The serial collector instead | 881, with full collections of up to 341 ms. Dropped |
+| G1 as above, with the lighter warm-up | 584 |
+| Also 32 MB, and two malloc arenas | 520 |
+
+## A router's routes
+
+A shuffled BGP table stored 330 bytes of attributes for each route, which with the doubled arrays exceeded the routers' share of a 4 GB
+machine. The large arrays now have pages, and equal attributes are stored once. [routers-throughput.md](routers-throughput.md#a-table-of-real-proportions) has the cost.
