@@ -55,6 +55,7 @@ the [manual](../docs/README.md) describes the present.
 - [critical-path](critical-path.md): The gain of each optimization since the baseline.
 - [warm-up-rounds](warm-up-rounds.md): A host warms up on a private federation.
 - [jit-warm-up](jit-warm-up.md): The JIT options that keep compiled code valid.
+- [small-node](small-node.md): The start and the memory of one network on 2 cores.
 
 ## Routers and interfaces
 
