@@ -15,14 +15,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A leaker between the members WEST and EAST tries to keep its leak from being proven. */
 class HiddenLeakTest extends SimulationTestBase {
-    private static final int STRANGER = FIRST_ISOLATED_ASN;
+    private static final int NON_NEIGHBOR = FIRST_ISOLATED_ASN;
 
     @Test
     void communitiesOfARepeatedNetworkDoNotDisplaceALaterToken() {
         federation.provers.get(EAST).behavior = Behavior.EXHAUSTED;
-        Update leak = createPath(EAST, NON_MEMBER, WEST, STRANGER, ORIGIN, STRANGER, STUB);
+        Update leak = createPath(EAST, NON_MEMBER, WEST, NON_NEIGHBOR, ORIGIN, NON_NEIGHBOR, STUB);
         for (int token = 1; token <= 256; token++) {
-            LinkTokens.attachToken(leak, STRANGER, LinkTokens.IMPORT_MARKER, token);
+            LinkTokens.attachToken(leak, NON_NEIGHBOR, LinkTokens.IMPORT_MARKER, token);
         }
         attachImportToken(leak, NON_MEMBER);
 
@@ -53,7 +53,7 @@ class HiddenLeakTest extends SimulationTestBase {
         federation.provers.get(WEST).behavior = isWestExhausted ? Behavior.EXHAUSTED : Behavior.ANSWERS;
         for (int trial = 0; trial < 60; trial++) {
             int leaker = random.nextBoolean() ? LEAKER : NON_MEMBER;
-            for (int colluder : new int[] {LEAKER, STRANGER, STRANGER + 1}) {
+            for (int colluder : new int[] {LEAKER, NON_NEIGHBOR, NON_NEIGHBOR + 1}) {
                 federation.provers.get(colluder).behavior = Behavior.values()[random.nextInt(Behavior.values().length)];
             }
             Update leak = createPath(EAST, leaker);
@@ -83,7 +83,7 @@ class HiddenLeakTest extends SimulationTestBase {
     @Test
     void refusedWitnessOfAWatchedRouteIsCountedAndListedUntilItAnswers() {
         federation.provers.get(EAST).behavior = Behavior.EXHAUSTED;
-        router.verifyUpdate(createPath(EAST, STRANGER, WEST));
+        router.verifyUpdate(createPath(EAST, NON_NEIGHBOR, WEST));
         // No answer about the only hop of a path could prove a leak.
         router.announceRoute(1, createPath(EAST, WEST));
         assertThat(verifier.listBlockedHops()).isEmpty();
@@ -116,7 +116,7 @@ class HiddenLeakTest extends SimulationTestBase {
 
     /** Adds members, non-members, unlisted ASNs, loops and prepends. */
     private static void addAsns(Update leak, Random random, int excludedAsn) {
-        int[] listedAsns = {ORIGIN, WEST, EAST, LEAKER, STUB, NON_MEMBER, STRANGER, STRANGER + 1};
+        int[] listedAsns = {ORIGIN, WEST, EAST, LEAKER, STUB, NON_MEMBER, NON_NEIGHBOR, NON_NEIGHBOR + 1};
         for (int count = random.nextInt(random.nextBoolean() ? 4 : 126); count > 0; count--) {
             int asn = random.nextInt(4) == 0
                     ? 100_000 + random.nextInt(50)
