@@ -34,7 +34,7 @@ the [manual](../docs/README.md) describes the present.
 
 ## Relays and transport
 
-- [scale](scale.md): A full mesh of hosts, from 16 to 1,000 machines. **Superseded** by [relays](relays.md).
+- [scale](scale.md): The runs on 16 to 1,000 machines. Their full mesh is **superseded** by [relays](relays.md).
 - [relays](relays.md): Relays carry encrypted messages between hosts.
 - [relay-sizing](relay-sizing.md): How many relays 40,000 hosts need, and a comparison with NATS.
 - [wide-area](wide-area.md): Distant relays exchange datagrams with parity.

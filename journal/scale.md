@@ -1,8 +1,8 @@
 # From 16 to 1,000 machines
 
 Every run is listed, in order. All used VMs (AMD EPYC, JDK 17) whose network runs through tunnels on their own cores, 40,000
-networks unless noted, 5 log replicas and no link tokens. No collected report had a wrong verdict. Shares are of updates decided within
-200 ms. These runs are of the mesh, which [relays](relays.md) replaced. [docs/reference/scale.md](../docs/reference/scale.md) has the current figures, and [questioning.md](questioning.md) the runs with delay.
+networks unless noted, 5 log replicas and, on the mesh, no link tokens. No collected report had a wrong verdict. Shares are of updates decided within
+200 ms. The first two parts are of the mesh, which [relays](relays.md) replaced. [docs/reference/scale.md](../docs/reference/scale.md) has the current figures, and [questioning.md](questioning.md) the runs with delay.
 
 ## 16 hosts of 2 cores
 
@@ -14,7 +14,7 @@ networks unless noted, 5 log replicas and no link tokens. No collected report ha
 | 4 | As 3, and a link writes at most every 15 ms | 300,000/s 90.7%; 450,000/s 75.1% |
 | 5 | Resets, flood and loss on other machines | Failed: copying the files took longer than the lead time, and the workers refused the past start time |
 | 6 | Lower rates, first traffic, start 13 s late | 100,000/s 94.4%; 150,000/s 97.9%; 200,000/s 97.1%; 250,000/s 94.0% |
-| 7 | `steady`, `question-flood`, `hub-change` | See [the figures](#figures-of-the-first-round) |
+| 7 | `steady`, `question-flood`, `hub-change` | See [the figures](#figures-of-the-first-mesh) |
 | 8 | One host and the log leader paused, 150,000/s | 99.3% of paths that avoid the host. The start was 10 s late, so on some machines the pause came first |
 
 Run 2 showed where the CPU goes. Of 200%, the host had 50 to 70, the load generator 35 (20 of it compiling), the tunnels
@@ -30,7 +30,7 @@ carries under 30 questions a second, so it was removed. It was not tried at mode
 | Run | Result |
 |---|---|
 | 9 | `mass-reset` 300,000/s (first traffic) 98.8%; 100,000/s 99.999%; 200,000/s 99.81%; 600,000/s 87.8% |
-| 10 | `question-flood`, `steady`, `hub-change`: see [the figures](#figures-of-the-first-round) |
+| 10 | `question-flood`, `steady`, `hub-change`: see [the figures](#figures-of-the-first-mesh) |
 | 11 | 7 hosts and the leader paused: 90.2% of paths that avoid them. Invalid: the script stopped each host when its worker returned, and workers without a router returned early |
 | 12 | One network per host: 100% at 5,000/s |
 | 13 | 100,000 networks, 256 routers: 200,000/s 98.8%; 300,000/s 98.6% |
@@ -83,7 +83,7 @@ At 5,000,000/s, fewer updates were decided in time than at 300,000/s, and only 1
 16,384 questions is sized as 50 ms of batched work. Unbatched on these machines it is seconds of work, so admission let in far more
 than could meet the deadline. A window that follows the measured delay would bound that; it was not built.
 
-## Figures of the first round
+## Figures of the first mesh
 
 Hosts had 2 cores, and no link tokens were attached. Cells give the share decided within 200 ms, and p99.9.
 
@@ -108,7 +108,7 @@ Hosts had 2 cores, and no link tokens were attached. Cells give the share decide
 | One network on each of 128 hosts, `mass-reset` at 5,000/s for 2 s | 100%, 26 ms; 0.8 GiB and 16% of a core per host. So few networks allow no sustained cold load |
 | 16 hosts in three sites, `mass-reset` at 50,000/s | 99.97% with round trips of 30 ms, and 50.5% with 150 ms |
 
-# Second round: pacing, backoff and admission
+# The mesh with pacing, backoff and admission
 
 Hosts have 2 cores and `threads=1`. Runs are `mass-reset` for 5 s with 256 routers, without link tokens unless noted. No verdict was wrong, and
 every machine reported. [questioning.md](questioning.md) has the runs on 8 and 16 hosts with delay.
@@ -200,7 +200,7 @@ TCP lets a new or idle connection send 10 packets, about 20 answers, in its firs
 misses deadlines for its first 0.2 s. With the sysctl at 0, a connection keeps the window that its earlier traffic opened. On 128 hosts,
 most misses were refusals as `overloaded`. [questioning.md](questioning.md) compares the questioning strategies.
 
-# Third round: live questions through relays (release 0.2.0)
+# Live questions through relays (release 0.2.0)
 
 | Goal | Result |
 |---|---|
@@ -360,7 +360,7 @@ The next table is computed, not measured: for 40,000 hosts with one event loop e
 
 Each further event loop of a host adds two connections. The highest rate that 40,000 simulated hosts sustained on one machine is 35,000 questions/s; at 120,000/s, 6% and 13% were in time.
 
-# Fourth round: sealed answers
+# Sealed answers
 
 All runs have 40,000 networks, a standby for each, 1,500-byte packets and the shipped JVM options. "Five continents" has round trips of 90 to 320 ms and 0.1% loss between
 sites. No verdict was wrong. [bundle-distribution.md](bundle-distribution.md#on-separate-machines) has the two faults that kept relays from filling, which only these runs showed.
