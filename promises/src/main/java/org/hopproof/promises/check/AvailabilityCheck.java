@@ -8,6 +8,7 @@ import org.hopproof.promises.check.Report.Promise;
 import org.hopproof.promises.history.Event.Change;
 import org.hopproof.promises.history.Event.Request;
 import org.hopproof.promises.history.Event.Result;
+import org.hopproof.promises.history.Event.Stall;
 import org.hopproof.promises.history.Event.Verdict;
 
 /** In each fault, and between the faults, 99.9% of the updates to the other machines are decided within 200 ms. */
@@ -21,6 +22,7 @@ final class AvailabilityCheck {
     private final Report report;
     private final List<Result> results;
     private final List<Change> changes;
+    private final List<Stall> stalls;
 
     AvailabilityCheck(History history, Report report) {
         this.history = history;
@@ -29,6 +31,7 @@ final class AvailabilityCheck {
                 .filter(result -> result.request() == Request.VERIFY)
                 .toList();
         changes = history.selectEvents(Change.class);
+        stalls = history.selectEvents(Stall.class);
     }
 
     void checkPeriods(List<Fault> faults) {
@@ -70,6 +73,11 @@ final class AvailabilityCheck {
                     causes.merge(isDecided ? "late" : result.reason(), 1, Integer::sum);
                 }
             }
+        }
+        if (missCount > 0) {
+            stalls.stream()
+                    .filter(stall -> isInPeriod(stall.endMs(), period))
+                    .forEach(stall -> causes.merge("longest_recorder_stall_ms", (int) stall.durationMs(), Math::max));
         }
         List<Change> sentChanges = changes.stream()
                 .filter(change -> isInPeriod(change.sentMs(), period))

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.hopproof.promises.history.Event;
 
-/** Runs {@code federation show} with a federation file that lists one replica. */
+/** Runs {@code federation show} with a federation file that lists one replica, at a priority that spares the routers. */
 record LogReader(int replica, Path launcher, Path federationFile, Path keyFile, Consumer<Event> history) {
 
     static List<LogReader> createAll(Path launcher, Path directory, Consumer<Event> history) throws IOException {
@@ -32,6 +32,9 @@ record LogReader(int replica, Path launcher, Path federationFile, Path keyFile, 
 
     boolean readCommitment(int asn) throws IOException, InterruptedException {
         ProcessBuilder command = new ProcessBuilder(
+                        "nice",
+                        "-n",
+                        "19",
                         launcher.toString(),
                         "federation",
                         "show",

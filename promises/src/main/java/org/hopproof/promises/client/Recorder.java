@@ -26,6 +26,7 @@ public final class Recorder {
 
     private static final long CONTENTION_PERIOD_MS = 1500;
     private static final long RETRY_TIMEOUT_MS = 60_000;
+    private static final long MIN_STALL_MS = 50;
     private static final long WARM_UP_MS = 10_000;
     private static final List<List<Integer>> PEERINGS = List.of(List.of(64501, 64502), List.of(64503, 64504));
 
@@ -87,10 +88,12 @@ public final class Recorder {
             } else {
                 load.startTask(() -> sendPeriodicChanges(member));
             }
+            load.startTask(() -> enableSealing(member));
             load.startTask(() -> sendGuesses(member.network.asn()));
         }
         logReaders.forEach(reader -> readers.repeatTask(
                 500, () -> reader.readCommitment(choose(members).network.asn())));
+        readers.repeatTask(0, this::detectStall);
         load.startTask(() -> sendUpdates(rate));
         sleepUntil(startMs);
         startListener.run();
@@ -105,6 +108,15 @@ public final class Recorder {
                 logReaders.size()));
     }
 
+    private void detectStall() throws InterruptedException {
+        long dueMs = getTimeMs() + 10;
+        sleepUntil(dueMs);
+        long nowMs = getTimeMs();
+        if (nowMs - dueMs >= MIN_STALL_MS) {
+            history.accept(new Event.Stall(nowMs, nowMs - dueMs));
+        }
+    }
+
     private void setInitialPolicy(Member member) throws Exception {
         Network network = member.network;
         Map<String, ?> policy = Map.of(
@@ -114,13 +126,28 @@ public final class Recorder {
             throw new IOException(
                     "AS" + network.asn() + " takes no policy: " + first.sendRequest("PUT", "policy", policy));
         }
-        // A store of release 0.2.0 does not seal, and a host of that release answers with status 404.
-        for (Operator operator : member.operators) {
-            operator.sendRequest("POST", "sealing/enable", null);
-        }
         for (Operator operator : member.operators) {
             if (!retryUntilTrue(() -> operator.readPolicy() && readTokens(operator))) {
                 throw new IOException("a host of AS" + network.asn() + " serves no policy or no tokens");
+            }
+        }
+    }
+
+    /** A network that release 0.2.0 created is told to seal once all of its hosts are upgraded, which their status shows. */
+    private void enableSealing(Member member) throws InterruptedException {
+        for (long dueMs = startMs; dueMs < endMs; dueMs += 10_000) {
+            sleepUntil(dueMs);
+            int disabledCount = 0;
+            for (Operator operator : member.operators) {
+                disabledCount += operator.sendRequest("GET", "status", null)
+                                .body()
+                                .at("/sealing/enabled")
+                                .asBoolean(true)
+                        ? 0
+                        : 1;
+            }
+            if (disabledCount == member.operators.size()) {
+                choose(member.operators).sendRequest("POST", "sealing/enable", null);
             }
         }
     }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Event.Load.class),
     @JsonSubTypes.Type(Event.Result.class),
     @JsonSubTypes.Type(Event.Disconnect.class),
+    @JsonSubTypes.Type(Event.Stall.class),
     @JsonSubTypes.Type(Event.Change.class),
     @JsonSubTypes.Type(Event.PolicyRead.class),
     @JsonSubTypes.Type(Event.BudgetRead.class),
@@ -103,6 +104,9 @@ public sealed interface Event {
             return providers != null;
         }
     }
+
+    /** The recorder's own process did not run. That adds to the latencies, and excuses no miss. */
+    record Stall(long endMs, long durationMs) implements Event {}
 
     record PolicyRead(
             Host host,

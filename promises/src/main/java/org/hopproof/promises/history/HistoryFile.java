@@ -8,20 +8,25 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
 
-/** Writes and reads events as gzipped JSON Lines. Any thread may append. */
+/** Writes and reads events as gzipped JSON Lines. Any thread may append, and none waits for the compression or the disk. */
 public final class HistoryFile implements Closeable {
     private static final ObjectMapper JSON =
             new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
 
     private final OutputStream output;
+    private final ExecutorService writer = Executors.newSingleThreadExecutor();
+    private volatile @Nullable IOException writeFailure;
 
     public HistoryFile(Path file) throws IOException {
         output = new BufferedOutputStream(
@@ -35,17 +40,23 @@ public final class HistoryFile implements Closeable {
         }
     }
 
-    public synchronized void appendEvent(Event event) {
-        try {
-            output.write(JSON.writeValueAsBytes(event));
-            output.write('\n');
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+    public void appendEvent(Event event) {
+        writer.execute(() -> {
+            try {
+                output.write(JSON.writeValueAsBytes(event));
+                output.write('\n');
+            } catch (IOException e) {
+                writeFailure = e;
+            }
+        });
     }
 
     @Override
-    public synchronized void close() throws IOException {
+    public void close() throws IOException {
+        CompletableFuture.runAsync(writer::shutdown, writer).join();
         output.close();
+        if (writeFailure != null) {
+            throw writeFailure;
+        }
     }
 }
