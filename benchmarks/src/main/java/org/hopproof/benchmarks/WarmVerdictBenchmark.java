@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.daemon.PrivateFederation;
@@ -55,8 +54,7 @@ public class WarmVerdictBenchmark extends Microbenchmark implements VerdictListe
     @Param("40000")
     public int networkCount;
 
-    private final Update[] updates =
-            Stream.generate(Update::new).limit(VerifierSession.PREFETCH_COUNT).toArray(Update[]::new);
+    private final Update update = new Update();
     private final Semaphore loadedResults = new Semaphore(0);
     private PrivateFederation federation;
     private Verifier verifier;
@@ -112,27 +110,20 @@ public class WarmVerdictBenchmark extends Microbenchmark implements VerdictListe
         long initialCount = correctCount;
         for (int start = 0; start < count; start += READ_BATCH_SIZE) {
             target.beginBatch(System.nanoTime());
-            int end = Math.min(count, start + READ_BATCH_SIZE);
-            for (int step = start; step < end; step += updates.length) {
-                verifyGroup(target, Math.min(updates.length, end - step), tokens);
-            }
+            verifyGroup(target, Math.min(READ_BATCH_SIZE, count - start), tokens);
             target.endBatch();
         }
         return correctCount - initialCount;
     }
 
-    /** Prefetches and then verifies {@code count} paths, as the stream server does. */
     @SuppressWarnings("ReferenceEquality")
     private void verifyGroup(VerifierSession target, int count, LinkTokenSource tokens) {
-        for (int offset = 0, index = nextIndex; offset < count; offset++, index = getNextIndex(index)) {
-            table.readUpdate(index, updates[offset]);
-            if (tokens != LinkTokenSource.NONE) {
-                tokens.attachTokens(table.getVerifier(index), updates[offset]);
-            }
-            target.prefetchUpdate(updates[offset]);
-        }
         for (int offset = 0; offset < count; offset++, nextIndex = getNextIndex(nextIndex)) {
-            target.verify(nextIndex, updates[offset], false);
+            table.readUpdate(nextIndex, update);
+            if (tokens != LinkTokenSource.NONE) {
+                tokens.attachTokens(table.getVerifier(nextIndex), update);
+            }
+            target.verify(nextIndex, update, false);
         }
     }
 

@@ -14,7 +14,4 @@ public interface AnswerListener {
 
     /** Follows the last outcome of one pass of the event loop. */
     default void onAnswerBatchEnd() {}
-
-    /** Announces the tags of the next {@code count} outcomes, so that their cache misses can overlap. */
-    default void prefetchOutcomes(int[] tags, int count) {}
 }

@@ -78,11 +78,6 @@ final class Session extends RequestSource implements VerifierSession, RouteTable
     }
 
     @Override
-    public void prefetchUpdate(Update update) {
-        loop.scheduler.prefetchUpdate(this, update);
-    }
-
-    @Override
     public void endBatch() {
         isInBatch = false;
     }

@@ -12,9 +12,6 @@ public interface VerifierSession {
     /** The time from the arrival of an update to its result. */
     int TIME_LIMIT_MILLIS = RequestScheduler.TIME_LIMIT_MILLIS;
 
-    /** See {@link #prefetchUpdate}. */
-    int PREFETCH_COUNT = RequestScheduler.PREFETCH_COUNT;
-
     /** Verifies one path. With {@code withEvidence} the cache is bypassed and the result carries its proofs. */
     void verify(long requestId, Update update, boolean withEvidence);
 
@@ -32,12 +29,6 @@ public interface VerifierSession {
     default void beginBatch(long arrivalNanos) {}
 
     default void endBatch() {}
-
-    /**
-     * A hint that {@code update} will be verified or announced in this task. A caller that gives it for about {@link
-     * #PREFETCH_COUNT} updates before it submits the first, to any sessions of the event loop, waits less for memory.
-     */
-    default void prefetchUpdate(Update update) {}
 
     void withdraw(long routeId);
 

@@ -35,6 +35,29 @@ class SealedAnswerTest extends SimulationTestBase {
         assertThat(router.verifyUpdate(createSealedPath(PEERING_PATH)).verdict).isEqualTo(Verdict.VALID);
     }
 
+    /** Each verifier is cold and starts 3 lookups. A lookup that stayed counted would close the window for good. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void lookupsPastTheWindowWaitUntilOthersHaveEnded(boolean hasAnswers) {
+        federation.relay.answerFilter = answer -> hasAnswers ? answer : null;
+        for (int index = 0; index < 1_500; index++) {
+            federation
+                    .createVerifier(1_000 + index)
+                    .createClient("router")
+                    .openSession(verifier.getEventLoop(), (requestId, result) -> {})
+                    .verify(1, createSealedPath(PEERING_PATH), false);
+        }
+        int lookupCount = federation.relay.lookupCount;
+        for (int request = 0; request < 100; request++) {
+            router.session.verify(request, createSealedPath(request < 99 ? PEERING_PATH : LEAKED_PATH), false);
+        }
+        assertThat(federation.relay.lookupCount - lookupCount)
+                .as("lookups of the first path only")
+                .isEqualTo(3);
+
+        assertThat(router.waitForResult(99).verdict).isEqualTo(Verdict.INVALID);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"provider byte", "peer key", "length", "missing", "awaited"})
     void relayFaultCausesOnlyLiveQuestions(String fault) {

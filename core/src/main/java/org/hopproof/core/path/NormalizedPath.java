@@ -113,11 +113,6 @@ public final class NormalizedPath {
         return getCandidate(endIndex, false) == AMBIGUOUS;
     }
 
-    /** Loads the arrays, and returns a value that depends on them. */
-    public long prefetchArrays() {
-        return asns[0] + tokens[0] + tokens[8] + tokens[16] + tokenNetworks[0] + tokenNetworks[16] + hopCandidates[0];
-    }
-
     private long getCandidate(int endIndex, boolean isSecondHalf) {
         if (scannedHop != endIndex >> 1) {
             scanHop(endIndex >> 1);

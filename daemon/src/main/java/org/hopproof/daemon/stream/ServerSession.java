@@ -33,14 +33,6 @@ final class ServerSession {
         this.partition = partition;
     }
 
-    /** Both verifier sessions read one cache, so either takes the hint. */
-    void prefetchUpdate(Update update) {
-        Binding binding = routes != null ? routes : requests;
-        if (binding != null) {
-            binding.session.prefetchUpdate(update);
-        }
-    }
-
     void verify(int requestId, Update update, boolean withEvidence) {
         if (requests == null) {
             requests = new Requests();

@@ -9,28 +9,23 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.stream.Stream;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.gateway.client.Frames;
 import org.hopproof.gateway.client.ResultCodec;
 import org.hopproof.gateway.client.UpdateCodec;
-import org.hopproof.verifier.VerifierSession;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One connection's sessions on one verifier loop. It decodes their requests and encodes their results into one buffer.
  * Runs on that event loop, except where a method says otherwise.
  */
 final class SessionGroup {
-    /** One set for each event loop, so that its memory does not grow with the connections. */
-    private static final FastThreadLocal<Update[]> UPDATES = new FastThreadLocal<>() {
+    /** One for each event loop, so that its memory does not grow with the connections. */
+    private static final FastThreadLocal<Update> UPDATE = new FastThreadLocal<>() {
         @Override
-        protected Update[] initialValue() {
-            return Stream.generate(Update::new)
-                    .limit(VerifierSession.PREFETCH_COUNT)
-                    .toArray(Update[]::new);
+        protected Update initialValue() {
+            return new Update();
         }
     };
 
@@ -74,37 +69,13 @@ final class SessionGroup {
     }
 
     private void handleFrames(ByteBuf frames) {
-        Update[] updates = UPDATES.get();
+        Update update = UPDATE.get();
         for (int start = 0, limit = frames.writerIndex(); start < limit && !flow.isClosed(); ) {
-            int decodedCount = decodeUpdates(frames, start, updates);
-            for (int index = 0; index < Math.max(1, decodedCount); index++) {
-                int header = frames.getInt(start);
-                int body = start + Frames.HEADER_LENGTH;
-                start = body + Frames.getBodyLength(header);
-                if (decodedCount > 0) {
-                    submitUpdate(Frames.getType(header), frames, body, updates[index]);
-                } else {
-                    handleFrame(Frames.getType(header), frames, body, start, updates[0]);
-                }
-            }
-        }
-    }
-
-    /** Decodes and prefetches the frames from {@code firstStart} on that hold well-formed updates; returns how many. */
-    private int decodeUpdates(ByteBuf frames, int firstStart, Update[] updates) {
-        int count = 0;
-        for (int start = firstStart, limit = frames.writerIndex(); start < limit && count < updates.length; count++) {
             int header = frames.getInt(start);
-            int type = Frames.getType(header);
             int body = start + Frames.HEADER_LENGTH;
             start = body + Frames.getBodyLength(header);
-            if ((type != Frames.VERIFY && type != Frames.ANNOUNCE)
-                    || readUpdate(type, frames, body, start, updates[count]) != null) {
-                break;
-            }
-            sessions.get(frames.getInt(body)).prefetchUpdate(updates[count]);
+            handleFrame(Frames.getType(header), frames, body, start, update);
         }
-        return count;
     }
 
     /** Begins the current batch on a verifier session that has not been used in it yet. */
@@ -119,30 +90,28 @@ final class SessionGroup {
         }
     }
 
-    private void submitUpdate(int type, ByteBuf frames, int body, Update update) {
-        ServerSession session = sessions.get(frames.getInt(body));
+    private void handleUpdate(int type, ByteBuf frames, int body, int end, Update update) {
+        int sessionId = frames.getInt(body);
+        ServerSession session = sessions.get(sessionId);
         int requestId = frames.getInt(body + 4);
-        if (type == Frames.VERIFY) {
+        String error = UpdateCodec.readUpdate(frames, body + (type == Frames.VERIFY ? 8 : 16), end, update);
+        if (type == Frames.VERIFY && error == null) {
             session.verify(requestId, update, UpdateCodec.isEvidenceRequested(frames, body + 8));
-        } else {
+        } else if (type == Frames.VERIFY) {
+            writeResult(sessionId, requestId, Result.refuse(Reason.MALFORMED_PATH, error));
+        } else if (error == null) {
             session.announce(requestId, frames.getLong(body + 8), update);
+        } else {
+            long routeId = frames.getLong(body + 8);
+            session.withdraw(routeId);
+            writeRouteResult(sessionId, requestId, routeId, Result.refuse(Reason.MALFORMED_PATH, error));
         }
     }
 
-    /** Handles a frame that holds no update, or a malformed one. */
-    private void handleFrame(int type, ByteBuf frames, int body, int end, Update scratch) {
+    private void handleFrame(int type, ByteBuf frames, int body, int end, Update update) {
         int sessionId = frames.getInt(body);
         switch (type) {
-            case Frames.VERIFY, Frames.ANNOUNCE -> {
-                Result refusal = Result.refuse(Reason.MALFORMED_PATH, readUpdate(type, frames, body, end, scratch));
-                if (type == Frames.VERIFY) {
-                    writeResult(sessionId, frames.getInt(body + 4), refusal);
-                } else {
-                    long routeId = frames.getLong(body + 8);
-                    sessions.get(sessionId).withdraw(routeId);
-                    writeRouteResult(sessionId, frames.getInt(body + 4), routeId, refusal);
-                }
-            }
+            case Frames.VERIFY, Frames.ANNOUNCE -> handleUpdate(type, frames, body, end, update);
             case Frames.WITHDRAW -> sessions.get(sessionId).withdraw(frames.getLong(body + 4));
             case Frames.CLOSE -> {
                 endBatches();
@@ -156,11 +125,6 @@ final class SessionGroup {
         sessions.values().forEach(ServerSession::close);
         sessions.clear();
         output.flush();
-    }
-
-    /** Decodes the update of a VERIFY or ANNOUNCE frame. Returns why it is malformed, or null. */
-    private static @Nullable String readUpdate(int type, ByteBuf frames, int body, int end, Update update) {
-        return UpdateCodec.readUpdate(frames, body + (type == Frames.VERIFY ? 8 : 16), end, update);
     }
 
     void writeResult(int sessionId, int requestId, Result result) {

@@ -36,12 +36,6 @@ public final class AnswerCache {
         return sum;
     }
 
-    /** Loads what {@link #storeLink} will write, and returns a value that depends on it. */
-    public long prefetchDetails(long key) {
-        int hash = hashKey(key);
-        return getSegment(hash).prefetchDetails(key, hash);
-    }
-
     /**
      * Writes the {@link LinkEnd} word of each hop's sender to {@code words[2 * hop]}, and its receiver's after it. Both
      * are 0 for a link that is not cached.
@@ -112,7 +106,7 @@ public final class AnswerCache {
         return (int) SecretHash.hashLong(key);
     }
 
-    CacheSegment getSegment(int hash) {
+    private CacheSegment getSegment(int hash) {
         return segments[hash >>> (Integer.SIZE - SEGMENT_BITS)];
     }
 }

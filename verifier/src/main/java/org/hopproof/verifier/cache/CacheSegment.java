@@ -70,23 +70,6 @@ final class CacheSegment {
         }
     }
 
-    /** Reads without the monitor, so the result serves only to keep the load. */
-    long prefetchDetails(long key, int hash) {
-        long[] entries = table;
-        int entry = findEntry(entries, key, hash);
-        return entry < 0 ? 0 : readDetails((int) entries[entry + REFERENCES]);
-    }
-
-    /** Like {@link #prefetchDetails}, for the next link that is added. */
-    long prefetchNextDetails() {
-        return readDetails(detailsEnd);
-    }
-
-    private long readDetails(int offset) {
-        long[] current = details;
-        return offset < current.length ? current[offset] + current[offset + DETAIL_STRIDE - 1] : 0;
-    }
-
     synchronized boolean loadLink(long key, int hash, LinkState link) {
         long[] entries = table;
         int entry = findEntry(entries, key, hash);

@@ -12,7 +12,6 @@ import org.hopproof.core.path.Update;
 import org.hopproof.core.policy.AspaRecords;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
-import org.hopproof.verifier.cache.LinkPrefetcher;
 import org.hopproof.verifier.fetch.AnswerFetcher;
 import org.hopproof.verifier.fetch.AnswerRequest;
 import org.hopproof.verifier.fetch.AnswerSources;
@@ -35,9 +34,6 @@ import org.slf4j.LoggerFactory;
 public final class RequestScheduler implements Waiters {
     /** Leaves 15 ms of the 200 ms for the way from the router and back. */
     public static final int TIME_LIMIT_MILLIS = 185;
-
-    /** The requests whose cache misses are overlapped. */
-    public static final int PREFETCH_COUNT = 32;
 
     /** Handles have 8 bits for the index of their event loop. */
     public static final int MAX_LOOP_COUNT = 256;
@@ -97,7 +93,6 @@ public final class RequestScheduler implements Waiters {
     private final Result result;
     private final Pool<PathRequest> requests;
     private final AdmissionController admission = new AdmissionController();
-    private final LinkPrefetcher prefetcher = new LinkPrefetcher();
     private final TimerWheel timers = new TimerWheel();
 
     /** Handles in order of arrival. */
@@ -155,21 +150,9 @@ public final class RequestScheduler implements Waiters {
         resumeDeferredRequests();
     }
 
-    /** Notes an update of {@code source} that will be submitted soon, so that the cache misses of several overlap. */
-    public void prefetchUpdate(RequestSource source, Update update) {
-        // With no request waiting the paths are probably cached, and a second lookup costs more than it saves.
-        if (waitingBytes > 0) {
-            prefetcher.addPath(source.querier.cache(), update.path, update.pathLength);
-        }
-    }
-
     /** Returns a request that the caller fills and passes to {@link #submitRequest} or {@link #releaseRequest}. */
     @SuppressWarnings("ReferenceEquality")
     public PathRequest createRequest(RequestSource source) {
-        if (!prefetcher.isEmpty()) {
-            prefetchSink = prefetchFreeRequests() + runner.prefetchFreeQueries(PREFETCH_COUNT);
-            prefetcher.loadEntriesAndEnds(log.getDirectory());
-        }
         PathRequest request = requests.acquire();
         // A store of a reference costs a barrier of the garbage collector, and the last request is usually reused.
         if (request.source != source || request.querier != source.querier) {
@@ -180,15 +163,6 @@ public final class RequestScheduler implements Waiters {
         request.isRetry = false;
         request.isCacheOnly = false;
         return request;
-    }
-
-    private long prefetchFreeRequests() {
-        long sum = 0;
-        for (int offset = 0; offset < PREFETCH_COUNT; offset++) {
-            PathRequest request = requests.peekFree(offset);
-            sum += request == null ? 0 : request.round + request.chargedBytes + request.path.prefetchArrays();
-        }
-        return sum;
     }
 
     public void releaseRequest(PathRequest request) {
@@ -258,29 +232,6 @@ public final class RequestScheduler implements Waiters {
         } else {
             resumeRequest(handle);
         }
-    }
-
-    @Override
-    public long prefetchRequests(long[] handles, int count) {
-        long sum = 0;
-        for (int index = 0; index < count; index++) {
-            PathRequest request = requests.get(PathRequest.getId(handles[index]));
-            sum += request.path.asns[0] + request.round + request.chargedBytes + timers.loadTimer(request.id);
-        }
-        for (int index = 0; index < count; index++) {
-            PathRequest request = requests.get(PathRequest.getId(handles[index]));
-            if (request.handle == handles[index]) {
-                prefetcher.addPath(request.querier.cache(), request.path.asns, request.path.length);
-            }
-        }
-        prefetcher.loadEntries();
-        for (int index = 0; index < count; index++) {
-            PathRequest request = requests.get(PathRequest.getId(handles[index]));
-            if (request.handle == handles[index]) {
-                sum += request.source.prefetchCompletion(request);
-            }
-        }
-        return sum;
     }
 
     private void runStep(PathRequest request, boolean wasRead) {

@@ -24,9 +24,4 @@ public abstract class RequestSource {
 
     /** Reports that a question has ended for which the request with {@code requestId} had waited until its deadline. {@code isLast} holds if it waited for no other. */
     protected void handleLateOutcome(long requestId, boolean isLast) {}
-
-    /** Loads what {@link #completeRequest} will read, and returns a value that depends on it. */
-    protected long prefetchCompletion(PathRequest request) {
-        return 0;
-    }
 }

@@ -45,12 +45,6 @@ final class TimerWheel {
         return slotMillis;
     }
 
-    /** Loads what {@link #cancelTimer} will read first, and returns a value that depends on it. */
-    long loadTimer(int id) {
-        int node = SLOT_COUNT + id;
-        return 2 * node < links.length ? links[2 * node] : 0;
-    }
-
     void cancelTimer(int id) {
         int node = SLOT_COUNT + id;
         if (2 * node < links.length && links[2 * node] != node) {

@@ -60,10 +60,6 @@ final class LinkQuery {
         /** Of the commitment of {@link #epoch}. Reading it again for the answer would be a cache miss. */
         int leafCount;
 
-        private long prefetchState() {
-            return waiterCount + secondHalf + idAndKey[idAndKey.length - 1];
-        }
-
         boolean isPending() {
             return isInFlight || isLookingUp;
         }
@@ -141,11 +137,6 @@ final class LinkQuery {
 
     End getEnd(int end) {
         return end == 0 ? end0 : end1;
-    }
-
-    /** Loads the query's objects, and returns a value that depends on them. */
-    long prefetchState() {
-        return link.key + end0.prefetchState() + end1.prefetchState();
     }
 
     boolean isIdle() {

@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
-import org.jspecify.annotations.Nullable;
 
 /** Reusable objects with dense ids, so that other structures refer to them by an int. Not thread-safe. */
 public final class Pool<T> {
@@ -34,11 +33,6 @@ public final class Pool<T> {
 
     public T get(int id) {
         return objects.get(id);
-    }
-
-    /** Returns the object that the call of {@link #acquire} after {@code offset} others will return, if it exists. */
-    public @Nullable T peekFree(int offset) {
-        return offset < freeIds.size() ? objects.get(freeIds.peekInt(offset)) : null;
     }
 
     public void release(int id) {

@@ -9,7 +9,6 @@ import org.hopproof.transport.AnswerListener;
 import org.hopproof.transport.Question;
 import org.hopproof.transport.QuestionSender;
 import org.hopproof.verifier.cache.LinkEnd;
-import org.hopproof.verifier.cache.LinkPrefetcher;
 import org.hopproof.verifier.cache.LinkState;
 import org.jspecify.annotations.Nullable;
 
@@ -52,9 +51,6 @@ public final class QueryRunner implements AnswerListener, SealedAnswerOpener.Lis
     private final AnswerChecker checker = new AnswerChecker();
     private final Question question = new Question();
     private final LongArrayList readyWaiters = new LongArrayList();
-
-    @SuppressWarnings("unused") // Written so that the compiler keeps the loads.
-    private long prefetchSink;
 
     private final LogReader log;
     final TokenSearcher searcher;
@@ -131,50 +127,6 @@ public final class QueryRunner implements AnswerListener, SealedAnswerOpener.Lis
     public int getRoundTripMillis(int index) {
         Directory directory = log.getDirectory();
         return index < directory.getSize() ? sender.getRoundTripMillis(directory, index) : 0;
-    }
-
-    /** Loads the objects of the next {@code count} queries, and returns a value that depends on them. */
-    public long prefetchFreeQueries(int count) {
-        long sum = 0;
-        for (int offset = 0; offset < count; offset++) {
-            LinkQuery query = queries.peekFree(offset);
-            sum += query == null ? 0 : query.prefetchState();
-        }
-        return sum;
-    }
-
-    @Override
-    public void prefetchOutcomes(int[] tags, int count) {
-        Directory directory = log.getDirectory();
-        long[] handles = new long[count];
-        int handleCount = 0;
-        long sum = 0;
-        for (int index = 0; index < count; index++) {
-            if (TokenSearcher.isSearchTag(tags[index])) {
-                continue;
-            }
-            LinkQuery query = queries.get(tags[index] >> 1);
-            LinkQuery.End asked = query.getEnd(tags[index] & 1);
-            sum += query.prefetchState();
-            handles[handleCount] = asked.getWaiter(0);
-            handleCount += Math.min(1, asked.waiterCount);
-        }
-        for (int index = 0; index < count; index++) {
-            if (TokenSearcher.isSearchTag(tags[index])) {
-                continue;
-            }
-            LinkQuery query = queries.get(tags[index] >> 1);
-            int proverIndex = query.link.getIndex(tags[index] & 1);
-            sum += LinkPrefetcher.loadCommitment(directory, proverIndex);
-        }
-        sum += waiters.prefetchRequests(handles, handleCount);
-        for (int index = 0; index < count; index++) {
-            if (!TokenSearcher.isSearchTag(tags[index])) {
-                LinkQuery query = queries.get(tags[index] >> 1);
-                sum += query.querier.cache().prefetchDetails(query.link.key);
-            }
-        }
-        prefetchSink = sum;
     }
 
     @Override

@@ -14,8 +14,6 @@ import org.hopproof.transport.SealedAnswerSource;
 final class SealedAnswerOpener implements SealedAnswerSource.Listener {
     /** Receives one outcome for each lookup. */
     interface Listener {
-        /** Loads what the outcomes of the lookups with the first {@code count} of {@code tags} will read. */
-        void prefetchOutcomes(int[] tags, int count);
 
         /** The opening at {@code offset} matches the root of the lookup. The unverified peer key follows it. */
         void onOpening(LinkQuery query, int end, byte[] bytes, int offset, int openingLength);
@@ -82,14 +80,13 @@ final class SealedAnswerOpener implements SealedAnswerSource.Listener {
         listener.onMiss(queries.get(tag >> 1), tag & 1, isAwaited);
     }
 
-    /** Runs each stage for all collected answers, so that their cache misses overlap and their hashes share vectors. */
+    /** Runs each stage for all collected answers, so that their hashes share vectors. */
     @Override
     public void onSealedBatchEnd() {
         int count = answerCount;
         answerCount = 0;
         log.refresh();
         Directory directory = log.getDirectory();
-        listener.prefetchOutcomes(tags, count);
         long currentMask = 0;
         for (int slot = 0; slot < count; slot++) {
             currentMask |= addOpening(slot, directory) ? 1L << slot : 0;

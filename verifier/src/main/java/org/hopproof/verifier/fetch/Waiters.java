@@ -10,9 +10,6 @@ public interface Waiters {
     /** Like {@link #resumeRequest}, but the request, which is of this event loop, does not wait for its other questions. */
     void interruptRequest(long handle);
 
-    /** Loads what resuming these requests of this event loop will read, and returns a value that depends on it. */
-    long prefetchRequests(long[] handles, int count);
-
     /** Runs {@code task} on the event loop with {@code loopIndex}, with that loop's runner. */
     void executeOnLoop(int loopIndex, Consumer<QueryRunner> task);
 }

@@ -186,12 +186,6 @@ public final class RouteTable extends RequestSource {
         return !isClosed && paths.hasFlag(pathId, RETRY) && !paths.hasFlag(pathId, EVALUATING);
     }
 
-    @Override
-    protected long prefetchCompletion(PathRequest request) {
-        int route = paths.getFirstRoute((int) request.requestId);
-        return route == NO_ROUTE ? 0 : routes.getRouteId(route);
-    }
-
     private boolean hasCapacity(long routeId, NormalizedPath path) {
         return (routes.getSize() < MAX_ROUTE_COUNT && !watcher.routeMemory.isExhausted())
                 || (routes.containsRoute(routeId) && (paths.hasCapacity(path) || !watcher.routeMemory.isExhausted()));
