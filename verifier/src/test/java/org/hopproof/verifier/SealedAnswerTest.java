@@ -47,15 +47,21 @@ class SealedAnswerTest extends SimulationTestBase {
                     .openSession(verifier.getEventLoop(), (requestId, result) -> {})
                     .verify(1, createSealedPath(PEERING_PATH), false);
         }
-        int lookupCount = federation.relay.lookupCount;
-        for (int request = 0; request < 100; request++) {
-            router.session.verify(request, createSealedPath(request < 99 ? PEERING_PATH : LEAKED_PATH), false);
-        }
-        assertThat(federation.relay.lookupCount - lookupCount)
-                .as("lookups of the first path only")
-                .isEqualTo(3);
-
+        assertThat(countLookupsOfBurst(router)).as("lookups of the first path").isEqualTo(3);
         assertThat(router.waitForResult(99).verdict).isEqualTo(Verdict.INVALID);
+
+        assertThat(countLookupsOfBurst(new Router(federation.createVerifier(98).createClient("router"), 0)))
+                .as("lookups of both paths")
+                .isEqualTo(5);
+    }
+
+    /** Only the last request has another path, and it exceeds the requests that a session may always have. */
+    private int countLookupsOfBurst(Router source) {
+        int initialCount = federation.relay.lookupCount;
+        for (int request = 0; request < 100; request++) {
+            source.session.verify(request, createSealedPath(request < 99 ? PEERING_PATH : LEAKED_PATH), false);
+        }
+        return federation.relay.lookupCount - initialCount;
     }
 
     @ParameterizedTest
