@@ -41,15 +41,16 @@ the [manual](../docs/README.md) describes the present.
 - [graceful-restart](graceful-restart.md): A stopping process completes its questions.
 - [bundle-distribution](bundle-distribution.md): Relays pull bundles along a tree.
 - [transport-deletions](transport-deletions.md): Which timers and probes were deleted, and at what cost.
-- [host-cost](host-cost.md): Batching lowers a question's cost outside the verifier.
+- [host-cost](host-cost.md): Batching lowers a question's cost outside the verifier. The verifier's prefetching is **superseded** by [verifier-pipeline](verifier-pipeline.md).
 
 ## The verifier
 
 - [freshness](freshness.md): Only a network's current epoch is used.
 - [questioning](questioning.md): Which end of a hop to ask first.
-- [overload](overload.md): Requests wait for admission, with a deadline from their arrival.
+- [overload](overload.md): Requests wait for admission, with a deadline from their arrival. Its postponement of refused routes is **superseded** by [verifier-pipeline](verifier-pipeline.md).
 - [verifier-partitions](verifier-partitions.md): One verifier runs on all event loops. Its subject limit is **superseded**.
 - [verifier-memory](verifier-memory.md): The memory layout for fewer cache misses.
+- [verifier-pipeline](verifier-pipeline.md): The roofline of a sealed answer, each change by itself, and why the verifier was not rewritten.
 - [sealed-lookups](sealed-lookups.md): A lookup is a state of a link's query.
 - [vector-hash](vector-hash.md): Merkle paths are checked in vector lanes.
 - [critical-path](critical-path.md): The gain of each optimization since the baseline.

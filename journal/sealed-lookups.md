@@ -14,7 +14,8 @@ and evidence do not know where an answer came from. A rewrite on flat arrays was
   double the work and save a millisecond.
 - **Second halves are not cached,** so halves of two routes are never paired. A typed path asks live with the first half.
 
-Open: a live question of another event loop still holds its link against lookups until it ends.
+A live question of another event loop at first held its link against lookups until it ended. A request whose first round is overdue now passes its
+token halves to that loop. Passing them at once would cost a task for each wait on a busy link, where the owner is nearly always looking up already.
 
 ## Second halves only while sealing is on
 

@@ -14,3 +14,10 @@ Other work overloaded the machine in the last two runs, so their shares are no m
 In that phase one exhausted budget left 23,103 updates Unknown. The likely cause, not confirmed: a verifier whose first question is slow asks the other end too, so under overload
 a hub is asked about its omitted customers. The largest omits about 64, of which 16 cost a charge, and the default pays 8. By that calculation such a hub needs a `guess_limit` of about 128,
 or a verifier that does not ask the likely provider early. Neither has been measured.
+
+## Asking the likely provider only when needed
+
+On five continents, where both ends of a distant link were asked at once, 5 to 6 budgets ran out in each phase. The question to the likely provider is
+now sent early only with a token, wherever the direction is nearly certain: the origin's hop, the last hop of a long path, and a customer's route. On those hops
+the first end's answer is the one that proves a leak, so the wait hides none. It costs a second round trip to a token-less route whose origin is a peer or a provider of
+the next network. [scale](scale.md) has the runs.
