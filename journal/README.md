@@ -57,6 +57,7 @@ the [manual](../docs/README.md) describes the present.
 - [warm-up-rounds](warm-up-rounds.md): A host warms up on a private federation.
 - [jit-warm-up](jit-warm-up.md): The JIT options that keep compiled code valid.
 - [small-node](small-node.md): The start and the memory of one network on 2 cores.
+- [steady-latency](steady-latency.md): Pauses and pacing under a light load, and one fast router.
 
 ## Routers and interfaces
 

@@ -143,3 +143,5 @@ The machine was contended, and the same build took 1,010 to 1,800 ns, so only pa
 I expected interning to pay for itself through fewer copies by the collector. It does not: it takes 18% of the loop on a shuffled table,
 for three dependent misses and a second hash. It stays because it saves about 300 MB for each such router. Skipping the parse of known
 attributes was not built, since it would save less than those misses cost. The goal needs a second thread for one session.
+
+`bench interfaces --interface bmp,bgp` at `38812eb` gave 847,000 and 472,000 routes/s, in one run whose CPUs waited 82 s for their host.

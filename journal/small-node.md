@@ -51,3 +51,14 @@ tables left 2 GB of garbage.
 
 A shuffled BGP table stored 330 bytes of attributes for each route, which with the doubled arrays exceeded the routers' share of a 4 GB
 machine. The large arrays now have pages, and equal attributes are stored once. [routers-throughput.md](routers-throughput.md#a-table-of-real-proportions) has the cost.
+
+## Result
+
+`bench interfaces --node-cores 2 --rate 300000 --interface stream,bmp,bgp` at `38812eb`, one run on an idle VM, with no missed or wrong verdict.
+The node has both a BGP and a BMP listener, which lengthens its warm-up.
+
+| Interface | Routes/s | p99.9, ms | Resident MiB | Ready after, s |
+|---|---|---|---|---|
+| Stream | 299,000 | 55 | 403 | 19.1 |
+| BMP | 297,000 | 187 | 520 | 19.8 |
+| BGP in strict mode | 245,000 | 928 | 624 | 18.4 |
