@@ -1,5 +1,7 @@
 # Independent check of the promises
 
+Runs 1 to 3 used a client that was never committed. [From run 4 on](#runs-with-the-committed-client), the client and the checker are in `promises/`.
+
 A model that wrote none of the product listed the promises, wrote its own recorder and checker from the manual, and ran them on
 separate virtual machines. No person reviewed them. They are about 800 lines, mostly Python, and are not in this repository. They share
 no code with `lab.history`; the log readers use the product's log client, and the verdict rules are the design's executable model.
@@ -187,3 +189,73 @@ No test calls `NodeDaemon.drainAndClose` directly; run 3 exercised it. Not check
 
 **After run 3.** The credential of an old disk was refused only from the committer's first round, which follows the rebuilding of the trees.
 It is now refused right after the first sync (`oldDiskRefusesItsCredentialsFromTheFirstSyncOn`). The recorded check was not repeated for that change.
+
+## Runs with the committed client
+
+A third model that wrote none of the product wrote `promises/` from the manual and the OpenAPI file. No person reviewed it.
+[Fault testing](../docs/developer/fault-testing.md#the-independent-check) lists the promises and what a history must show.
+
+| Choice | Reason |
+|---|---|
+| `init`, `standby add` and `node`, with one network in a process, in place of `lab` or `deploy` | It is production's layout, which runs 1 to 3 lacked. Profiles are documented and a lab's credentials are not. Either release can start any process |
+| Each change adds a peer and a customer of its own | A read then names the changes that it reflects, so checking the order needs no search |
+| A quarter of the updates ask for proofs | With 8 networks every other update hits the cache. The client hashes each proof to its root, and compares that with `federation show` |
+| Hosts without the optimizing compiler and the warm-up | Nine share a machine. So these runs say nothing about speed |
+
+`HistoryTest` adds 29 defects to a correct history, one at a time, and expects exactly the right promises. The checker's one wrong guess: it
+demanded both ends' answers for the hop to the verifier, which rule 4 takes from the verifier's commitment alone.
+
+### On one machine
+
+`promises/run-local`, 1,000 updates a second for 270 s, on 32 cores that other builds shared. Each run has about 295,000 results and 740 to 830 acknowledged changes.
+
+| Commit | Faults | Safety violations | Availability |
+|---|---|---|---|
+| 1a9119f | Scheduled | 0 | **Failed** in the last period: 260 of 66,543 late, at a load average of 84 |
+| 1a9119f with 0.2.0 | Scheduled | 121 changes not atomic and 1 stale read, all on a host of 0.2.0 | 100% |
+| 066155f | Seed 7 | 0 | 100% afterwards |
+| 0065a69 | Seed 2718 | 0 | 100% afterwards |
+| 4c5fd6b with 0.2.0 | Scheduled | 99 changes not atomic, all sent to a host of 0.2.0 | 100% |
+
+### Run 4, on cbcb386
+
+Eight virtual machines: four for hosts (6 cores), three for a replica and a relay each (3 cores), and the recorder (8 cores). Two federations ran
+side by side under the same faults, each with 2,000 updates a second for 625 s. Release 0.2.0 created the mixed one, and ran two host machines and one
+replica and relay until their restarts. A power loss drops unsynced writes. The old disks, a relay's bundles included, were 270 s old.
+
+| Federation | Results | Proofs | Changes, acknowledged | Log reads | Safety violations |
+|---|---|---|---|---|---|
+| 0.3.0 | 1,288,429 | 1,421,750 | 2,560, 1,786 | 481 | 0 |
+| Mixed | 1,288,822 | 1,395,870 | 2,579, 1,656 | 477 | 319 changes not atomic, 1 not fenced and 3 stale reads, all on a host of 0.2.0 |
+
+The share is of the updates to the other machines, decided in 200 ms, from the fault until 15 s after its end. Bold fails the check.
+
+| Fault | 0.3.0 | Mixed |
+|---|---|---|
+| Power loss of a host machine and a log machine | **99.685%** | **99.843%** |
+| Hosts cut off from the log, the relays and their partners for 35 s | 99.938% | 100% |
+| A host machine and a log machine cannot send; cannot receive | 100%; 100% | 99.965%; 99.950% |
+| All host machines cut off from each other for 33 s | 99.910% | 99.949% |
+| Pause of a host machine and a log machine for 35 s | 100% | 99.994% |
+| Power loss of both with old disks; with empty disks | 100%; 100% | 99.987%; 99.974% |
+| Hosts cut off for 10 s, then a power loss | 100% | **99.768%** |
+| 300 ms of delay and 10% loss on a log machine (no promise) | 99.856% | 96.015% |
+| Power loss of all replicas and relays (no promise) | 77.0% | 76.9% |
+| The next 9 s | **95.597%** | 100% |
+| The 18 s after the recovery from a power loss of everything | 100% | 99.989% |
+| Restart of a host machine and a log machine; of another host machine | 100%; **99.783%** | 99.931%; **99.628%** |
+| Two halves for 30 s (no promise) | 99.816% | 85.7% |
+| The last three periods without a fault, of 9, 9 and 52 s | **98.9%, 94.9%, 98.5%** | **98.9%, 99.8%, 99.4%** |
+
+- **Late results** caused 11 of the 12 failed periods. Most came in bursts of 0.2 to 0.5 s on nearly all hosts of one federation at once, and at other times in the other.
+  That points to the recorder, whose machine was 79% busy with the JVMs that read the log, and whose threads compressed under one lock. It now has
+  a writer thread, runs those JVMs at the lowest priority, and reports its own stalls. No limit changed.
+- **After a power loss of all replicas** the log first served 11.5 s after the restart, in the fourth election, and some hosts gave `stale_log` for over 15 s. Single
+  replicas logged nothing for 3 to 5 s while the hosts reconnected. The cause is unproven. The replicas and relays lacked the optimizing compiler, and now have the shipped options.
+- **An acknowledged `sealing enable` is lost** once a host of 0.2.0 commits, where the manual said that such a host suspends sealing. So the mixed federation never sealed.
+  This was seen in `status` and reproduced by hand; the checker does not cover it. The recorder now enables sealing after the upgrade.
+- Release 0.2.0 applies a change's customers before its commitment, and keeps them when a takeover voids that. The changelog now warns of it.
+- Hosts that are cut off from each other still give `no_commitment` for a moment after the partner's change: 87 of 96,600 updates.
+- Relays do not sync their bundle files. A power loss left the recent ones empty, and they were fetched again.
+
+Not checked: rotations, blocks, lowered limits, G2, G5, lying members, non-members on routes, real routers, and a disk lost while it has the only copy of a change.
