@@ -46,6 +46,7 @@ A relay that restarted empty was full after 19 s among 6 relays, and after 32 s 
 **Memory.** After a fill a relay had up to 2.9 GB resident, with a heap of 2.1 GB for 60 MB of live objects. G1 had grown the heap to collect less often.
 With a young generation of at most 96 MB and `GCTimeRatio=4`, the mean of 81 relays is 1.53 GB. The cost is more frequent collections when relays forward: 46 ms in a live-only phase of 5 s.
 A periodic collection that leaves at most 40% of the heap free saved another 119 MB: 1.25 against 1.37 GB, for two relays side by side on one machine.
+That also shrank the young generation, and collections took five times as long under live questions. With its size fixed, the mean of 81 relays is 1.40 GB.
 
 ## A lookup's cost
 

@@ -407,6 +407,34 @@ The worst hosts also compiled for 2 to 3 s of the phase, and lost up to 9% to th
 
 **`hub-change`.** The hub's bundle of 5.8 MB needs longer than the 250 ms for which its root waits, so 34,233 lookups were answered as awaited, and 105 updates of the other traffic missed.
 
+## 234 machines, second runs
+
+Commit 38812eb has the verifier's retry queues, a young generation of 32 MB on small hosts, and sessions in advance. The machines were new and slower: the hypervisor took 4% to 5% of all CPU time,
+against 1% to 2% before. The phases in one site followed those on five continents, without a restart.
+
+| Run | Phase | Decided in 200 ms | p99.9, ms | Without the starved hosts |
+|---|---|---|---|---|
+| Five continents | 300,000/s | 99.999%, 99.975%, 99.811% | 69, 75, 213 | 99.999% or more; 53, 48, 56 ms |
+| | 1,000,000/s | 99.888%, 99.999%, 99.894% | 208, 87, 189 | 99.980% or more; 83, 87, 81 ms |
+| | Live only, 300,000/s | 31.7%; 95.1% in two round trips and 100 ms | | |
+| | Stripped, another seed | 85.7%, 84.1%, 84.5%; 99.6%, 97.3%, 97.0% in two round trips and 100 ms | | |
+| | `hub-change`: other traffic | 99.910%; the last affected route after 3.4 s | 184 | |
+| One site | 300,000/s | 99.999%, 99.970%, 99.999% | 44, 67, 61 | 100%; 35, 49, 47 ms |
+| | 2,000,000/s | 99.877%, 99.923%, 99.819% | 220, 182, 227 | 99.970% or more; 117, 155, 115 ms |
+| | Live only, 300,000/s | 98.716% | 202 | |
+
+**Starved hosts.** Two VMs on five continents, and one in the other run, lost 36% to 54% of their CPU time to the hypervisor. They had 82% to 100% of the misses in each sealed phase below 99.9%.
+The host makes that worse: its lookups end after 80 ms, although their answers still arrive, and the live questions that follow cost more CPU time and cross an ocean. One such host sent about 12,000 live
+questions in a phase. Accepting a late answer beside the live question would prevent that; it is not built.
+
+Both the build and the machines changed between the two runs, so the lower figures may also be the build's. Hosts collected garbage for about as long at 2,000,000/s (110 to 130 ms in a phase) in half the memory.
+
+**Live only** got worse: 7% of the updates were refused, although the slowest routes were decided in half the time. The relays collected garbage for 223 ms each, against 46 ms, because their heap had
+shrunk the young generation as well. `NewSize` now prevents that. The stripped phases already ran with it; the live-only phase on five continents was not repeated.
+
+**Stripped.** A third of the questions were live with this seed, against a fifth before. Sparing the likely provider left two exhausted budgets instead of five or six, and 99.5% of the leaks were proven. Those two still
+refused up to 1.7% of the updates.
+
 ## Two open results of release 0.2.0
 
 **215 of 40,000 hosts were never asked** in one run of `bench relays`, in which 260 routes missed the deadline. That benchmark sends one-time queries, and a query that is refused as `overloaded` sends no
@@ -421,5 +449,8 @@ A lab's process had no shutdown hook then, so each stop was a crash.
 |---|---|---|
 | Sealed | 0 | 962, nearly all in the 400 ms in which a stopping host's routers moved |
 | Live only | 1,783, all timeouts | 1,150 |
+| Live only at 38812eb, where a lab's process drains as the release does | 102, all timeouts | 15 |
 
 Sealed answers remove the result, since no answer depends on a distant process. A live question that is in flight to a crashed process is repeated only after its timeout, too late for the deadline.
+An orderly stop leaves up to 45 misses for each host or relay. A question that is already crossing to a stopping host is bounced there, so its standby answers a round trip later, and two round trips of 80 ms leave almost nothing of the deadline.
+That fits the 6 of release 0.2.0, but no single question was traced.
