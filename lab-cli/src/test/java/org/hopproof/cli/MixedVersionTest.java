@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
+import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.hopproof.core.policy.Policy;
@@ -22,6 +24,7 @@ import org.hopproof.lab.cluster.LabOptions;
 import org.hopproof.lab.cluster.Polling;
 import org.hopproof.lab.topology.Topology;
 import org.hopproof.lab.topology.TopologyFiles;
+import org.hopproof.net.FileTrees;
 import org.hopproof.net.Json;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Timeout;
@@ -95,47 +98,127 @@ class MixedVersionTest {
         try {
             int step = 0;
             String firstHost = order.substring(order.indexOf("host-")).split(" ", -1)[0];
+            String releaseClassPath = "";
             checkVerdicts(lab, step++);
             for (String name : order.split(" ", -1)) {
-                upgradeProcess(lab, name);
+                releaseClassPath = upgradeProcess(lab, name);
                 if (name.equals(firstHost)) {
                     checkCustomerChangeIsRefused(lab, name);
+                    checkSealingIsRefused(lab, name);
+                    changeEnforcement(createClient(lab, findOrigin(lab, name, 0), 0));
                 }
                 checkVerdicts(lab, step++);
             }
+            int asn = findOrigin(lab, firstHost, 0);
+            awaitEnforcementChange(createClient(lab, asn, 1));
+            checkSealingSurvivesOldStandby(lab, asn, releaseClassPath);
         } finally {
             lab.stop();
         }
     }
 
-    private static void upgradeProcess(Lab lab, String name) throws IOException {
+    /** Returns the class path of the release. */
+    private static String upgradeProcess(Lab lab, String name) throws IOException {
+        String oldClassPath = restartWithClassPath(lab, name, new LabOptions().classPath);
+        assertThat(oldClassPath).contains(releaseDirectory.getFileName().toString());
+        try (Lab upgraded = Lab.open(lab.getDirectory())) {
+            upgraded.awaitAllReady(line -> {});
+        }
+        return oldClassPath;
+    }
+
+    /** Returns the previous class path, without waiting for the process to be ready. */
+    private static String restartWithClassPath(Lab lab, String name, String classPath) throws IOException {
         Path manifestFile = lab.getDirectory().resolve("control/lab.json");
         JsonNode manifest = Json.MAPPER.readTree(manifestFile.toFile());
+        String oldClassPath = "";
         for (JsonNode launch : manifest.required("launches")) {
             if (launch.required("name").asText().equals(name)) {
                 // The command ends with the class path and the main class.
                 ArrayNode command = (ArrayNode) launch.required("java_command");
-                JsonNode oldClassPath = command.get(command.size() - 2);
-                command.set(command.size() - 2, new LabOptions().classPath);
-                assertThat(oldClassPath.asText())
-                        .contains(releaseDirectory.getFileName().toString());
+                oldClassPath = command.get(command.size() - 2).asText();
+                command.set(command.size() - 2, classPath);
             }
         }
         Json.MAPPER.writeValue(manifestFile.toFile(), manifest);
-        try (Lab upgraded = Lab.open(lab.getDirectory())) {
-            upgraded.startProcess(name);
-            upgraded.awaitAllReady(line -> {});
+        try (Lab reopened = Lab.open(lab.getDirectory())) {
+            reopened.startProcess(name);
         }
+        return oldClassPath;
+    }
+
+    private static int findOrigin(Lab lab, String hostName, int hostIndex) {
+        return IntStream.of(ORIGINS)
+                .filter(origin -> lab.getHostNames(origin).indexOf(hostName) == hostIndex)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static ApiClient createClient(Lab lab, int asn, int hostIndex) {
+        return new ApiClient(lab.getHost(asn).createOperatorProfiles(asn).get(hostIndex));
+    }
+
+    private static boolean isSealingEnabled(ApiClient client) throws IOException {
+        return client.get("status", JsonNode.class)
+                .requiredAt("/sealing/enabled")
+                .asBoolean();
+    }
+
+    /** The next commit of the 0.2.0 host would drop the setting, whether that host is the standby or the committer. */
+    private static void checkSealingIsRefused(Lab lab, String onlyUpgradedHost) throws IOException {
+        for (int hostIndex = 0; hostIndex < 2; hostIndex++) {
+            ApiClient client = createClient(lab, findOrigin(lab, onlyUpgradedHost, hostIndex), hostIndex);
+            int epoch = client.getNetworkStatus().epoch();
+            assertThatThrownBy(() -> client.post("sealing/enable", Map.of(), JsonNode.class))
+                    .hasMessageContaining("version 0.2.0, which would drop the sealing setting. Nothing has changed");
+            assertThat(client.getNetworkStatus().epoch()).isEqualTo(epoch);
+            assertThat(isSealingEnabled(client)).isFalse();
+        }
+    }
+
+    /** A standby of 0.2.0 with an empty disk fetches its networks as a new standby does. */
+    private static void checkSealingSurvivesOldStandby(Lab lab, int asn, String releaseClassPath) throws IOException {
+        ApiClient committer = createClient(lab, asn, 0);
+        committer.post("sealing/enable", Map.of(), JsonNode.class);
+        String standbyName = lab.getHostNames(asn).get(1);
+        lab.kill(standbyName);
+        FileTrees.delete(lab.getDataDirectory(standbyName));
+        restartWithClassPath(lab, standbyName, releaseClassPath);
+        Polling.waitUntil(
+                standbyName + " to log the refusal",
+                Duration.ofSeconds(60),
+                () -> Files.readString(lab.getOutputFile(standbyName))
+                        .contains("AS" + asn + " has sealing enabled, which version 0.2.0 would drop"));
+        upgradeProcess(lab, standbyName);
+        ApiClient standby = createClient(lab, asn, 1);
+        int epoch = standby.changePolicy(new PolicyChange().add(PolicyList.PROVIDERS, 3));
+        for (ApiClient client : List.of(committer, standby)) {
+            Polling.waitUntil(
+                    "epoch " + epoch + " of AS" + asn,
+                    Duration.ofSeconds(30),
+                    () -> client.getNetworkStatus().epoch() >= epoch);
+            assertThat(isSealingEnabled(client)).isTrue();
+        }
+    }
+
+    private static void changeEnforcement(ApiClient client) throws IOException {
+        client.post("enforcement/exemptions", Map.of("origin", 64500, "comment", "upgrade"), JsonNode.class);
+        JsonNode report =
+                client.send(HttpMethod.PUT, "enforcement/limit", Map.of("max_unrouted_prefixes", 7), JsonNode.class);
+        assertThat(report.required("replicated").asBoolean()).isFalse();
+    }
+
+    private static void awaitEnforcementChange(ApiClient client) throws IOException {
+        Polling.waitUntil("the enforcement settings on the upgraded standby", Duration.ofSeconds(30), () -> {
+            JsonNode report = client.get("enforcement", JsonNode.class);
+            return report.required("max_unrouted_prefixes").asInt() == 7
+                    && report.at("/exemptions/0/comment").asText().equals("upgrade");
+        });
     }
 
     /** A committer of 0.2.0 cannot order a standby's change of customers, and a takeover would show it in the log. */
     private static void checkCustomerChangeIsRefused(Lab lab, String onlyUpgradedHost) throws IOException {
-        int asn = IntStream.of(ORIGINS)
-                .filter(origin -> lab.getHostNames(origin).indexOf(onlyUpgradedHost) == 1)
-                .findFirst()
-                .orElseThrow();
-        ApiClient standby =
-                new ApiClient(lab.getHost(asn).createOperatorProfiles(asn).get(1));
+        ApiClient standby = createClient(lab, findOrigin(lab, onlyUpgradedHost, 1), 1);
         assertThatThrownBy(() -> standby.changePolicy(new PolicyChange().add(PolicyList.CUSTOMERS, 9999)))
                 .hasMessageContaining("runs version 0.2.0");
         assertThat(standby.getPolicy().customers()).isEmpty();

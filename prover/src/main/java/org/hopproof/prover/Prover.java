@@ -217,10 +217,20 @@ public final class Prover {
                                 : committed.getMetadata().isSealingEnabled());
     }
 
-    /** Turns sealing on or off for all hosts of the network, and returns the new epoch that holds the choice. */
+    /**
+     * Turns sealing on or off for all hosts of the network, and returns the new epoch that holds the choice. Turning it
+     * on fails unless every host is known to store the setting.
+     */
     public CompletableFuture<Integer> setSealing(boolean isEnabled) {
-        return submitChange(
-                result -> new ChangeRequest.OfMetadata(asn, metadata -> metadata.withSealing(isEnabled), result));
+        return submitChange(result -> new ChangeRequest.OfMetadata(
+                asn,
+                metadata -> {
+                    if (isEnabled) {
+                        checkHostsUpgraded("the sealing setting");
+                    }
+                    return metadata.withSealing(isEnabled);
+                },
+                result));
     }
 
     /** Commits a new epoch that claims that no provider is outside its tree. Fails if the directory lacks a provider. */
@@ -236,12 +246,27 @@ public final class Prover {
                                 throw new BadInputException("the directory does not list the provider "
                                         + Asn.format(provider) + "; ask the federation operator to list it");
                             });
-                    if (!network.isUpgraded()) {
-                        throw createFailure("a host of the network runs version 0.2.0; upgrade it first");
-                    }
+                    checkHostsUpgraded("the provider claim");
                     return metadata.withProviderClaim(ProviderClaim.ACTIVE);
                 },
                 result));
+    }
+
+    /**
+     * Raises {@link ProverUnavailableException} unless every partner has reported version 0.3.0 or later. The stored
+     * flag is not enough, because it also covers a new standby that has not connected yet.
+     */
+    private void checkHostsUpgraded(String settingName) {
+        for (Partner partner : partners) {
+            if (!partner.isUpgraded(false)) {
+                boolean isVersionUnknown = partner.isUpgraded(true);
+                throw createFailure("the host at " + partner.getHost().address()
+                        + (isVersionUnknown ? " has not reported its version and may run" : " runs")
+                        + " version 0.2.0, which would drop " + settingName + ". Nothing has changed; "
+                        + (isVersionUnknown ? "start" : "upgrade")
+                        + " that host, or remove it with 'hopproof standby remove'");
+            }
+        }
     }
 
     CompletableFuture<Boolean> applyForwardedChange(CustomerChange change) {

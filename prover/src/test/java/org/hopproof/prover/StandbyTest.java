@@ -256,6 +256,21 @@ class StandbyTest extends StandbyTestBase {
     }
 
     @Test
+    void sealingIsRefusedUntilEveryHostHasReportedItsVersion() throws IOException {
+        second.stop();
+        first.stop();
+        first.start();
+        Prover prover = first.getProver(1);
+        int epoch = prover.setSealing(false).join();
+        assertThatThrownBy(prover.setSealing(true)::join).hasMessageContaining("has not reported its version");
+        assertThat(fixture.getLoggedEpoch(1)).isEqualTo(epoch);
+        assertThat(first.group.getSealingStatus(prover).enabled()).isFalse();
+        second.start();
+        waitUntilReplicated();
+        assertThat(prover.setSealing(true).join()).isEqualTo(epoch + 1);
+    }
+
+    @Test
     void bothHostsBuildTheSameBundleAfterARotationAtTheStandby() {
         first.getProver(1).setSealing(true).join();
         second.getProver(1).getBudget().rotateTokenKey(Duration.ZERO).join();

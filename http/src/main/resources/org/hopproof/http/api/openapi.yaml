@@ -226,7 +226,9 @@ paths:
     post:
       operationId: enableSealing
       summary: Commits an epoch with sealed answers (operator)
-      description: Read the tokens again afterwards, and load their second halves into the routers.
+      description: >-
+        Read the tokens again afterwards, and load their second halves into the routers. Responds with status 503 and
+        changes nothing while another host of the network runs 0.2.0 or has not reported its version.
       responses:
         "200": {$ref: "#/components/responses/Epoch"}
         default: {$ref: "#/components/responses/Error"}
@@ -244,6 +246,7 @@ paths:
     post:
       operationId: resetProviderClaim
       summary: Commits an epoch that excludes providers outside the directory (operator)
+      description: Responds with status 503 and changes nothing while another host of the network runs 0.2.0 or has not reported its version.
       responses:
         "200": {$ref: "#/components/responses/Epoch"}
         default: {$ref: "#/components/responses/Error"}

@@ -247,7 +247,8 @@ public final class Replicator implements AutoCloseable {
                     CompletableFuture.supplyAsync(() -> Binary.decode(payload, Request::readFrom), thread)
                             .thenCompose(request -> mergeRequest(client, request));
                 case READ_NETWORKS ->
-                    CompletableFuture.supplyAsync(() -> encodeSharedNetworks(client, payload.length == 0), thread);
+                    CompletableFuture.completedFuture(client)
+                            .thenComposeAsync(sender -> encodeSharedNetworks(sender, payload.length == 0), thread);
                 case CHANGE_CUSTOMERS -> applyChange(client, Binary.decode(payload, CustomerChange::readFrom));
                 case MERGE_SETTINGS -> CompletableFuture.supplyAsync(() -> mergeSettings(client, payload), thread);
                 default -> throw new RpcException(RpcException.Code.MALFORMED, method + " is not a method of a host");
@@ -278,12 +279,22 @@ public final class Replicator implements AutoCloseable {
         return local.applyChange(change).thenApply(isSaved -> Binary.encode(output -> output.writeBoolean(isSaved)));
     }
 
-    private byte[] encodeSharedNetworks(Fingerprint client, boolean isLegacy) {
+    /** Refuses a host of version 0.2.0 a network that seals, because its first commit would turn sealing off. */
+    private CompletableFuture<byte[]> encodeSharedNetworks(Fingerprint client, boolean isLegacy) {
         Partner partner = table.findPartner(client);
         List<StoredNetwork> networks = partner == null
                 ? List.of()
                 : partner.sharedAsns.stream().map(local::getNetwork).toList();
-        return Binary.encode(output -> Messages.writeNetworks(networks, output, isLegacy));
+        for (StoredNetwork network : networks) {
+            if (isLegacy && network.isSealingEnabled()) {
+                return CompletableFuture.failedFuture(new RpcException(
+                        RpcException.Code.DENIED,
+                        Asn.format(network.asn()) + " has sealing enabled, which version 0.2.0 would drop; upgrade this"
+                                + " host, or run 'hopproof sealing disable' on a running host"));
+            }
+        }
+        return CompletableFuture.completedFuture(
+                Binary.encode(output -> Messages.writeNetworks(networks, output, isLegacy)));
     }
 
     private CompletableFuture<byte[]> mergeRequest(Fingerprint client, Request request) {
