@@ -221,6 +221,7 @@ final class SimulatedFederation implements Clock {
                 } else {
                     long answerToken = hasToken ? SimulatedProver.INHERITING_TOKEN : SimulatedProver.PLAIN_TOKEN;
                     listener.onAnswer(tag, answerToken, answer, 0, answer.length - PeerClaims.FIELDS_LENGTH);
+                    listener.onAnswerBatchEnd();
                 }
             });
             return Reason.NONE;

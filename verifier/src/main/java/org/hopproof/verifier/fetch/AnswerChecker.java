@@ -11,29 +11,17 @@ import org.hopproof.transport.AnswerListener;
 import org.hopproof.verifier.cache.LinkEnd;
 import org.hopproof.verifier.cache.LinkState;
 
-/** Verifies proofs, and writes what they prove to a query's link. Nothing else writes an answer. Not thread-safe. */
+/** Opens peer claims, and writes what checked openings prove to a query's link. Nothing else writes an answer. Not thread-safe. */
 final class AnswerChecker {
     private final OpeningVerifier openingVerifier = new OpeningVerifier();
     private final PeerClaimOpener claimOpener = new PeerClaimOpener();
 
-    /** Returns false, and stores nothing, if the opening does not match the prover's root in {@code directory}. */
-    boolean storeAnswer(LinkQuery query, int end, Directory directory, byte[] bytes, int offset, int openingLength) {
+    /** Stores a live answer whose opening has been verified. */
+    void storeAnswer(LinkQuery query, int end, Directory directory, byte[] bytes, int offset, int openingLength) {
         LinkState link = query.link;
         LinkQuery.End asked = query.getEnd(end);
         int index = link.getIndex(end);
         int openingOffset = offset + AnswerListener.PEER_FIELDS_LENGTH;
-        if (!openingVerifier.verifyOpening(
-                link.getAsn(end),
-                asked.epoch,
-                link.getAsn(1 - end),
-                link.getIndex(1 - end),
-                asked.leafCount,
-                directory.getRoot(index),
-                bytes,
-                openingOffset,
-                openingLength)) {
-            return false;
-        }
         addEvidence(query, end, asked.epoch, bytes, openingOffset, openingLength);
         Answer answer = Answer.PROVIDER;
         if (!OpeningVerifier.isProvider(bytes, openingOffset)) {
@@ -43,7 +31,6 @@ final class AnswerChecker {
             answer = wasOpened ? Answer.PEER : Answer.NOT_PROVIDER;
         }
         link.setWord(end, LinkEnd.create(index, asked.epoch, answer));
-        return true;
     }
 
     /** Stores a sealed answer whose opening has been verified. Its peer key counts only if it opens the leaf's lock. */

@@ -43,6 +43,7 @@ public final class QueryRunner implements AnswerListener, SealedAnswerOpener.Lis
     private final Int2LongOpenHashMap awaitedBundles = new Int2LongOpenHashMap();
 
     private final SealedAnswerOpener opener;
+    private final LiveAnswerBatch liveAnswers;
     private final int loopIndex;
     private final QuestionSender sender;
     private final Waiters waiters;
@@ -61,6 +62,7 @@ public final class QueryRunner implements AnswerListener, SealedAnswerOpener.Lis
         this.waiters = waiters;
         sender = sources.senderFactory().createSender(sources.eventLoop(), this);
         opener = new SealedAnswerOpener(log, queries, sources, this);
+        liveAnswers = new LiveAnswerBatch(log, queries, this::handleAnswer);
         searcher = new TokenSearcher(log, sender, waiters, counters);
     }
 
@@ -133,8 +135,17 @@ public final class QueryRunner implements AnswerListener, SealedAnswerOpener.Lis
     public void onAnswer(int tag, long answerToken, byte[] bytes, int offset, int openingLength) {
         if (TokenSearcher.isSearchTag(tag)) {
             searcher.handleOutcome(tag, Reason.NONE);
-            return;
+        } else {
+            liveAnswers.addAnswer(tag, answerToken, bytes, offset, openingLength);
         }
+    }
+
+    @Override
+    public void onAnswerBatchEnd() {
+        liveAnswers.checkAnswers();
+    }
+
+    private void handleAnswer(int tag, long answerToken, byte[] bytes, int offset, int openingLength, boolean isValid) {
         LinkQuery query = queries.get(tag >> 1);
         int end = tag & 1;
         LinkQuery.End asked = endQuestion(query, end);
@@ -144,10 +155,11 @@ public final class QueryRunner implements AnswerListener, SealedAnswerOpener.Lis
                 // Superseded in flight: the waiting requests ask again.
                 return;
             }
-            if (!checker.storeAnswer(query, end, directory, bytes, offset, openingLength)) {
+            if (!isValid) {
                 storeFailure(query, end, Reason.BAD_PROOF);
                 return;
             }
+            checker.storeAnswer(query, end, directory, bytes, offset, openingLength);
             counters.verifiedAnswerCount++;
             query.link.setAnswerToken(end, answerToken);
             query.link.setTokenHash(end, asked.tokenHash);
