@@ -21,3 +21,16 @@ On five continents, where both ends of a distant link were asked at once, 5 to 6
 now sent early only with a token, wherever the direction is nearly certain: the origin's hop, the last hop of a long path, and a customer's route. On those hops
 the first end's answer is the one that proves a leak, so the wait hides none. It costs a second round trip to a token-less route whose origin is a peer or a provider of
 the next network. [scale](scale.md) has the runs.
+
+With that rule, on one machine at 896ac7d and 40,000 networks, two phases of 300,000/s in one site proved all 29,594 leaks and brought no budget near its limit.
+
+Across five continents a budget still runs out, since both ends of a hop in the middle of a path are asked at once. Commit 21c6369 (branch
+`token-only-early-questions`) asks those early only with a token too. One lab each, with the same seed and two phases of 200,000/s, which overloaded the lab's simulated links:
+
+| | Exhausted budgets | Near their limit | Updates with `budget_exceeded` |
+|---|---|---|---|
+| Chosen | 1, 1 | 2, 2 | 3, 4,520 |
+| 21c6369 | 0, 1 | 1, 0 | 0, 3,831 |
+
+It only delays the exhaustion, and a distant route's first result no longer proves the leak of a silent leaker (`ProvenLeakTest`), so it lost. The default `guess_limit` stays 32:
+a higher one weakens G3 for every network, to serve the few hubs that omit dozens of customers. Such a hub should list them.
