@@ -435,6 +435,32 @@ shrunk the young generation as well. `NewSize` now prevents that. The stripped p
 **Stripped.** A third of the questions were live with this seed, against a fifth before. Sparing the likely provider left two exhausted budgets instead of five or six, and 99.5% of the leaks were proven. Those two still
 refused up to 1.7% of the updates.
 
+## 1,000 machines
+
+Commit 896ac7d, one site. The plan was 697 hosts and 300 relays of 2 cores each, but only 1,706 cores were available.
+
+**The first layout failed.** With 300 relays of 1 core, after 100 s most relays had 270 to 298 of their 299 links and some under 100. The few that were looked at had under 3,000 bundles.
+One of them had no idle time, lost 24% to the hypervisor, and had 356 half-closed sockets. The likely cause is a reconnection storm: a saturated relay misses its peers' timeouts, and they retry every 200 ms without a backoff,
+each time with a TLS handshake. The network's tunnels also open on demand at this size, on the same core. It was not traced, and the run was abandoned.
+
+**The second layout** reused the machines: 110 relays of 2 cores, 587 hosts of 2 and 300 of 1. 89 relays filled in 88 to 140 s. The others had not when the readiness timeout of 150 s ended, and one had only 3,553 bundles, probably for the same reason.
+Its hosts used their other relay. All machines reported, and no verdict was wrong.
+
+| `mass-reset` | Decided in 200 ms | Median, ms | p99.9, ms | Questions at provers | Machines busy |
+|---|---|---|---|---|---|
+| 300,000/s, the first traffic | 99.998% | 6.1 | 45 | 0 | 28% |
+| 300,000/s | 100%, 100% | 5.9, 5.9 | 33, 29 | 2, 17 | 26% |
+| 2,000,000/s | 99.999% | 6.1 | 54 | 208 | 33% |
+| 5,000,000/s | 11.0%; 549,000/s | | | 16,370,265 | 53% |
+
+The first traffic's 23 misses were all on one host of 1 core that was still compiling. Release 0.2.0's design reached 91.9% at 2,000,000/s with a median of 80 ms.
+
+**5,000,000/s collapsed.** It asks 55,000 answers a second of each relay, and twice that at the start, where a VM sends about 50,000. Some misses were certain, but from the second second on only 2% were decided.
+The hosts made 64,000,000 lookups and questions, of which the relays answered 8,500,000 lookups and the provers received 16,400,000 questions. A lookup that waits 80 ms becomes two live questions through the same relays,
+which keeps them saturated. The fix is the one that starved hosts need: treat a relay that is behind as back pressure, and refuse updates instead of asking live. It is not built.
+
+The phases with failures and with live questions were left out for lack of machine time.
+
 ## Two open results of release 0.2.0
 
 **215 of 40,000 hosts were never asked** in one run of `bench relays`, in which 260 routes missed the deadline. That benchmark sends one-time queries, and a query that is refused as `overloaded` sends no
