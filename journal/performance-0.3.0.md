@@ -1,0 +1,145 @@
+# Performance of 0.3.0 against earlier versions
+
+[performance.md](../docs/reference/performance.md) has the machine, the method and the other figures of `896ac7d`. Cells list every run, and bold figures miss their goal.
+
+## Against 0.2.0
+
+`./hopproof bench mass-reset --rate 1200000,1400000,3000000 --duration 3`, three alternating labs each, with no wrong verdict.
+The first pair ran on a contended VM: its CPUs waited 17 s (`896ac7d`) and 38 s (`d5cba5a`) for their host, and under 3 s in the other runs.
+
+| Phase | `896ac7d` | `d5cba5a` |
+|---|---|---|
+| 1,200,000/s, in time | **93.646%**, 99.978%, 100% | **70.486%, 98.160%, 99.521%** |
+| Its p99.9, ms | **226**, 159, 158 | **264, 210**, 198 |
+| Its CPU for each question, µs | 19.0, 17.1, 16.3 | 21.2, 17.8, 17.2 |
+| 1,400,000/s, in time | **84.0%, 97.5%, 97.8%** | **66.2%, 87.7%, 96.0%** |
+| Its CPU for each question, µs | 18.8, 16.3, 16.0 | 20.6, 17.3, 16.2 |
+| 3,000,000/s, updates/s in time | **223,000, 597,000, 800,000** | **480,000, 905,000, 1,004,000** |
+| Its CPU for each question, µs | 50.9, 24.8, 21.1 | 29.8, 20.0, 18.7 |
+
+`896ac7d` decides more in time near capacity in every pair, though its CPU time for each question is only 1 to 6% lower in the uncontended pairs.
+At 3,000,000/s it decides less than 0.2.0 in every pair. These runs were not profiled.
+
+## Figures of 6530279
+
+Figures for one machine, of commit `6530279` unless noted. [scale.md](../docs/reference/scale.md) has those for many, and [benchmarks.md](../docs/developer/benchmarks.md)
+the scenarios and the method. No run had a wrong verdict.
+
+The machine is a VM with 32 cores (AMD EPYC) and JDK 17. It runs 40,000 networks on 4 hosts, 2 relays, 3 log replicas and the
+load generator. Encryption, the privacy budget and proof verification are on, routes carry link tokens, answer caches are cold,
+and every lab has a new seed. Cells list every run, and bold figures miss their goal. "In time" means Valid or Invalid within 200 ms.
+
+Other tenants share the hardware. Figures marked (c) are from a contended VM, whose CPUs together waited 8 to 108 s for their host
+in a run of one or two minutes. In the comparison with `b1c188d` and the runs of the router interfaces they waited under 3 s.
+
+### Many routers reset
+
+The highest rate with 99.9% in time is 1,000,000 updates/s, or 31,250 for each core, with 6,070,000 questions in 5 s. The goal of
+2,000,000 is **missed**. 1,000,000/s has no margin: it missed after a shorter warm-up, and 900,000/s missed once on the contended VM.
+800,000/s passed in all three labs there.
+
+`./hopproof bench mass-reset --rate RATES`, three labs for each command. The goal is 99.9% in time.
+
+| `--rate` | Updates/s | In time | p99.9, ms | CPU for each question, µs |
+|---|---|---|---|---|
+| `800000,900000` (c) | 800,000 | 100%, 99.913%, 100% | 146, 188, 139 | 21.3, 21.1, 22.2 |
+| | 900,000 | **82.6%**, 100%, 99.995% | **293**, 141, 156 | 20.3, 19.5, 20.0 |
+| `1000000` | 1,000,000 | 99.902%, 99.984%, 99.989% | 191, 180, 168 | 19.9, 20.2, 20.3 |
+| `2000000` (c) | 2,000,000 | **48.5%, 52.7%, 38.0%** | **297, 356, 303** | 17.5, 17.1, 20.2 |
+
+At 1,000,000/s every miss is in the first second, when nearly every hop is new. CPU time counts hosts, relays and replicas.
+The load generator took another 4.8 to 6.9% of the cores.
+
+#### Against other versions
+
+The first version, `b1c188d`, alternated with the labs at 1,000,000/s above, with `--link-tokens`. It decided **0%, 20.4% and 18.3%**
+in time, with a p99.9 of **3,049, 2,038 and 2,251 ms**.
+
+Release 0.1.0 (`019f7bf`), whose hosts connect directly, is faster than this commit, which adds relays and a second layer of encryption.
+`./hopproof bench mass-reset --rate 1000000,1200000,1500000,300000,2000000 --warm-up 2 --link-tokens`, three alternating labs each:
+
+| Phase | `6530279` | `019f7bf` |
+|---|---|---|
+| 1,000,000/s, in time | **99.063%, 99.844%, 99.749%** | 100%, 100%, 100% |
+| Its p99.9, ms | **204**, 193, 187 | 114, 113, 128 |
+| Its CPU for each question, µs | 20.3, 20.9, 20.5 | 17.5, 17.3, 17.6 |
+| 1,200,000/s, in time | **96.7%, 95.8%, 92.3%** | **99.2%, 99.86%**, 100% |
+| 1,500,000/s, in time | **70.1%, 68.7%, 75.4%** | **82.8%, 88.8%, 75.5%** |
+| 300,000/s, p99.9 in ms, with 100% in time | 28, 26, 27 | 26, 23, 20 |
+| 2,000,000/s as the fifth phase, in time | **17.4%, 14.9%, 19.2%** | **17.7%, 16.2%, 16.8%** |
+
+### Other load
+
+Each command ran one lab (c). A cell lists its phases, each with its own cold verifiers; repeat a rate, as in `--rate 20000,20000,20000`, to get them.
+
+| `./hopproof bench` | Goal | Result |
+|---|---|---|
+| `single-reset --variant shuffled --rate 300000` | 99.9% in time | 100%, p99.9 of 12 ms |
+| The same at 1,000,000/s | 99.9% in time | 100%, p99.9 of 20 ms |
+| The same at 2,000,000/s | 99.9% in time | 100%, **85.3%**; p99.9 of 63, **210** ms |
+| `question-flood --rate 2500000`: questions answered | 5,000,000 in 1 s | **3.34, 4.24, 3.10 million in 2.1 to 2.2 s** |
+| Its updates in time | 99.9% | **53.6%, 99.3%, 49.2%** |
+| CPU for each of those questions | 5 µs | **16.5, 12.7, 16.9 µs** |
+| `steady --rate 20000 --duration 5`: p99.9, with 100% in time | 5 ms | **14, 10, 28 ms** |
+| Its median | | 4.0, 3.8, 3.6 ms |
+| `overload --rate 1000000 --duration 3 --variant verify,announce`: updates/s in time, of 3,000,000 | 800,000 | 1,163,000 (`verify`), 942,000 (`announce`) |
+| In time in the second after each overload | | 99.4%, 99.0% |
+| In time from then on | 99.9% | 100%, 100% |
+
+In the phase of `single-reset` that missed, the load generator sent up to 206 ms late, which counts as latency.
+
+### Warm verdicts
+
+`benchmarks/run WarmVerdict` gives **3,890,000 to 4,130,000** paths/s on one core in five iterations (c), against a goal of 7,000,000.
+OpenBGPD 8.8's plaintext ASPA check (`benchmarks/openbgpd/run`) did 9,100,000 paths/s on such a table in a separate run, and 5,100,000
+and 5,800,000 on a contended VM.
+
+### A lost host or relay
+
+`./hopproof bench failover --variant kill-host,pause-host,kill-relay`: a mass reset at 300,000/s on 8 hosts with one standby for each
+network. One lab (c). The goals are 99.9% in time for the other routers, and an outage of at most 1 s.
+
+| Variant | Other routers: in time, p99.9 | The lost host's routers, in time | Their outage |
+|---|---|---|---|
+| `kill-host` | 100%, 69 ms | 100% | None |
+| `pause-host` | 100%, 81 ms | 89.8% | 550 ms |
+| `kill-relay` | 100%, 40 ms | | |
+
+### Router interfaces
+
+`./hopproof bench interfaces --interface bgp,bmp,http,mrt`: a shuffled table of 1,000,000 routes, sent as fast as the node reads it.
+Three labs, with no missed verdict. The goal for one BGP or BMP session is 1,000,000 routes/s.
+
+| Interface | Routes/s | Median, ms | p99.9, ms |
+|---|---|---|---|
+| BGP in strict mode, which returns every route | **644,000, 663,000, 706,000** | 35, 32, 48 | 80, 73, 86 |
+| BMP; latency is that of its leaks | **912,000**, 1,003,000, **915,000** | 59, 53, 55 | 106, 92, 89 |
+| HTTP batch | 569,000, 549,000, 650,000 | | |
+| MRT through `verify --input`, after 2.5 to 3.7 s of start-up | 271,000, 327,000, 367,000 | | |
+
+### Many leaks
+
+`benchmarks/run LeakIndex` with 1,000,000 leaking routes, three runs. The build is `9bfe208` with the router and leak index changes up to
+`b46ea2d`. A request's time includes its TLS handshake.
+
+| Figure | Result |
+|---|---|
+| All routes listed after | 2.4, 2.2, 2.3 s |
+| Longest task on the verifier's loop while they arrive | 24, 10, 17 ms |
+| The same while their session closes | 21, 10, 26 ms |
+| `GET incidents` | 8.7, 7.9, 9.5 ms |
+| `GET leaks?prefix=8.0.0.0/16` | 13, 16, 11 ms |
+| `GET leaks?limit=5000` | 87, 96, 80 ms |
+| `GET leaks?neighbor=4`, which scans a whole incident | 223, 225, 108 ms |
+
+### Start and memory
+
+`benchmarks/node-start`: a node of one network reports ready **8.7, 9.4 and 9.3 s** after it starts (c), against a goal of 5 s. Its warm-up
+takes 6.0 to 6.6 s of that.
+
+The four hosts of the lab hold 13.3 to 13.6 GiB together, nearly all of it heap that they touch at the start. The two relays hold 1.4 to 1.5 GiB,
+and the three replicas 0.9 to 1.2 GiB.
+
+[host-cost.md](host-cost.md) has the profile of a mass reset, and [critical-path.md](critical-path.md) the gains of
+earlier changes. Some figures exist only for earlier commits: `hub-change` and 100,000 networks in
+[performance-0.1.0.md](performance-0.1.0.md), and a single node's memory in [performance-history.md](performance-history.md).
