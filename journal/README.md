@@ -87,3 +87,4 @@ the [manual](../docs/README.md) describes the present.
 - [adoption](adoption.md): The value of partial adoption is computed, and checked in two labs.
 - [performance-0.1.0](performance-0.1.0.md): The figures of release 0.1.0. **Superseded** by [performance-history](performance-history.md).
 - [performance-history](performance-history.md): The figures of commit 605fa24. **Superseded** by [performance](../docs/reference/performance.md).
+- [performance-0.3.0](performance-0.3.0.md): Release 0.3.0 against 0.2.0 and the first version, and the figures of commit 6530279.

@@ -20,6 +20,17 @@ The first pair ran on a contended VM: its CPUs waited 17 s (`896ac7d`) and 38 s 
 `896ac7d` decides more in time near capacity in every pair, though its CPU time for each question is only 1 to 6% lower in the uncontended pairs.
 At 3,000,000/s it decides less than 0.2.0 in every pair. These runs were not profiled.
 
+## Against the first version
+
+`./hopproof bench mass-reset --rate 1000000 --duration 3`, with `--link-tokens` for `b1c188d`. Three alternating labs each, on a heavily contended VM, with no wrong verdict.
+
+| Figure | `896ac7d` | `b1c188d` |
+|---|---|---|
+| In time | **90.0%, 68.4%**, 100% | **0%, 0%, 9.3%** |
+| p99.9, ms | **350, 373**, 131 | **3,279, 2,966, 1,354** |
+| CPU for each question, µs | 19.6, 25.8, 17.2 | 30.0, 31.8, 21.1 |
+| Time that the VM's CPUs waited for their host, s | 2,445, 209, 215, each over four labs | 868, 174, 0.2 |
+
 ## Figures of 6530279
 
 Figures for one machine, of commit `6530279` unless noted. [scale.md](../docs/reference/scale.md) has those for many, and [benchmarks.md](../docs/developer/benchmarks.md)
