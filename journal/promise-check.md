@@ -258,4 +258,22 @@ The share is of the updates to the other machines, decided in 200 ms, from the f
 - Hosts that are cut off from each other still give `no_commitment` for a moment after the partner's change: 87 of 96,600 updates.
 - Relays do not sync their bundle files. A power loss left the recent ones empty, and they were fetched again.
 
-Not checked: rotations, blocks, lowered limits, G2, G5, lying members, non-members on routes, real routers, and a disk lost while it has the only copy of a change.
+### Run 5, on 2d6c93d
+
+The machine sizes, faults and limits are those of run 4. The recorder is the changed one, and replicas and relays have the shipped JVM options.
+
+| Federation | Results | Changes, acknowledged | Safety violations | Failed periods of 31 |
+|---|---|---|---|---|
+| 0.3.0 | 1,289,886 | 2,515, 1,774 | 0 | 1: 56.7% in the 9 s after the recovery time of a power loss of all replicas and relays |
+| Mixed | 1,287,234 | 2,543, 1,665 | 305 changes not atomic, 1 not fenced, 30 stale reads | 1: 99.874% while two machines of 0.2.0 could not receive |
+
+- With 0.3.0, nine of the 11 tolerated faults had 100%. One restart had 1 timeout in 30,309 updates, and the hosts cut off from each other had 99.948%.
+- The bursts of late results are gone, which supports the recorder as their cause.
+- **The log's slow restart is not fixed, and the compiler was not its cause.** The replicas had recovered 6 s after the restart, but the log served only after 19 s. Each new
+  leader went silent for 3 to 6 s and was replaced, up to term 9. The mixed federation's log, on the same machines, caused no `stale_log` in either run.
+  A guess, untested: work for the reconnecting clients blocks the leader's Raft thread.
+- Every change that was not atomic or not fenced went to a host of 0.2.0. So did the six stale reads that the report prints; the other 24 were not inspected.
+  One lacked a change of 32 s before, on a host of 0.2.0 that had been cut off from the log.
+- The mixed federation sealed after its upgrade.
+
+Not checked in runs 4 and 5: rotations, blocks, lowered limits, G2, G5, lying members, non-members on routes, real routers, and a disk lost while it has the only copy of a change.
