@@ -89,7 +89,12 @@ final class EndpointLoop implements RelayLinks.LinkListener {
         deferred = new FairQueue(context.budget());
         sender = new RelayedSender(this, peers);
         receiver = new QuestionReceiver(this, peers, handlerSupplier, warmUpState);
-        lookups = new RelayedLookups(this);
+        lookups = new RelayedLookups(
+                () -> {
+                    scheduleFlush();
+                    scheduleTimer();
+                },
+                buffers.lookupResults);
         offers = new BundleOffers(this, context.slotCount());
         links = new RelayLinks(context, eventLoop, slot, this);
         ticks = eventLoop.scheduleWithFixedDelay(this::runTick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
@@ -135,7 +140,7 @@ final class EndpointLoop implements RelayLinks.LinkListener {
         isTimerScheduled = false;
         boolean isNeeded = true;
         try {
-            boolean hasLookups = lookups.checkTimeouts(elapsedMillis);
+            boolean hasLookups = lookups.checkTimeouts(elapsedMillis, sender.getQueueDelayMillis());
             isNeeded = sender.checkTimeouts(elapsedMillis, nowMillis) || hasLookups;
         } finally {
             if (isNeeded) {

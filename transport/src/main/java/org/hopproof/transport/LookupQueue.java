@@ -2,99 +2,141 @@ package org.hopproof.transport;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.EventLoop;
+import java.util.Arrays;
 import org.hopproof.relay.bundle.LookupFrames;
 import org.hopproof.relay.link.Frames;
-import org.hopproof.transport.RelayLinks.RelayLink;
 import org.jspecify.annotations.Nullable;
 
-/** One event loop's lookups at one of its relays, and how well that relay serves them. Confined to that event loop. */
+/**
+ * One event loop's unanswered lookups at one of its relays, and how well that relay serves them. Each has a consecutive
+ * position, which is its tag on the wire and may wrap. Confined to that event loop.
+ */
 final class LookupQueue {
     /** The lookups of one frame. A burst is spread over the relays in units of this size. */
     static final int BATCH_SIZE = 256;
 
-    private static final int FLOW_ID = -2;
+    /** A relay that sends this many results within a lookup's timeout is busy. A slower one has failed. */
+    static final int MIN_PROGRESS_COUNT = 32;
 
     /** The weight of one result in {@link #faultShare}. */
     private static final float RESULT_WEIGHT = 1f / 32;
 
     private static final float MAX_FAULT_SHARE_DIFFERENCE = 0.1f;
 
-    /** The flag of the lookups that were sent to this queue. */
+    /** The flag of the lookups that wait for a result from this queue. */
     final int flag;
 
-    private final EventLoop eventLoop;
+    private final LookupClock clock;
     private final ByteBuf frame = Unpooled.buffer(0);
-    private @Nullable RelayLink link;
+    private @Nullable LookupLink link;
     private int relayIndex = -1;
     private int unsentCount;
-    private int unansweredCount;
-    private int lastSequence;
 
-    /** The time for which a result has been due and none has come. */
-    private int silenceMillis;
+    /** By position, the time of sending in the high half, and the sequence number in the {@link LookupRing} in the low. */
+    private long[] entries = new long[1];
+
+    private int headPosition;
+    private int tailPosition;
+
+    /** The link's round trip when the queue was last empty. Later pongs wait behind this queue's own results. */
+    private int roundTripMillis;
+
+    /** The times of the latest results, in a ring whose oldest entry is at {@link #oldestResultIndex}. */
+    private final int[] resultMillis = new int[MIN_PROGRESS_COUNT];
+
+    private int oldestResultIndex;
 
     /** The share of recent lookups that timed out, that got an invalid answer, or that only the other relay answered. */
     private float faultShare;
 
-    LookupQueue(EventLoop eventLoop, int flag) {
-        this.eventLoop = eventLoop;
+    LookupQueue(LookupClock clock, int flag) {
+        this.clock = clock;
         this.flag = flag;
     }
 
     @SuppressWarnings("ReferenceEquality")
-    boolean hasLink(@Nullable RelayLink candidate) {
+    boolean hasLink(@Nullable LookupLink candidate) {
         return link == candidate;
     }
 
     /** A relay keeps its record when it reconnects. */
-    void setLink(@Nullable RelayLink newLink) {
+    void setLink(@Nullable LookupLink newLink) {
         link = newLink;
         unsentCount = 0;
-        unansweredCount = 0;
-        silenceMillis = 0;
-        if (newLink != null && newLink.relayIndex != relayIndex) {
-            relayIndex = newLink.relayIndex;
+        headPosition = tailPosition;
+        if (newLink != null && newLink.getRelayIndex() != relayIndex) {
+            relayIndex = newLink.getRelayIndex();
             faultShare = 0;
         }
     }
 
+    private int getSize() {
+        return tailPosition - headPosition;
+    }
+
     int getRoundTripMillis() {
-        return link == null ? 0 : link.getRoundTripMillis();
+        return link != null && getSize() == 0 ? link.getRoundTripMillis() : roundTripMillis;
+    }
+
+    /** Returns how long the oldest unanswered lookup has waited. */
+    int getWaitMillis() {
+        return getSize() == 0
+                ? 0
+                : clock.nowMillis - (int) (entries[headPosition & (entries.length - 1)] >> Integer.SIZE);
+    }
+
+    /** Returns whether a lookup of {@code ageMillis} has timed out here. The relay's progress restarts the timeout. */
+    boolean isExpired(int ageMillis) {
+        int timeoutMillis = clock.timeoutMillis + roundTripMillis;
+        return ageMillis > Timing.REPLY_TIMEOUT_MILLIS
+                || (ageMillis > timeoutMillis
+                        && Integer.compareUnsigned(clock.nowMillis - resultMillis[oldestResultIndex], timeoutMillis)
+                                > 0);
+    }
+
+    /** Returns whether a result is due from a relay that has not timed out. */
+    boolean isWaiting() {
+        return getSize() > 0 && !isExpired(getWaitMillis());
     }
 
     /** Returns whether a further lookup has a chance of a result. */
     boolean isUsable() {
         return link != null
                 && link.isReady()
-                && unansweredCount < LookupFrames.MAX_PENDING_COUNT - BATCH_SIZE
-                && silenceMillis <= Timing.LOOKUP_TIMEOUT_MILLIS + getRoundTripMillis();
+                && getSize() < LookupFrames.MAX_PENDING_COUNT - BATCH_SIZE
+                && !isExpired(getWaitMillis());
     }
 
-    boolean isStalled() {
-        return silenceMillis > Timing.RETRY_MILLIS + getRoundTripMillis();
+    private boolean isDraining() {
+        return link != null && link.isPeerDraining();
     }
 
-    /** Returns whether the relay is neither stalled nor about to stop. */
-    boolean isResponsive() {
-        return link != null && isUsable() && !isStalled() && !link.isPeerDraining();
+    /** Returns whether a lookup that {@code other} has missed is worth the wait for this relay. */
+    boolean isAlternativeTo(LookupQueue other) {
+        return isUsable()
+                && !isDraining()
+                && getWaitMillis() <= Timing.RETRY_MILLIS + getRoundTripMillis() + other.getWaitMillis();
     }
 
-    /** Both queues must be usable. Between two good relays the shorter queue wins, which follows their bandwidth. */
+    private int getLatencyMillis() {
+        return Math.max(getRoundTripMillis(), getWaitMillis());
+    }
+
+    /** Both queues must be usable. Between two good relays the shorter wait wins, which follows their bandwidth. */
     boolean isBetterThan(LookupQueue other) {
-        if (isResponsive() != other.isResponsive()) {
-            return isResponsive();
+        if (isAlternativeTo(other) != other.isAlternativeTo(this)) {
+            return isAlternativeTo(other);
         } else if (Math.abs(faultShare - other.faultShare) > MAX_FAULT_SHARE_DIFFERENCE) {
             return faultShare < other.faultShare;
-        } else if (Math.abs(getRoundTripMillis() - other.getRoundTripMillis()) > Timing.NEAR_MILLIS) {
-            return getRoundTripMillis() < other.getRoundTripMillis();
+        } else if (Math.abs(getLatencyMillis() - other.getLatencyMillis()) > Timing.NEAR_MILLIS) {
+            return getLatencyMillis() < other.getLatencyMillis();
         }
-        return unansweredCount < other.unansweredCount;
+        return getSize() < other.getSize();
     }
 
     /** Returns whether the lookup has filled a frame, which has then been sent. */
     boolean addLookup(LookupRing ring, int sequence) {
-        ring.writeLookup(sequence, prepareFrame(sequence));
+        ring.writeLookup(sequence, appendEntry(sequence), frame);
         ring.addFlags(sequence, flag);
         if (unsentCount < BATCH_SIZE) {
             return false;
@@ -103,39 +145,58 @@ final class LookupQueue {
         return true;
     }
 
-    /** Asks a stalled relay for nothing, so that it is used again even if its last lookups were lost on the way. */
+    /** Asks a relay that has timed out for nothing, so that it is used again even if its last lookups were lost. */
     void sendProbe(int unusedSequence) {
-        if (link != null && isStalled() && unansweredCount < LookupFrames.MAX_PENDING_COUNT - 1) {
-            LookupFrames.writeLookup(prepareFrame(unusedSequence), unusedSequence, 0, 0, 0, 0);
+        if (link != null && isExpired(getWaitMillis()) && getSize() < LookupFrames.MAX_PENDING_COUNT - 1) {
+            LookupFrames.writeLookup(frame, appendEntry(unusedSequence), 0, 0, 0, 0);
             flushLookups();
         }
     }
 
-    private ByteBuf prepareFrame(int sequence) {
+    /** Returns the entry's position. The caller appends the lookup to {@link #frame}. */
+    private int appendEntry(int sequence) {
         if (unsentCount++ == 0) {
             Frames.beginFrame(frame.clear(), Frames.LOOKUPS, 0);
         }
-        unansweredCount++;
-        lastSequence = sequence;
-        return frame;
+        int size = getSize();
+        if (size == 0) {
+            roundTripMillis = getRoundTripMillis();
+        } else if (size == entries.length) {
+            entries = Arrays.copyOf(entries, 2 * size);
+            System.arraycopy(entries, 0, entries, size, size);
+        }
+        entries[tailPosition & (entries.length - 1)] =
+                (long) clock.nowMillis << Integer.SIZE | Integer.toUnsignedLong(sequence);
+        return tailPosition++;
     }
 
     void flushLookups() {
         if (unsentCount > 0 && link != null) {
             unsentCount = 0;
-            link.sendFrame(eventLoop, FLOW_ID, Frames.endFrame(frame, 0));
+            link.sendLookups(Frames.endFrame(frame, 0));
         }
     }
 
-    /** Results come in order, so that of the last lookup also accounts for those that a congested link has dropped. */
-    void recordResult(int sequence) {
-        unansweredCount = sequence == lastSequence ? 0 : Math.max(0, unansweredCount - 1);
-        silenceMillis = 0;
+    /** Returns the number of unanswered lookups before {@code position}, or -1 if none has that position. */
+    int countPredecessors(int position) {
+        return Integer.compareUnsigned(position - headPosition, getSize()) < 0 ? position - headPosition : -1;
+    }
+
+    /** Removes the oldest lookup and returns its sequence number. */
+    int removeOldest() {
+        return (int) entries[headPosition++ & (entries.length - 1)];
+    }
+
+    void recordResult() {
+        resultMillis[oldestResultIndex] = clock.nowMillis;
+        oldestResultIndex = (oldestResultIndex + 1) % MIN_PROGRESS_COUNT;
     }
 
     void recordHit() {
         // The subtraction reaches 0, where a product would become a slow subnormal number.
-        faultShare = Math.max(0, faultShare - faultShare * RESULT_WEIGHT - 1e-6f);
+        if (faultShare > 0) {
+            faultShare = Math.max(0, faultShare - faultShare * RESULT_WEIGHT - 1e-6f);
+        }
     }
 
     void recordFault() {
@@ -145,12 +206,5 @@ final class LookupQueue {
     /** Call it once in each tick. */
     void decayFaults() {
         faultShare = Math.max(0, faultShare - (float) Timing.TICK_MILLIS / Timing.AVOID_MILLIS);
-    }
-
-    /** Returns whether a result is due from a relay that has not yet been silent for a lookup's whole timeout. */
-    boolean addSilence(int elapsedMillis) {
-        boolean isDue = unansweredCount > 0 && silenceMillis <= Timing.LOOKUP_TIMEOUT_MILLIS + getRoundTripMillis();
-        silenceMillis += isDue ? elapsedMillis : 0;
-        return isDue;
     }
 }

@@ -76,17 +76,21 @@ final class LookupRing {
         states[STATE_STRIDE * (sequence & mask) + FLAGS] |= flags;
     }
 
+    void removeFlags(int sequence, int flags) {
+        states[STATE_STRIDE * (sequence & mask) + FLAGS] &= ~flags;
+    }
+
     int getStartMillis(int sequence) {
         return states[STATE_STRIDE * (sequence & mask) + START_MILLIS];
     }
 
-    /** Appends the lookup to {@code frame}, with its sequence number as the tag. */
-    void writeLookup(int sequence, ByteBuf frame) {
+    /** Appends the lookup to {@code frame}, with {@code position} as the tag. */
+    void writeLookup(int sequence, int position, ByteBuf frame) {
         int offset = KEY_STRIDE * (sequence & mask);
         long proverAndEpoch = keys[offset + PROVER_AND_EPOCH];
         LookupFrames.writeLookup(
                 frame,
-                sequence,
+                position,
                 (int) (proverAndEpoch >>> Integer.SIZE),
                 (int) proverAndEpoch,
                 keys[offset + ID_HIGH],

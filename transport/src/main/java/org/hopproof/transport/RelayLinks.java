@@ -52,6 +52,8 @@ final class RelayLinks {
     /** A host and two relays in each direction wait up to 8 ms each. */
     private static final int BATCHING_MILLIS = 48;
 
+    private static final int LOOKUP_FLOW_ID = -2;
+
     private final Context context;
     private final EventLoop eventLoop;
     private final int slot;
@@ -249,7 +251,7 @@ final class RelayLinks {
                 .addListener(attempt -> isConnecting[position] = false);
     }
 
-    final class RelayLink extends Link {
+    final class RelayLink extends Link implements LookupLink {
         final int relayIndex;
         private final RelayRecord relay;
         private int lastReceiveMillis;
@@ -262,6 +264,16 @@ final class RelayLinks {
             super(channel, true, context.budget);
             this.relayIndex = relayIndex;
             this.relay = relay;
+        }
+
+        @Override
+        public int getRelayIndex() {
+            return relayIndex;
+        }
+
+        @Override
+        public void sendLookups(ByteBuf frame) {
+            sendFrame(eventLoop, LOOKUP_FLOW_ID, frame);
         }
 
         boolean isSuspect() {

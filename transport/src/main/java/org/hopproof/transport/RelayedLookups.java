@@ -3,47 +3,57 @@ package org.hopproof.transport;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import org.hopproof.relay.bundle.LookupFrames;
-import org.hopproof.transport.RelayLinks.RelayLink;
 import org.jspecify.annotations.Nullable;
 
 /*
  * The lookups of one pass travel in one frame, to the better of the host's two relays. A lookup goes to the other relay
- * as well if the first stalls, closes the link or lacks the answer, and the first answer wins. Every lookup is in one
- * ring in the order of its start, so one check of the oldest enforces the timeout, whatever the relays send.
+ * as well if the first lags behind that one, closes the link, skips the lookup or lacks the answer. The first answer wins.
+ *
+ * A miss costs live questions through the same relays, so overload must not cause misses. A lookup times out only at a
+ * relay that makes no progress. While lookups queue, the window decays with the time constant T = RETRY_MILLIS plus the
+ * round trip, and each result adds 1. So it settles at the results of T, and a lookup waits about T.
+ * See journal/lookup-overload.md.
  */
 /** The {@link SealedAnswerSource} of one event loop. Confined to it. */
 final class RelayedLookups implements SealedAnswerSource, LookupFrames.ResultListener {
     /** Bounds the plain misses that are repeated at the other relay in vain. Each tick grants one more. */
     static final int MAX_RETRY_CREDIT = 1_024;
 
-    /** A relay has replied that it lacks the answer. The two lower flags are those of the queues. */
-    private static final int MISSED = 4;
+    private static final int MIN_WINDOW_SIZE = 2 * LookupQueue.MIN_PROGRESS_COUNT;
 
-    private static final int AWAITED = 8;
+    /** The lookup was sent to both relays. The two lower flags are those of the queues. */
+    private static final int REPEATED = 4;
 
-    private final EndpointLoop loop;
+    /** A relay has skipped the lookup, or replied that it lacks the answer. */
+    private static final int MISSED = 8;
+
+    private static final int AWAITED = 16;
+
+    private final Runnable flushScheduler;
+    private final byte[] resultBytes;
+    private final LookupClock clock = new LookupClock();
     private final LookupRing ring = new LookupRing();
-    private final LookupQueue first;
-    private final LookupQueue second;
+    private final LookupQueue first = new LookupQueue(clock, 1);
+    private final LookupQueue second = new LookupQueue(clock, 2);
     private @Nullable Listener listener;
 
     /** The queue of the open batch. */
     private @Nullable LookupQueue batchQueue;
 
     /** The queue whose results are being read, or were read last. */
-    private LookupQueue sourceQueue;
+    private LookupQueue sourceQueue = first;
 
     private boolean isBatchEndDue;
     private int retryCredit = MAX_RETRY_CREDIT;
+    private int windowSize = MAX_WINDOW_SIZE;
 
-    /** A clock that runs only while lookups are outstanding and this event loop is not stalled. */
-    private int waitMillis;
-
-    RelayedLookups(EndpointLoop loop) {
-        this.loop = loop;
-        first = new LookupQueue(loop.eventLoop, 1);
-        second = new LookupQueue(loop.eventLoop, 2);
-        sourceQueue = first;
+    /**
+     * @param flushScheduler has {@link #flushLookups} called after the current pass, and starts the timer of {@link #checkTimeouts}
+     * @param resultBytes a scratch buffer for one frame
+     */
+    RelayedLookups(Runnable flushScheduler, byte[] resultBytes) {
+        this.flushScheduler = flushScheduler;
+        this.resultBytes = resultBytes;
     }
 
     void setListener(Listener newListener) {
@@ -59,13 +69,17 @@ final class RelayedLookups implements SealedAnswerSource, LookupFrames.ResultLis
                 return false;
             }
             batchQueue = queue;
-            loop.scheduleFlush();
-            loop.scheduleTimer();
+            flushScheduler.run();
         }
-        if (queue.addLookup(ring, ring.addLookup(prover, epoch, idHigh, idLow, tag, waitMillis))) {
+        if (queue.addLookup(ring, ring.addLookup(prover, epoch, idHigh, idLow, tag, clock.nowMillis))) {
             batchQueue = null;
         }
         return true;
+    }
+
+    @Override
+    public int getWindowSize() {
+        return windowSize;
     }
 
     @Override
@@ -83,12 +97,17 @@ final class RelayedLookups implements SealedAnswerSource, LookupFrames.ResultLis
         return queue == first ? second : first;
     }
 
-    private @Nullable LookupQueue findQueue(@Nullable RelayLink link) {
+    /** Returns a queue from which the lookup with {@code flags} awaits a result. */
+    private LookupQueue getQueue(int flags) {
+        return (flags & first.flag) != 0 ? first : second;
+    }
+
+    private @Nullable LookupQueue findQueue(@Nullable LookupLink link) {
         return first.hasLink(link) ? first : second.hasLink(link) ? second : null;
     }
 
     /** {@code isPreferred} holds for the first relay of the host's route. */
-    void addLink(RelayLink link, boolean isPreferred) {
+    void addLink(LookupLink link, boolean isPreferred) {
         LookupQueue queue = isPreferred ? first : second;
         queue = queue.hasLink(null) ? queue : findQueue(null);
         if (queue != null) {
@@ -96,22 +115,35 @@ final class RelayedLookups implements SealedAnswerSource, LookupFrames.ResultLis
         }
     }
 
-    void removeLink(RelayLink link) {
+    void removeLink(LookupLink link) {
         LookupQueue queue = findQueue(link);
-        if (queue != null) {
-            batchQueue = null;
-            queue.setLink(null);
-            rerouteLookups(queue, true);
-            endBatch();
+        if (queue == null) {
+            return;
         }
+        batchQueue = null;
+        queue.setLink(null);
+        LookupQueue other = getOtherQueue(queue);
+        for (int sequence = ring.getOldest(), end = ring.getNext(); sequence != end; sequence++) {
+            int flags = ring.getFlags(sequence);
+            if ((flags & queue.flag) == 0) {
+                continue;
+            }
+            ring.removeFlags(sequence, queue.flag);
+            if ((flags & REPEATED) == 0 && other.isUsable()) {
+                repeatLookup(other, sequence);
+            } else if ((flags & other.flag) == 0) {
+                completeWithMiss(sequence, flags);
+            }
+        }
+        endBatch();
     }
 
     /** Throws if the frame is malformed, which closes the link. */
-    void receiveResults(RelayLink link, ByteBuf frame) throws IOException {
+    void receiveResults(LookupLink link, ByteBuf frame) throws IOException {
         LookupQueue queue = findQueue(link);
         if (queue != null) {
             sourceQueue = queue;
-            frame.getBytes(0, loop.buffers.lookupResults, 0, frame.writerIndex());
+            frame.getBytes(0, resultBytes, 0, frame.writerIndex());
             try {
                 LookupFrames.readResults(frame, this);
             } catch (IOException malformed) {
@@ -121,9 +153,29 @@ final class RelayedLookups implements SealedAnswerSource, LookupFrames.ResultLis
         }
     }
 
+    /**
+     * Returns whether the lookup at {@code position} is unanswered, and makes it the oldest of {@link #sourceQueue}.
+     * Results come in order, so those before it were withheld or lost.
+     */
+    private boolean acceptResult(int position) {
+        int predecessorCount;
+        while ((predecessorCount = sourceQueue.countPredecessors(position)) > 0) {
+            handleMiss(sourceQueue.removeOldest(), false);
+        }
+        if (predecessorCount < 0) {
+            return false;
+        }
+        sourceQueue.recordResult();
+        windowSize = Math.min(MAX_WINDOW_SIZE, windowSize + 1);
+        return true;
+    }
+
     @Override
-    public void onHit(int sequence, ByteBuf frame, int offset, int length) {
-        sourceQueue.recordResult(sequence);
+    public void onHit(int position, ByteBuf frame, int offset, int length) {
+        if (!acceptResult(position)) {
+            return;
+        }
+        int sequence = sourceQueue.removeOldest();
         int flags = ring.getFlags(sequence);
         if ((flags & sourceQueue.flag) != 0 && listener != null) {
             sourceQueue.recordHit();
@@ -132,39 +184,45 @@ final class RelayedLookups implements SealedAnswerSource, LookupFrames.ResultLis
                 retryCredit = MAX_RETRY_CREDIT;
             }
             isBatchEndDue = true;
-            listener.onSealedAnswer(ring.completeLookup(sequence), loop.buffers.lookupResults, offset, length);
+            listener.onSealedAnswer(ring.completeLookup(sequence), resultBytes, offset, length);
         }
     }
 
     @Override
-    public void onMiss(int sequence, boolean isAwaited) {
-        sourceQueue.recordResult(sequence);
-        int flags = ring.getFlags(sequence);
-        if ((flags & sourceQueue.flag) != 0) {
-            ring.addFlags(sequence, MISSED | (isAwaited ? AWAITED : 0));
-            LookupQueue other = getOtherQueue(sourceQueue);
-            if ((isAwaited || retryCredit > 0) && (flags & other.flag) == 0 && other.isResponsive()) {
-                retryCredit -= isAwaited ? 0 : 1;
-                repeatLookup(other, sequence);
-            } else {
-                completeWithMiss(sequence);
-            }
+    public void onMiss(int position, boolean isAwaited) {
+        if (acceptResult(position)) {
+            handleMiss(sourceQueue.removeOldest(), isAwaited);
+        }
+    }
+
+    private void handleMiss(int sequence, boolean isAwaited) {
+        int flags = ring.getFlags(sequence) | MISSED | (isAwaited ? AWAITED : 0);
+        if ((flags & sourceQueue.flag) == 0) {
+            return;
+        }
+        LookupQueue other = getOtherQueue(sourceQueue);
+        if ((isAwaited || retryCredit > 0) && (flags & REPEATED) == 0 && other.isAlternativeTo(sourceQueue)) {
+            retryCredit -= isAwaited ? 0 : 1;
+            ring.addFlags(sequence, flags);
+            ring.removeFlags(sequence, sourceQueue.flag);
+            repeatLookup(other, sequence);
+        } else {
+            completeWithMiss(sequence, flags);
         }
     }
 
     private void repeatLookup(LookupQueue queue, int sequence) {
-        if (queue.addLookup(ring, sequence)) {
-            batchQueue = null;
-        }
-        loop.scheduleFlush();
+        ring.addFlags(sequence, REPEATED);
+        queue.addLookup(ring, sequence);
+        batchQueue = null;
+        flushScheduler.run();
     }
 
-    private void completeWithMiss(int sequence) {
-        boolean isAwaited = (ring.getFlags(sequence) & AWAITED) != 0;
+    private void completeWithMiss(int sequence, int flags) {
         int tag = ring.completeLookup(sequence);
         if (listener != null) {
             isBatchEndDue = true;
-            listener.onSealedMiss(tag, isAwaited);
+            listener.onSealedMiss(tag, (flags & AWAITED) != 0);
         }
     }
 
@@ -175,53 +233,57 @@ final class RelayedLookups implements SealedAnswerSource, LookupFrames.ResultLis
         }
     }
 
-    /** Sends the lookups of {@code failed} to the other relay. Without one, they wait unless the link has closed. */
-    private void rerouteLookups(LookupQueue failed, boolean isClosed) {
-        LookupQueue other = getOtherQueue(failed);
+    /**
+     * Returns whether the timer must go on.
+     *
+     * @param queueDelayMillis that of the event loop's live questions
+     */
+    boolean checkTimeouts(int elapsedMillis, int queueDelayMillis) {
+        clock.advanceTime(elapsedMillis, queueDelayMillis);
+        if (!ring.isEmpty()) {
+            shrinkWindow(ring.getOldest(), elapsedMillis);
+        }
         for (int sequence = ring.getOldest(), end = ring.getNext(); sequence != end; sequence++) {
             int flags = ring.getFlags(sequence);
-            if ((flags & failed.flag) == 0) {
-                continue;
+            if (flags != 0) {
+                if (getAgeMillis(sequence) <= Timing.RETRY_MILLIS) {
+                    break;
+                }
+                checkTimeout(sequence, flags);
             }
-            boolean isRepeated = (flags & other.flag) != 0;
-            if (!isRepeated && other.isUsable()) {
-                repeatLookup(other, sequence);
-            } else if ((flags & MISSED) != 0 || (isClosed && !other.isUsable())) {
-                completeWithMiss(sequence);
-            }
-        }
-    }
-
-    /** Returns whether the timer must go on. */
-    boolean checkTimeouts(int elapsedMillis) {
-        waitMillis += elapsedMillis;
-        boolean isFirstDue = checkSilence(first, elapsedMillis);
-        boolean isSecondDue = checkSilence(second, elapsedMillis);
-        while (!ring.isEmpty()) {
-            int sequence = ring.getOldest();
-            int flags = ring.getFlags(sequence);
-            LookupQueue queue = (flags & first.flag) != 0 ? first : second;
-            if (waitMillis - ring.getStartMillis(sequence)
-                    <= Timing.LOOKUP_TIMEOUT_MILLIS + queue.getRoundTripMillis()) {
-                break;
-            }
-            if ((flags & getOtherQueue(queue).flag) == 0) {
-                queue.recordFault();
-            }
-            completeWithMiss(sequence);
         }
         endBatch();
-        return isFirstDue || isSecondDue || !ring.isEmpty();
+        return first.isWaiting() || second.isWaiting() || !ring.isEmpty();
     }
 
-    private boolean checkSilence(LookupQueue queue, int elapsedMillis) {
-        boolean wasStalled = queue.isStalled();
-        boolean isDue = queue.addSilence(elapsedMillis);
-        if (!wasStalled && queue.isStalled()) {
-            batchQueue = null;
-            rerouteLookups(queue, false);
+    private int getAgeMillis(int sequence) {
+        return clock.nowMillis - ring.getStartMillis(sequence);
+    }
+
+    private void shrinkWindow(int oldestSequence, int elapsedMillis) {
+        int targetMillis =
+                Timing.RETRY_MILLIS + getQueue(ring.getFlags(oldestSequence)).getRoundTripMillis();
+        if (getAgeMillis(oldestSequence) > targetMillis) {
+            windowSize = Math.max(MIN_WINDOW_SIZE, windowSize - windowSize * elapsedMillis / targetMillis);
         }
-        return isDue;
+    }
+
+    private void checkTimeout(int sequence, int flags) {
+        int ageMillis = getAgeMillis(sequence);
+        LookupQueue queue = getQueue(flags);
+        LookupQueue other = getOtherQueue(queue);
+        if (queue.isExpired(ageMillis) && ((flags & other.flag) == 0 || other.isExpired(ageMillis))) {
+            if ((flags & REPEATED) == 0) {
+                queue.recordFault();
+            }
+            // Otherwise a relay that trickles would limit the caller to its own rate.
+            windowSize = MAX_WINDOW_SIZE;
+            completeWithMiss(sequence, flags);
+        } else if ((flags & REPEATED) == 0
+                && ageMillis > Timing.RETRY_MILLIS + queue.getRoundTripMillis() + other.getWaitMillis()
+                && other.isUsable()) {
+            repeatLookup(other, sequence);
+        }
     }
 
     void runTick() {

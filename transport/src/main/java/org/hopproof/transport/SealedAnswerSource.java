@@ -4,6 +4,9 @@ import io.netty.channel.EventLoop;
 
 /** Fetches sealed answers from the host's own relays for one event loop, in batches. Confined to that event loop. */
 public interface SealedAnswerSource {
+    /** Allows an event loop 100,000 lookups a second at a round trip of 20 ms. */
+    int MAX_WINDOW_SIZE = 2_048;
+
     /** Opens the source of an event loop. Thread-safe. */
     @FunctionalInterface
     interface Factory {
@@ -33,6 +36,14 @@ public interface SealedAnswerSource {
      * call. Returns false when no connected relay serves sealed answers, or each is silent or has its 65,536 lookups.
      */
     boolean requestSealedAnswer(int prover, int epoch, long idHigh, long idLow, int tag);
+
+    /**
+     * Returns the number of outstanding lookups from which the caller should defer or refuse new requests. It shrinks
+     * while the relays are overloaded. Further lookups are still accepted, and wait for up to a second.
+     */
+    default int getWindowSize() {
+        return MAX_WINDOW_SIZE;
+    }
 
     /**
      * Counts a sealed answer that failed its check against the relay that supplied the latest outcomes, so that further

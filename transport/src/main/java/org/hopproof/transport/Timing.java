@@ -14,7 +14,7 @@ final class Timing {
      */
     static final int RETRY_MILLIS = 30;
 
-    /** A lookup ends as a miss after this, beyond its round trip, which leaves time for a live question. */
+    /** A lookup ends as a miss when its relay makes no progress for this long, beyond its round trip. That leaves time for a live question. */
     static final int LOOKUP_TIMEOUT_MILLIS = 80;
 
     /** The interval of the probes of a failing host that has questions waiting. */
