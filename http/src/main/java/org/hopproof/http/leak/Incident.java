@@ -3,6 +3,7 @@ package org.hopproof.http.leak;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenCustomHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.time.Instant;
+import java.util.function.Supplier;
 import org.hopproof.core.crypto.SecretHash;
 import org.hopproof.core.path.Asn;
 import org.hopproof.core.path.Update;
@@ -37,7 +38,9 @@ final class Incident {
 
     private final Instant start;
     private final IntSet neighbors = new IntLinkedOpenCustomHashSet(2, SecretHash.INT_STRATEGY);
-    private IncidentReport.Example example;
+    /** Evaluated for each report, since a mass reset starts thousands of incidents at once. */
+    private Supplier<IncidentReport.Example> example;
+
     private Prefix examplePrefix;
     private @Nullable Instant end;
     private int prefixCount;
@@ -48,7 +51,7 @@ final class Incident {
         this.id = id;
         this.link = link;
         start = Instant.ofEpochMilli(nowMillis);
-        example = createExample(path, prefix);
+        example = () -> createExample(path, prefix);
         examplePrefix = prefix;
     }
 
@@ -62,8 +65,8 @@ final class Incident {
         end = report.end() == null ? Instant.ofEpochMilli(nowMillis) : Instant.parse(report.end());
         peakPrefixCount = report.peakPrefixCount();
         report.neighbors().forEach(neighbor -> neighbors.add(neighbor.intValue()));
-        example = report.example();
-        String prefixText = example.route().path("prefix").textValue();
+        example = report::example;
+        String prefixText = report.example().route().path("prefix").textValue();
         examplePrefix = prefixText == null ? Prefix.of(new Update()) : Prefix.parse(prefixText);
         isClosed = entry.isClosed();
         isStartNotificationDue = entry.isStartNotificationDue();
@@ -124,7 +127,7 @@ final class Incident {
         if (isOpen()) {
             LeakedRoute first = routes.getFirstRoute();
             examplePrefix = first.key().prefix();
-            example = createExample(first.path(), examplePrefix);
+            example = () -> createExample(first.path(), first.key().prefix());
         }
         return new IncidentReport(
                 id,
@@ -137,7 +140,7 @@ final class Incident {
                 peakPrefixCount,
                 routes.getSize(),
                 neighbors.intStream().mapToObj(Asn::toLong).toList(),
-                example);
+                example.get());
     }
 
     IncidentStore.Entry createEntry() {

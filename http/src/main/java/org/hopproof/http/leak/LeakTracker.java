@@ -4,6 +4,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -34,6 +35,9 @@ public final class LeakTracker implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LeakTracker.class);
     private static final int POLL_MILLIS = 50;
     private static final int SAVE_MILLIS = 1000;
+
+    /** Saving an incident costs as much as ten verdicts, and a mass reset changes every incident in each second. */
+    static final int MAX_INCIDENTS_PER_SAVE = 500;
 
     /** A query waits for at most this many changes. */
     private static final int MAX_SLICE_CHANGE_COUNT = 16_384;
@@ -139,23 +143,26 @@ public final class LeakTracker implements AutoCloseable {
     /** Saves first, so that no restart can notify the start of one incident under two ids. */
     private void saveAndNotify() {
         incidents.closeExpiredIncidents();
-        boolean isSaved = saveChanges();
+        List<Incident> changed = incidents.changedIncidents.stream()
+                .limit(MAX_INCIDENTS_PER_SAVE)
+                .toList();
+        changed.forEach(incidents.changedIncidents::remove);
+        if (!saveIncidents(changed)) {
+            incidents.changedIncidents.addAll(changed);
+        }
         if (webhook != null) {
             incidents.evictedIncidents.forEach(webhook::dropIncident);
-            incidents.changedIncidents.forEach(webhook::enqueueIncident);
+            changed.forEach(webhook::enqueueIncident);
         }
         incidents.evictedIncidents.clear();
-        if (isSaved) {
-            incidents.changedIncidents.clear();
-        }
     }
 
-    private boolean saveChanges() {
-        if (store == null || incidents.changedIncidents.isEmpty()) {
+    private boolean saveIncidents(Collection<Incident> changed) {
+        if (store == null || changed.isEmpty()) {
             return true;
         }
         List<IncidentStore.Entry> entries =
-                incidents.changedIncidents.stream().map(Incident::createEntry).toList();
+                changed.stream().map(Incident::createEntry).toList();
         try {
             store.applyChanges(
                     entries,
@@ -209,7 +216,7 @@ public final class LeakTracker implements AutoCloseable {
     public void close() {
         Runnable saveAndStop = () -> {
             applyChanges();
-            saveChanges();
+            saveIncidents(incidents.changedIncidents);
             closeStore();
             executor.shutdownNow();
         };

@@ -68,7 +68,8 @@ final class Webhook {
     /** Cancels the notifications of an incident that was evicted from the history. */
     @SuppressWarnings("NonAtomicVolatileUpdate")
     void dropIncident(Incident incident) {
-        if (queue.remove(incident)) {
+        queue.remove(incident);
+        if (incident.isStartNotificationDue || incident.isEndNotificationDue) {
             failureCount++;
         }
     }

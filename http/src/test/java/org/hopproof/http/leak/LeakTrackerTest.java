@@ -304,6 +304,20 @@ class LeakTrackerTest {
     }
 
     @Test
+    void savesEveryIncidentOfABurstInTurnAndTheRestWhenItCloses() throws Exception {
+        startTracker(false, Long.MAX_VALUE);
+        int burstSize = LeakTracker.MAX_INCIDENTS_PER_SAVE + 100;
+        for (int id = 0; id < 2 * burstSize; id++) {
+            listener.onLeakStart(createLeak(1, id, formatPrefix(id), 1000 + id, 30));
+            if (id == burstSize - 1) {
+                waitUntil(this::readEntries, entries -> entries.size() == burstSize);
+            }
+        }
+        tracker.close();
+        assertThat(readEntries()).hasSize(2 * burstSize);
+    }
+
+    @Test
     void doesNotRetryARejectedNotification() throws Exception {
         startTracker(true, Long.MAX_VALUE);
         failureStatus = 400;
