@@ -1,6 +1,7 @@
 package org.hopproof.gateway.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.hopproof.core.crypto.Sha256.INT;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.CorruptedFrameException;
@@ -70,11 +71,11 @@ public final class Frames {
     }
 
     /** Returns the version in the body of a HELLO or a WELCOME frame, which starts at {@code index}. */
-    public static int readGreeting(ByteBuf input, int index, int bodyLength) {
-        if (bodyLength < 6 || input.getInt(index) != MAGIC) {
+    public static int readGreeting(byte[] bytes, int index, int bodyLength) {
+        if (bodyLength < 6 || (int) INT.get(bytes, index) != MAGIC) {
             throw new CorruptedFrameException("the HELLO frame does not start with HPRS and a version");
         }
-        int version = input.getUnsignedShort(index + 4);
+        int version = (int) INT.get(bytes, index + 2) & 0xFFFF;
         if (version == 0) {
             throw new CorruptedFrameException("protocol version 0 is not supported; expected 1 to " + VERSION);
         }

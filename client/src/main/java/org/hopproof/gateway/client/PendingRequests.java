@@ -1,7 +1,8 @@
 package org.hopproof.gateway.client;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Arrays;
 import org.hopproof.core.verdict.Result;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A connection's requests without a result, in a ring indexed by request id. Ids are consecutive, so the oldest request
@@ -10,71 +11,72 @@ import org.jspecify.annotations.Nullable;
 final class PendingRequests {
     static final int MAX_SPAN = 1 << 21;
 
-    private @Nullable StreamSession[] sessions = new StreamSession[64];
-    private long[] tags = new long[64];
-    private int[] ticks = new int[64];
+    private static final long COMPLETED = 0;
+
+    private final Int2ObjectOpenHashMap<StreamSession> sessions;
+
+    /** Two words for each request: its tick plus 1 above its session's id, and its tag. */
+    private long[] entries = new long[128];
+
     private int oldestId;
     private int nextId;
+
+    /** {@code sessions} must contain the session of every pending request. */
+    PendingRequests(Int2ObjectOpenHashMap<StreamSession> sessions) {
+        this.sessions = sessions;
+    }
 
     boolean isFull() {
         return nextId - oldestId == MAX_SPAN;
     }
 
     /** Records a request sent during {@code tick} and returns its id. */
-    int addRequest(StreamSession session, long tag, int tick) {
-        if (nextId - oldestId == tags.length) {
+    int addRequest(int sessionId, long tag, int tick) {
+        if (2 * (nextId - oldestId) == entries.length) {
             doubleCapacity();
         }
-        int slot = nextId & (tags.length - 1);
-        sessions[slot] = session;
-        tags[slot] = tag;
-        ticks[slot] = tick;
+        int index = getIndex(nextId);
+        entries[index] = (tick + 1L) << 32 | Integer.toUnsignedLong(sessionId);
+        entries[index + 1] = tag;
         return nextId++;
     }
 
+    private int getIndex(int id) {
+        return (2 * id) & (entries.length - 1);
+    }
+
+    /** Each request is then at its new index in one of the two copies. */
     private void doubleCapacity() {
-        int capacity = 2 * tags.length;
-        @Nullable StreamSession[] newSessions = new StreamSession[capacity];
-        long[] newTags = new long[capacity];
-        int[] newTicks = new int[capacity];
-        for (int id = oldestId; id != nextId; id++) {
-            int from = id & (tags.length - 1);
-            int to = id & (capacity - 1);
-            newSessions[to] = sessions[from];
-            newTags[to] = tags[from];
-            newTicks[to] = ticks[from];
-        }
-        sessions = newSessions;
-        tags = newTags;
-        ticks = newTicks;
+        int length = entries.length;
+        entries = Arrays.copyOf(entries, 2 * length);
+        System.arraycopy(entries, 0, entries, length, length);
     }
 
     /** Passes {@code result} to the listener of request {@code id}. Returns false if that request is not pending. */
     boolean completeRequest(int id, Result result) {
-        int mask = tags.length - 1;
-        StreamSession session = sessions[id & mask];
-        if (session == null || Integer.compareUnsigned(id - oldestId, nextId - oldestId) >= 0) {
+        int index = getIndex(id);
+        long entry = entries[index];
+        if (entry == COMPLETED || Integer.compareUnsigned(id - oldestId, nextId - oldestId) >= 0) {
             return false;
         }
-        sessions[id & mask] = null;
-        while (oldestId != nextId && sessions[oldestId & mask] == null) {
+        entries[index] = COMPLETED;
+        while (oldestId != nextId && entries[getIndex(oldestId)] == COMPLETED) {
             oldestId++;
         }
-        session.listener.onResult(tags[id & mask], result);
+        sessions.get((int) entry).listener.onResult(entries[index + 1], result);
         return true;
     }
 
     /** Completes the requests that were sent during {@code tick} or earlier. */
     void completeUntilTick(int tick, Result result) {
-        while (oldestId != nextId && ticks[oldestId & (ticks.length - 1)] - tick <= 0) {
+        while (oldestId != nextId && (int) (entries[getIndex(oldestId)] >>> 32) - 1 - tick <= 0) {
             completeRequest(oldestId, result);
         }
     }
 
-    void completeSession(StreamSession session, Result result) {
+    void completeSession(int sessionId, Result result) {
         for (int id = oldestId, end = nextId; id != end; id++) {
-            StreamSession owner = sessions[id & (tags.length - 1)];
-            if (owner != null && owner.id == session.id) {
+            if ((int) entries[getIndex(id)] == sessionId) {
                 completeRequest(id, result);
             }
         }

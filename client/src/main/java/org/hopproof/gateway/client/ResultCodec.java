@@ -6,6 +6,7 @@ import static org.hopproof.core.crypto.Sha256.LONG;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.CorruptedFrameException;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,10 +57,14 @@ public final class ResultCodec {
             LONG.set(bytes, offset, routeId);
             offset += Long.BYTES;
         }
-        int start = output.writerIndex();
-        output.writeBytes(bytes, 0, putFixedPart(bytes, offset, version, result));
-        writeVariablePart(output, result);
-        Frames.endFrame(output, start, type);
+        int length = putFixedPart(bytes, offset, version, result);
+        INT.set(bytes, 0, type << 24 | (length - Frames.HEADER_LENGTH));
+        output.writeBytes(bytes, 0, length);
+        if (result.detail != null || !result.evidence.isEmpty()) {
+            int start = output.writerIndex() - length;
+            writeVariablePart(output, result);
+            Frames.endFrame(output, start, type);
+        }
     }
 
     private static byte[] getStagingArray(Result result) {
@@ -131,32 +136,49 @@ public final class ResultCodec {
 
     /** Decodes the bytes from the reader index to {@code end}; throws a runtime exception if they are malformed. */
     public static void readResult(ByteBuf input, int end, Result result) {
-        int head = input.readInt();
-        int hopCount = input.readUnsignedShort();
+        int start = input.readerIndex();
+        readResult(StagingArray.copyRange(input.readerIndex(end), start, end), 0, end - start, result);
+    }
+
+    /** Decodes {@code bytes} from {@code start} to {@code end}; throws a runtime exception if they are malformed. */
+    static void readResult(byte[] bytes, int start, int end, Result result) {
+        checkEnd(start + HEAD_LENGTH <= end);
+        int head = (int) INT.get(bytes, start);
+        int hopCount = (int) INT.get(bytes, start + 2) & 0xFFFF;
+        int hopsEnd = start + HEAD_LENGTH + getHopsLength(hopCount, (head & ASPA_FLAG) != 0);
+        boolean hasVariablePart = (head & (DETAIL_FLAG | EVIDENCE_FLAG)) != 0;
+        checkEnd(hasVariablePart ? hopsEnd < end : hopsEnd == end);
         result.reset(hopCount);
         result.verdict = decodeConstant(VERDICTS, "verdict", head >>> 24);
         result.reason = decodeConstant(REASONS, "reason", head >> 16 & 0xFF);
         result.rampCheck = decodeConstant(VERDICTS, "ramp_check", head >> 8 & 0xFF);
         result.leakProven = (head & LEAK_PROVEN_FLAG) != 0;
         result.lacksLinkToken = (head & LACKS_TOKEN_FLAG) != 0;
-        readHops(input, (head & ASPA_FLAG) != 0, result);
+        readHops(bytes, start + HEAD_LENGTH, hopsEnd, result);
+        if (hasVariablePart) {
+            readVariablePart(Unpooled.wrappedBuffer(bytes).setIndex(hopsEnd, end), head, result);
+        }
+    }
+
+    private static void readVariablePart(ByteBuf input, int head, Result result) {
         if ((head & DETAIL_FLAG) != 0) {
             result.detail = new String(readBlock(input), UTF_8);
         }
         if ((head & EVIDENCE_FLAG) != 0) {
             result.evidence = readEvidence(input);
         }
-        if (input.readerIndex() != end) {
+        checkEnd(!input.isReadable());
+    }
+
+    private static void checkEnd(boolean matchesFrame) {
+        if (!matchesFrame) {
             throw new CorruptedFrameException("a result does not end where its frame ends");
         }
     }
 
-    private static void readHops(ByteBuf input, boolean hasAspaAnswers, Result result) {
+    private static void readHops(byte[] bytes, int start, int end, Result result) {
         int hopCount = result.hopCount;
-        int length = getHopsLength(hopCount, hasAspaAnswers);
-        byte[] bytes = StagingArray.getArray(length);
-        input.readBytes(bytes, 0, length);
-        int offset = 0;
+        int offset = start;
         for (int index = 0; hopCount > 0 && index <= hopCount; index++, offset += Integer.BYTES) {
             result.asns[index] = (int) INT.get(bytes, offset);
         }
@@ -169,7 +191,7 @@ public final class ResultCodec {
             result.epochs[2 * hop] = (int) INT.get(bytes, offset + 1);
             result.epochs[2 * hop + 1] = (int) INT.get(bytes, offset + 5);
         }
-        for (int hop = 0; offset < length; hop++) {
+        for (int hop = 0; offset < end; hop++) {
             result.setAspaCode(hop, bytes[offset++] & 0xF);
         }
     }

@@ -1,5 +1,6 @@
 package org.hopproof.gateway.client;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.util.concurrent.FastThreadLocal;
 import org.hopproof.core.crypto.Sha256;
 
@@ -20,6 +21,13 @@ final class StagingArray {
             array = new byte[Math.max(length, INITIAL_LENGTH)];
             ARRAY.set(array);
         }
+        return array;
+    }
+
+    /** Returns this thread's array, which starts with the bytes of {@code input} from {@code start} to {@code end}. */
+    static byte[] copyRange(ByteBuf input, int start, int end) {
+        byte[] array = getArray(end - start);
+        input.getBytes(start, array, 0, end - start);
         return array;
     }
 

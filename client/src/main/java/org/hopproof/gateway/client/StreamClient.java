@@ -1,14 +1,16 @@
 package org.hopproof.gateway.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.hopproof.core.crypto.Sha256.INT;
+import static org.hopproof.core.crypto.Sha256.LONG;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.channel.WriteBufferWaterMark;
-import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
@@ -54,7 +56,7 @@ public final class StreamClient {
     private final Future<?> ticker;
     private final int timeoutTicks;
     private final Int2ObjectOpenHashMap<StreamSession> sessions = new Int2ObjectOpenHashMap<>();
-    private final PendingRequests pending = new PendingRequests();
+    private final PendingRequests pending = new PendingRequests(sessions);
     private final Runnable flushTask = this::runScheduledFlush;
     private final Result timedOut;
     private final Result overloaded;
@@ -135,7 +137,7 @@ public final class StreamClient {
         }
         ByteBuf buffer = beginRequest(session, type, tag, routeId, UpdateCodec.computeLength(update));
         UpdateCodec.writeUpdate(buffer, update, withEvidence);
-        flushIfFull(buffer);
+        writeIfFull(buffer);
     }
 
     void sendEncoded(StreamSession session, int type, long tag, long routeId, byte[] bytes, int start, int end) {
@@ -144,19 +146,20 @@ public final class StreamClient {
             refuseRequest(session, type, tag, routeId, refusal);
             return;
         }
-        flushIfFull(beginRequest(session, type, tag, routeId, end - start).writeBytes(bytes, start, end - start));
+        writeIfFull(beginRequest(session, type, tag, routeId, end - start).writeBytes(bytes, start, end - start));
     }
 
     private ByteBuf beginRequest(StreamSession session, int type, long tag, long routeId, int updateLength) {
         ByteBuf buffer = getOutput();
-        Frames.writeHeader(buffer, type, (type == Frames.ANNOUNCE ? 16 : 8) + updateLength);
-        buffer.writeInt(session.id).writeInt(pending.addRequest(session, tag, tick));
+        long header = type << 24 | ((type == Frames.ANNOUNCE ? 16 : 8) + updateLength);
+        buffer.writeLong(header << 32 | Integer.toUnsignedLong(session.id))
+                .writeInt(pending.addRequest(session.id, tag, tick));
         return type == Frames.ANNOUNCE ? buffer.writeLong(routeId) : buffer;
     }
 
-    private void flushIfFull(ByteBuf buffer) {
+    private void writeIfFull(ByteBuf buffer) {
         if (buffer.writerIndex() >= WRITE_THRESHOLD_BYTES) {
-            flushOutput();
+            writeOutput();
         }
     }
 
@@ -187,7 +190,7 @@ public final class StreamClient {
     }
 
     void closeSession(StreamSession session) {
-        if (sessions.containsKey(session.id)) {
+        if (disconnected == null && session.refusal == null) {
             ByteBuf buffer = getOutput();
             Frames.writeHeader(buffer, Frames.CLOSE, 4);
             buffer.writeInt(session.id);
@@ -196,10 +199,10 @@ public final class StreamClient {
     }
 
     private void endSession(StreamSession session, String cause) {
-        sessions.remove(session.id);
         session.refusal = Result.refuse(Reason.UNREACHABLE, cause);
         session.opened.completeExceptionally(new IOException(cause));
-        pending.completeSession(session, session.refusal);
+        pending.completeSession(session.id, session.refusal);
+        sessions.remove(session.id);
     }
 
     private ByteBuf getOutput() {
@@ -219,10 +222,17 @@ public final class StreamClient {
     }
 
     private void flushOutput() {
+        writeOutput();
+        if (isSecured) {
+            channel.flush();
+        }
+    }
+
+    private void writeOutput() {
         ByteBuf buffer = output;
         if (buffer != null && isSecured) {
             output = null;
-            channel.writeAndFlush(buffer, channel.voidPromise());
+            channel.write(buffer, channel.voidPromise());
         }
     }
 
@@ -255,74 +265,70 @@ public final class StreamClient {
             output.release();
             output = null;
         }
-        List<StreamSession> lost = List.copyOf(sessions.values());
-        sessions.clear();
+        List<StreamSession> lost = sessions.values().stream()
+                .filter(session -> session.refusal == null)
+                .toList();
         IOException failure = new IOException(message);
         lost.forEach(session -> session.opened.completeExceptionally(failure));
         pending.completeUntilTick(tick, disconnected);
+        sessions.clear();
         lost.forEach(session -> session.listener.onSessionLost(message));
     }
 
-    private final class ReplyDecoder extends ByteToMessageDecoder {
+    private final class ReplyDecoder extends FrameDecoder {
         private final Result result = new Result();
 
+        ReplyDecoder() {
+            super(Frames.MAX_BODY_LENGTH);
+        }
+
         @Override
-        protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
+        public void channelRead(ChannelHandlerContext context, Object message) {
             lastReadTick = tick;
-            while (disconnected == null && input.readableBytes() >= Frames.HEADER_LENGTH) {
-                int header = input.getInt(input.readerIndex());
-                int end = input.readerIndex() + Frames.HEADER_LENGTH + Frames.getBodyLength(header);
-                if (end > input.writerIndex()) {
-                    return;
+            super.channelRead(context, message);
+        }
+
+        @Override
+        protected void handleFrame(int type, byte[] bytes, int start, int end) {
+            if (disconnected != null) {
+                return;
+            }
+            if (type != Frames.RESULT && type != Frames.ROUTE_RESULT && type != Frames.VERDICT_CHANGE) {
+                handleControlFrame(type, Unpooled.wrappedBuffer(bytes).setIndex(start, end));
+                return;
+            }
+            int resultStart = start + (type == Frames.RESULT ? 8 : type == Frames.ROUTE_RESULT ? 16 : 12);
+            ResultCodec.readResult(bytes, resultStart, end, result);
+            boolean isFirst =
+                    type != Frames.VERDICT_CHANGE && pending.completeRequest((int) INT.get(bytes, start + 4), result);
+            // The result of an announce that has timed out here still describes a watched route.
+            if (!isFirst && type != Frames.RESULT) {
+                StreamSession session = sessions.get((int) INT.get(bytes, start));
+                if (session != null) {
+                    session.listener.onVerdictChange((long) LONG.get(bytes, resultStart - Long.BYTES), result);
                 }
-                handleFrame(Frames.getType(header), input.skipBytes(Frames.HEADER_LENGTH), end);
-                input.readerIndex(end);
             }
         }
 
-        private void handleFrame(int type, ByteBuf input, int end) {
+        private void handleControlFrame(int type, ByteBuf body) {
             switch (type) {
-                case Frames.RESULT -> {
-                    int requestId = input.skipBytes(4).readInt();
-                    ResultCodec.readResult(input, end, result);
-                    pending.completeRequest(requestId, result);
-                }
-                case Frames.ROUTE_RESULT, Frames.VERDICT_CHANGE -> handleRouteFrame(type, input, end);
-                case Frames.OPENED, Frames.DENIED -> handleOpenReply(type, input, end);
-                case Frames.WELCOME -> Frames.readGreeting(input, input.readerIndex(), end - input.readerIndex());
-                case Frames.ERROR -> disconnect(readText(input, end));
-                case Frames.HEARTBEAT -> isServing = (input.readByte() & Frames.SERVING_FLAG) != 0;
+                case Frames.OPENED, Frames.DENIED -> handleOpenReply(type, body);
+                case Frames.WELCOME -> Frames.readGreeting(body.array(), body.readerIndex(), body.readableBytes());
+                case Frames.ERROR -> disconnect(body.toString(UTF_8));
+                case Frames.HEARTBEAT -> isServing = (body.readByte() & Frames.SERVING_FLAG) != 0;
                 default -> throw new CorruptedFrameException("frame type " + type + " is undefined");
             }
         }
 
-        private void handleRouteFrame(int type, ByteBuf input, int end) {
-            int sessionId = input.readInt();
-            int requestId = type == Frames.ROUTE_RESULT ? input.readInt() : 0;
-            long routeId = input.readLong();
-            ResultCodec.readResult(input, end, result);
-            // The result of an announce that has timed out here still describes a watched route.
-            if (type == Frames.VERDICT_CHANGE || !pending.completeRequest(requestId, result)) {
-                StreamSession session = sessions.get(sessionId);
-                if (session != null) {
-                    session.listener.onVerdictChange(routeId, result);
-                }
-            }
-        }
-
-        private void handleOpenReply(int type, ByteBuf input, int end) {
-            StreamSession session = sessions.get(input.readInt());
+        private void handleOpenReply(int type, ByteBuf body) {
+            StreamSession session = sessions.get(body.readInt());
             if (session != null && type == Frames.OPENED) {
                 session.isAccepted = true;
-                session.isWarm = (input.readByte() & Frames.WARM_FLAG) != 0;
+                session.isWarm = (body.readByte() & Frames.WARM_FLAG) != 0;
                 session.opened.complete(null);
             } else if (session != null) {
-                endSession(session, address + ": " + readText(input, end));
+                endSession(session, address + ": " + body.toString(UTF_8));
             }
-        }
-
-        private static String readText(ByteBuf input, int end) {
-            return input.toString(input.readerIndex(), end - input.readerIndex(), UTF_8);
         }
 
         @Override

@@ -61,23 +61,26 @@ public final class UpdateCodec {
     }
 
     /** Returns whether the well-formed update at {@code index} asks for proofs. */
-    public static boolean isEvidenceRequested(ByteBuf input, int index) {
-        return (input.getByte(index) & EVIDENCE_FLAG) != 0;
+    public static boolean isEvidenceRequested(byte[] bytes, int index) {
+        return (bytes[index] & EVIDENCE_FLAG) != 0;
     }
 
     /** Decodes the bytes from {@code index} to {@code end}. Returns why they are malformed, or null. */
     public static @Nullable String readUpdate(ByteBuf input, int index, int end, Update update) {
+        return readUpdate(StagingArray.copyRange(input, index, end), 0, end - index, update);
+    }
+
+    /** Decodes {@code bytes} from {@code index} to {@code end}. Returns why they are malformed, or null. */
+    public static @Nullable String readUpdate(byte[] bytes, int index, int end, Update update) {
         if (end - index < FIXED_LENGTH) {
             return "the update has " + (end - index) + " bytes; expected at least " + FIXED_LENGTH;
         }
-        byte[] bytes = StagingArray.getArray(end - index);
-        input.getBytes(index, bytes, 0, end - index);
-        int head = (int) INT.get(bytes, 0);
+        int head = (int) INT.get(bytes, index);
         int flags = head >>> 24;
         int role = head >> 16 & 0xFF;
         int ipVersion = head >> 8 & 0xFF;
         int prefixLength = head & 0xFF;
-        int counts = (int) INT.get(bytes, 8);
+        int counts = (int) INT.get(bytes, index + 8);
         int pathLength = counts >>> 16;
         int communityCount = counts & 0xFFFF;
         int addressLength = getAddressLength(ipVersion);
@@ -100,10 +103,10 @@ public final class UpdateCodec {
         update.clear();
         update.hasAsSet = (flags & AS_SET_FLAG) != 0;
         update.role = ROLES[role];
-        update.neighborAsn = (int) INT.get(bytes, 4);
+        update.neighborAsn = (int) INT.get(bytes, index + 4);
         update.ipVersion = ipVersion;
         update.prefixLength = prefixLength;
-        int position = FIXED_LENGTH;
+        int position = index + FIXED_LENGTH;
         if (ipVersion == 4) {
             update.prefixHigh = (long) (int) INT.get(bytes, position) << 32;
         } else if (ipVersion == 6) {

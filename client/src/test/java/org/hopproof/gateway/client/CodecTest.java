@@ -84,7 +84,8 @@ class CodecTest {
             UpdateCodec.writeUpdate(encoded, update, round % 2 == 0);
             assertThat(UpdateCodec.readUpdate(encoded, 0, encoded.writerIndex(), decoded))
                     .isNull();
-            assertThat(UpdateCodec.isEvidenceRequested(encoded, 0)).isEqualTo(round % 2 == 0);
+            assertThat(UpdateCodec.isEvidenceRequested(ByteBufUtil.getBytes(encoded), 0))
+                    .isEqualTo(round % 2 == 0);
             assertThat(decoded.copy())
                     .usingRecursiveComparison()
                     .ignoringFields(
@@ -131,7 +132,8 @@ class CodecTest {
             mutateBytes(encoded);
             if (UpdateCodec.readUpdate(encoded.slice(), 0, encoded.writerIndex(), decoded) == null) {
                 ByteBuf again = Unpooled.buffer();
-                UpdateCodec.writeUpdate(again, decoded, UpdateCodec.isEvidenceRequested(encoded, 0));
+                UpdateCodec.writeUpdate(
+                        again, decoded, UpdateCodec.isEvidenceRequested(ByteBufUtil.getBytes(encoded), 0));
                 assertThat(again).isEqualTo(encoded);
             }
         }

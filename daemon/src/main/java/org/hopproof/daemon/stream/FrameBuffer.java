@@ -5,7 +5,7 @@ import io.netty.buffer.ByteBufAllocator;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Collects frames for another thread or a socket. Each buffer starts at the size of the last. Not thread-safe. */
+/** Collects frames for another thread or a socket. Each buffer is sized from the last ones. Not thread-safe. */
 final class FrameBuffer {
     private static final int MIN_CAPACITY = 1024;
     private static final int MAX_CAPACITY = 32 * 1024;
@@ -39,8 +39,9 @@ final class FrameBuffer {
         ByteBuf frames = buffer;
         if (frames != null) {
             buffer = null;
-            nextCapacity =
-                    Math.max(MIN_CAPACITY, Math.min(MAX_CAPACITY, 2 * Integer.highestOneBit(frames.writerIndex())));
+            nextCapacity = Math.max(
+                    Math.max(MIN_CAPACITY, nextCapacity / 2),
+                    Math.min(MAX_CAPACITY, 2 * Integer.highestOneBit(3 * frames.writerIndex() / 2)));
             receiver.accept(frames);
         }
     }

@@ -18,8 +18,8 @@ final class PartitionFeed {
         batch = new FrameBuffer(allocator, this::submitBatch);
     }
 
-    void addFrame(ByteBuf input, int start, int length) {
-        batch.getBuffer().writeBytes(input, start, length);
+    void addFrame(byte[] bytes, int start, int end) {
+        batch.getBuffer().writeBytes(bytes, start, end - start);
     }
 
     /** Makes {@code session} known to the group, in order with the frames. */

@@ -1,12 +1,13 @@
 package org.hopproof.daemon.stream;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.hopproof.core.crypto.Sha256.INT;
+import static org.hopproof.core.crypto.Sha256.LONG;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
-import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.CorruptedFrameException;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.net.InetSocketAddress;
@@ -19,6 +20,7 @@ import java.util.concurrent.TimeUnit;
 import org.hopproof.core.path.Asn;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
+import org.hopproof.gateway.client.FrameDecoder;
 import org.hopproof.gateway.client.Frames;
 import org.hopproof.gateway.client.ResultCodec;
 import org.hopproof.net.Address;
@@ -32,7 +34,7 @@ import org.slf4j.event.Level;
  * The reading side of one router connection: checks the framing, authenticates sessions and copies each frame into the
  * batch of its partition's event loop. Runs on the channel's event loop.
  */
-final class ServerConnection extends ByteToMessageDecoder {
+final class ServerConnection extends FrameDecoder {
     private static final Logger LOG = LoggerFactory.getLogger(ServerConnection.class);
     private static final int MAX_CREDENTIAL_LENGTH = 1024;
     private static final int TICKS_PER_HEARTBEAT = 2;
@@ -79,6 +81,7 @@ final class ServerConnection extends ByteToMessageDecoder {
 
     ServerConnection(
             StreamServer server, Channel channel, StreamServer.Authenticator authenticator, StreamLimits limits) {
+        super(Frames.MAX_REQUEST_BODY_LENGTH);
         this.server = server;
         this.channel = channel;
         this.authenticator = authenticator;
@@ -91,52 +94,34 @@ final class ServerConnection extends ByteToMessageDecoder {
     }
 
     @Override
-    protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
-        int start = input.readerIndex();
-        int limit = input.writerIndex();
+    public void channelRead(ChannelHandlerContext context, Object message) {
         isFailed |= flow.isClosed();
-        while (!isFailed && limit - start >= Frames.HEADER_LENGTH) {
-            int header = input.getInt(start);
-            int bodyLength = Frames.getBodyLength(header);
-            int maxLength = Frames.MAX_REQUEST_BODY_LENGTH;
-            if (bodyLength > maxLength) {
-                throw new CorruptedFrameException("frame length " + bodyLength + " exceeds " + maxLength);
-            }
-            if (limit - start < Frames.HEADER_LENGTH + bodyLength) {
-                break;
-            }
-            handleFrame(Frames.getType(header), input, start, bodyLength);
-            start += Frames.HEADER_LENGTH + bodyLength;
-        }
-        input.readerIndex(isFailed ? limit : start);
+        super.channelRead(context, message);
         flow.updateReading();
     }
 
-    private void handleFrame(int type, ByteBuf input, int start, int bodyLength) {
-        int body = start + Frames.HEADER_LENGTH;
+    @Override
+    protected void handleFrame(int type, byte[] bytes, int body, int end) {
+        if (isFailed) {
+            return;
+        }
         if (version == 0) {
-            version = Math.min(Frames.VERSION, Frames.readGreeting(input, body, type == Frames.HELLO ? bodyLength : 0));
-            Frames.writeGreeting(replies.getBuffer(), Frames.WELCOME, version);
-            if (version > 1) {
-                writeHeartbeat();
-            }
+            acceptGreeting(Frames.readGreeting(bytes, body, type == Frames.HELLO ? end - body : 0));
             return;
         }
-        if (bodyLength < getMinBodyLength(type)) {
-            throw new CorruptedFrameException("frame length " + bodyLength + " is too short for type " + type);
+        if (end - body < getMinBodyLength(type)) {
+            throw new CorruptedFrameException("frame length " + (end - body) + " is too short for type " + type);
         }
-        int sessionId = input.getInt(body);
-        if (type == Frames.OPEN) {
-            openSession(sessionId, input, body, bodyLength);
-            return;
-        }
+        int sessionId = (int) INT.get(bytes, body);
         Login login = loginsBySession.get(sessionId);
-        if (login == null) {
-            refuseRequest(type, input, body);
+        if (type == Frames.OPEN) {
+            openSession(sessionId, bytes, body, end - body);
+        } else if (login == null) {
+            refuseRequest(type, bytes, body);
         } else if (type == Frames.CLOSE) {
             releaseLogin(loginsBySession.remove(sessionId));
             for (PartitionFeed feed : login.feeds) {
-                feed.addFrame(input, start, Frames.HEADER_LENGTH + bodyLength);
+                feed.addFrame(bytes, body - Frames.HEADER_LENGTH, end);
             }
         } else {
             if (login.feeds.length == 0) {
@@ -144,9 +129,17 @@ final class ServerConnection extends ByteToMessageDecoder {
             }
             // A single verification has no route id, and may go to any partition.
             long key = type == Frames.VERIFY
-                    ? input.getUnsignedInt(body + 4)
-                    : input.getLong(body + (type == Frames.ANNOUNCE ? 8 : 4));
-            login.feeds[login.partitioner.getPartition(key)].addFrame(input, start, Frames.HEADER_LENGTH + bodyLength);
+                    ? Integer.toUnsignedLong((int) INT.get(bytes, body + 4))
+                    : (long) LONG.get(bytes, body + (type == Frames.ANNOUNCE ? 8 : 4));
+            login.feeds[login.partitioner.getPartition(key)].addFrame(bytes, body - Frames.HEADER_LENGTH, end);
+        }
+    }
+
+    private void acceptGreeting(int clientVersion) {
+        version = Math.min(Frames.VERSION, clientVersion);
+        Frames.writeGreeting(replies.getBuffer(), Frames.WELCOME, version);
+        if (version > 1) {
+            writeHeartbeat();
         }
     }
 
@@ -160,12 +153,12 @@ final class ServerConnection extends ByteToMessageDecoder {
         };
     }
 
-    private void openSession(int sessionId, ByteBuf input, int body, int bodyLength) {
+    private void openSession(int sessionId, byte[] bytes, int body, int bodyLength) {
         if (loginsBySession.containsKey(sessionId)) {
             throw new CorruptedFrameException("session " + Integer.toUnsignedString(sessionId) + " is already open");
         }
-        int asn = input.getInt(body + 4);
-        String credential = input.toString(body + 8, Math.min(bodyLength - 8, MAX_CREDENTIAL_LENGTH), UTF_8);
+        int asn = (int) INT.get(bytes, body + 4);
+        String credential = new String(bytes, body + 8, Math.min(bodyLength - 8, MAX_CREDENTIAL_LENGTH), UTF_8);
         Verifier verifier = bodyLength - 8 > MAX_CREDENTIAL_LENGTH ? null : authenticator.findVerifier(asn, credential);
         if (verifier == null) {
             denySession(sessionId, "the credential is not valid for " + Asn.format(asn) + " on this host");
@@ -190,7 +183,7 @@ final class ServerConnection extends ByteToMessageDecoder {
 
     private void assignPartitions(int sessionId, Login login) {
         List<EventLoop> loops = server.sessionRegistry.assignEventLoops(login.verifier);
-        login.partitioner = new RoutePartitioner(loops.size());
+        login.partitioner = loops.size() == 1 ? SINGLE_PARTITION : new RoutePartitioner(loops.size());
         login.feeds = loops.stream()
                 .map(loop -> feedsByLoop.computeIfAbsent(loop, this::createFeed))
                 .toArray(PartitionFeed[]::new);
@@ -236,15 +229,15 @@ final class ServerConnection extends ByteToMessageDecoder {
         }
     }
 
-    private void refuseRequest(int type, ByteBuf input, int body) {
+    private void refuseRequest(int type, byte[] bytes, int body) {
         if (type == Frames.VERIFY || type == Frames.ANNOUNCE) {
             ResultCodec.writeFrame(
                     replies.getBuffer(),
                     version,
                     type == Frames.VERIFY ? Frames.RESULT : Frames.ROUTE_RESULT,
-                    input.getInt(body),
-                    input.getInt(body + 4),
-                    type == Frames.VERIFY ? 0 : input.getLong(body + 8),
+                    (int) INT.get(bytes, body),
+                    (int) INT.get(bytes, body + 4),
+                    type == Frames.VERIFY ? 0 : (long) LONG.get(bytes, body + 8),
                     NOT_OPEN);
         }
     }
@@ -255,9 +248,7 @@ final class ServerConnection extends ByteToMessageDecoder {
         for (int index = 0; index < feeds.size(); index++) {
             feeds.get(index).flush();
         }
-        // The inherited method would ask for another read while reading is paused.
-        discardSomeReadBytes();
-        flow.setInputBytes(internalBuffer().capacity());
+        flow.setInputBytes(getPartialCapacity());
         flow.updateReading();
         context.fireChannelReadComplete();
     }
@@ -323,7 +314,7 @@ final class ServerConnection extends ByteToMessageDecoder {
     }
 
     @Override
-    protected void handlerRemoved0(ChannelHandlerContext context) {
+    public void handlerRemoved(ChannelHandlerContext context) {
         ticker.cancel(false);
         flow.close();
         replies.flush();

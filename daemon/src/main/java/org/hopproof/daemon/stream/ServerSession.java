@@ -99,18 +99,24 @@ final class ServerSession {
 
         private long currentLocalId;
 
+        /** No key of the map exceeds it, so a table with ascending route ids needs no search for a replaced route. */
+        private long maxWaitingLocalId = Long.MIN_VALUE;
+
         WatchedRoutes() {
             requestIds.defaultReturnValue(NO_REQUEST);
         }
 
         void announce(int requestId, long localId, Update update) {
             VerifierSession batchSession = getBatchSession();
-            completeRequest(localId, SUPERSEDED);
+            if (localId <= maxWaitingLocalId) {
+                completeRequest(localId, SUPERSEDED);
+            }
             currentLocalId = localId;
             currentRequestId = Integer.toUnsignedLong(requestId);
             batchSession.announce(localId, update);
             if (currentRequestId != NO_REQUEST) {
                 requestIds.put(localId, currentRequestId);
+                maxWaitingLocalId = Math.max(maxWaitingLocalId, localId);
                 currentRequestId = NO_REQUEST;
             }
         }

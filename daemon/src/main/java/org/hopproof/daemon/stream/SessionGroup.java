@@ -1,5 +1,8 @@
 package org.hopproof.daemon.stream;
 
+import static org.hopproof.core.crypto.Sha256.INT;
+import static org.hopproof.core.crypto.Sha256.LONG;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.EventLoop;
@@ -22,10 +25,15 @@ import org.hopproof.gateway.client.UpdateCodec;
  */
 final class SessionGroup {
     /** One for each event loop, so that its memory does not grow with the connections. */
-    private static final FastThreadLocal<Update> UPDATE = new FastThreadLocal<>() {
+    private static final class Scratch {
+        final Update update = new Update();
+        byte[] frames = {};
+    }
+
+    private static final FastThreadLocal<Scratch> SCRATCH = new FastThreadLocal<>() {
         @Override
-        protected Update initialValue() {
-            return new Update();
+        protected Scratch initialValue() {
+            return new Scratch();
         }
     };
 
@@ -68,13 +76,20 @@ final class SessionGroup {
         }
     }
 
-    private void handleFrames(ByteBuf frames) {
-        Update update = UPDATE.get();
-        for (int start = 0, limit = frames.writerIndex(); start < limit && !flow.isClosed(); ) {
-            int header = frames.getInt(start);
+    /** One bulk copy fetches the batch from the other core's cache faster than the reads of its frames would. */
+    private void handleFrames(ByteBuf batch) {
+        Scratch scratch = SCRATCH.get();
+        int limit = batch.writerIndex();
+        if (scratch.frames.length < limit) {
+            scratch.frames = new byte[batch.capacity()];
+        }
+        byte[] frames = scratch.frames;
+        batch.getBytes(0, frames, 0, limit);
+        for (int start = 0; start < limit && !flow.isClosed(); ) {
+            int header = (int) INT.get(frames, start);
             int body = start + Frames.HEADER_LENGTH;
             start = body + Frames.getBodyLength(header);
-            handleFrame(Frames.getType(header), frames, body, start, update);
+            handleFrame(Frames.getType(header), frames, body, start, scratch.update);
         }
     }
 
@@ -90,29 +105,29 @@ final class SessionGroup {
         }
     }
 
-    private void handleUpdate(int type, ByteBuf frames, int body, int end, Update update) {
-        int sessionId = frames.getInt(body);
+    private void handleUpdate(int type, byte[] frames, int body, int end, Update update) {
+        int sessionId = (int) INT.get(frames, body);
         ServerSession session = sessions.get(sessionId);
-        int requestId = frames.getInt(body + 4);
+        int requestId = (int) INT.get(frames, body + 4);
         String error = UpdateCodec.readUpdate(frames, body + (type == Frames.VERIFY ? 8 : 16), end, update);
         if (type == Frames.VERIFY && error == null) {
             session.verify(requestId, update, UpdateCodec.isEvidenceRequested(frames, body + 8));
         } else if (type == Frames.VERIFY) {
             writeResult(sessionId, requestId, Result.refuse(Reason.MALFORMED_PATH, error));
         } else if (error == null) {
-            session.announce(requestId, frames.getLong(body + 8), update);
+            session.announce(requestId, (long) LONG.get(frames, body + 8), update);
         } else {
-            long routeId = frames.getLong(body + 8);
+            long routeId = (long) LONG.get(frames, body + 8);
             session.withdraw(routeId);
             writeRouteResult(sessionId, requestId, routeId, Result.refuse(Reason.MALFORMED_PATH, error));
         }
     }
 
-    private void handleFrame(int type, ByteBuf frames, int body, int end, Update update) {
-        int sessionId = frames.getInt(body);
+    private void handleFrame(int type, byte[] frames, int body, int end, Update update) {
+        int sessionId = (int) INT.get(frames, body);
         switch (type) {
             case Frames.VERIFY, Frames.ANNOUNCE -> handleUpdate(type, frames, body, end, update);
-            case Frames.WITHDRAW -> sessions.get(sessionId).withdraw(frames.getLong(body + 4));
+            case Frames.WITHDRAW -> sessions.get(sessionId).withdraw((long) LONG.get(frames, body + 4));
             case Frames.CLOSE -> {
                 endBatches();
                 sessions.remove(sessionId).close();

@@ -1,16 +1,19 @@
 package org.hopproof.lab.workload;
 
+import static org.hopproof.core.crypto.Sha256.INT;
+import static org.hopproof.core.crypto.Sha256.LONG;
+
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.List;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.core.verdict.Verdict;
 import org.hopproof.gateway.client.ClientProfile;
+import org.hopproof.gateway.client.FrameDecoder;
 import org.hopproof.gateway.client.Frames;
 import org.hopproof.gateway.client.ResultCodec;
 import org.hopproof.net.Address;
@@ -48,46 +51,48 @@ final class FixedResponder implements AutoCloseable {
         transport.close();
     }
 
-    private static final class RequestDecoder extends ByteToMessageDecoder {
+    private static final class RequestDecoder extends FrameDecoder {
         private final Result result = new Result();
 
+        private ByteBuf output = Unpooled.EMPTY_BUFFER;
+
         RequestDecoder() {
+            super(Frames.MAX_REQUEST_BODY_LENGTH);
             result.reset(HOP_COUNT);
             result.verdict = Verdict.VALID;
         }
 
         @Override
-        protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
-            ByteBuf output = context.alloc().ioBuffer(input.readableBytes());
-            while (input.readableBytes() >= Frames.HEADER_LENGTH) {
-                int header = input.getInt(input.readerIndex());
-                int bodyOffset = input.readerIndex() + Frames.HEADER_LENGTH;
-                if (bodyOffset + Frames.getBodyLength(header) > input.writerIndex()) {
-                    break;
-                }
-                writeReply(Frames.getType(header), input, bodyOffset, output);
-                input.readerIndex(bodyOffset + Frames.getBodyLength(header));
-            }
+        public void channelRead(ChannelHandlerContext context, Object message) {
+            output = context.alloc().ioBuffer(((ByteBuf) message).readableBytes());
+            super.channelRead(context, message);
             context.write(output, context.voidPromise());
         }
 
-        private void writeReply(int type, ByteBuf input, int bodyOffset, ByteBuf output) {
-            int sessionId = input.getInt(bodyOffset);
+        @Override
+        protected void handleFrame(int type, byte[] bytes, int bodyOffset, int end) {
+            int sessionId = (int) INT.get(bytes, bodyOffset);
             if (type == Frames.HELLO) {
                 Frames.writeGreeting(output, Frames.WELCOME, Frames.VERSION);
             } else if (type == Frames.OPEN) {
                 Frames.writeOpened(output, Frames.VERSION, sessionId, false);
             } else if (type == Frames.VERIFY) {
                 ResultCodec.writeFrame(
-                        output, Frames.VERSION, Frames.RESULT, sessionId, input.getInt(bodyOffset + 4), 0, result);
+                        output,
+                        Frames.VERSION,
+                        Frames.RESULT,
+                        sessionId,
+                        (int) INT.get(bytes, bodyOffset + 4),
+                        0,
+                        result);
             } else if (type == Frames.ANNOUNCE) {
-                long routeId = input.getLong(bodyOffset + 8);
+                long routeId = (long) LONG.get(bytes, bodyOffset + 8);
                 ResultCodec.writeFrame(
                         output,
                         Frames.VERSION,
                         Frames.ROUTE_RESULT,
                         sessionId,
-                        input.getInt(bodyOffset + 4),
+                        (int) INT.get(bytes, bodyOffset + 4),
                         routeId,
                         result);
                 if (routeId % ROUTES_PER_PUSH == 0) {

@@ -47,7 +47,7 @@ public final class LoadDriver implements AutoCloseable {
     private LoadDriver(int threadCount, int sessionCount, Duration timeout, Duration sendInterval) {
         this.sessionCount = sessionCount;
         groupSize = threadCount / sessionCount;
-        transport = new Transport("load", groupSize * sessionCount, Transport.Interceptor.NONE);
+        transport = Transport.createPaced("load", groupSize * sessionCount, Transport.Interceptor.NONE);
         threads = transport.getEventLoops().stream()
                 .map(loop -> new DriverThread(transport, loop, timeout, sendInterval))
                 .toList();
