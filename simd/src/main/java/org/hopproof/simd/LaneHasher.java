@@ -34,75 +34,95 @@ public final class LaneHasher {
     public static final int LANE_COUNT = SPECIES.length();
 
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+    private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final int HASH_WORD_COUNT = 8;
+    private static final int HASH_BYTE_COUNT = HASH_WORD_COUNT * Integer.BYTES;
     private static final int BLOCK_WORD_COUNT = 16;
     private static final int ROUND_COUNT = 64;
-    private static final int NODE_INPUT_LENGTH = 1 + 3 * 32;
-    private static final int[] ROUND_CONSTANTS = computeFractions(ROUND_COUNT, 3);
-    private static final int[] INITIAL_HASH = computeFractions(HASH_WORD_COUNT, 2);
+    private static final int CHILD_COUNT = 3;
+    private static final int NODE_INPUT_LENGTH = 1 + CHILD_COUNT * HASH_BYTE_COUNT;
+    private static final int HASH_ARRAY_LENGTH = HASH_WORD_COUNT * LANE_COUNT;
+    private static final int[] ROUND_CONSTANTS = computeFractions(ROUND_COUNT, 3)
+            .flatMap(word -> IntStream.generate(() -> word).limit(LANE_COUNT))
+            .toArray();
+    private static final int[] INITIAL_HASH = computeFractions(HASH_WORD_COUNT, 2)
+            .flatMap(word -> IntStream.generate(() -> word).limit(LANE_COUNT))
+            .toArray();
 
     // Word w of lane l is at index w * LANE_COUNT + l.
-    private final int[] hashes = new int[HASH_WORD_COUNT * LANE_COUNT];
-    private final int[] schedule = new int[ROUND_COUNT * LANE_COUNT];
-    private final int[] siblings = new int[2 * HASH_WORD_COUNT * LANE_COUNT];
+    private final int[] hashes = new int[HASH_ARRAY_LENGTH];
 
-    /** The tag in the low byte of a word, the three children, and the padding up to the end of the second block. */
-    private final int[] nodeWords = new int[(1 + 2 * BLOCK_WORD_COUNT) * LANE_COUNT];
+    /** The three children, of which the lane's current hash is missing, and the word that starts the padding. */
+    private final int[] children = new int[CHILD_COUNT * HASH_ARRAY_LENGTH + LANE_COUNT];
 
-    /** Two words, which are all ones if the lane's current hash is the first, or the last, child of its parent. */
-    private final int[] childMasks = new int[2 * LANE_COUNT];
+    /** For each child, all ones if it is the lane's current hash. A word of zeros follows, for the padding. */
+    private final int[] childMasks = new int[(CHILD_COUNT + 1) * LANE_COUNT];
+
+    // Each block is followed by the rest of its message schedule.
+    private final int[] firstBlock = new int[ROUND_COUNT * LANE_COUNT];
+    private final int[] secondBlock = new int[firstBlock.length];
+
+    private final int[] variables = new int[HASH_ARRAY_LENGTH];
+    private final int[] nodeTags = new int[LANE_COUNT];
 
     /** The input of a node's hash is {@code nodeTag} followed by its three children. */
     public LaneHasher(byte nodeTag) {
-        fillWord(nodeWords, 0, nodeTag & 0xFF);
-        fillWord(nodeWords, 1 + 3 * HASH_WORD_COUNT, 0x80 << 24);
-        fillWord(nodeWords, 2 * BLOCK_WORD_COUNT, (NODE_INPUT_LENGTH * Byte.SIZE) << Byte.SIZE);
+        Arrays.fill(nodeTags, nodeTag);
+        Arrays.fill(children, CHILD_COUNT * HASH_ARRAY_LENGTH, children.length, 0x80 << 24);
+        Arrays.fill(
+                secondBlock,
+                (BLOCK_WORD_COUNT - 1) * LANE_COUNT,
+                BLOCK_WORD_COUNT * LANE_COUNT,
+                NODE_INPUT_LENGTH * Byte.SIZE);
     }
 
-    /** Returns the first 32 fractional bits of the square or cube roots of the first {@code count} primes, for each lane. */
-    private static int[] computeFractions(int count, int degree) {
+    /** Returns the first 32 fractional bits of the square or cube roots of the first {@code count} primes. */
+    private static IntStream computeFractions(int count, int degree) {
         return IntStream.iterate(2, number -> number + 1)
                 .filter(number -> IntStream.range(2, number).noneMatch(divisor -> number % divisor == 0))
                 .limit(count)
-                .map(prime -> (int) (long) Math.scalb(StrictMath.pow(prime, 1.0 / degree), Integer.SIZE))
-                .flatMap(word -> IntStream.generate(() -> word).limit(LANE_COUNT))
-                .toArray();
+                .map(prime -> (int) (long) Math.scalb(StrictMath.pow(prime, 1.0 / degree), Integer.SIZE));
     }
 
-    private static void fillWord(int[] words, int wordIndex, int value) {
-        Arrays.fill(words, wordIndex * LANE_COUNT, (wordIndex + 1) * LANE_COUNT, value);
+    /** Unrolled, because without uncommon traps the range checks of a short loop cost more than its body. */
+    private static void transposeHash(byte[] bytes, int offset, int[] words, int index) {
+        transposeWordPair((long) LONG.get(bytes, offset), words, index);
+        transposeWordPair((long) LONG.get(bytes, offset + Long.BYTES), words, index + 2 * LANE_COUNT);
+        transposeWordPair((long) LONG.get(bytes, offset + 2 * Long.BYTES), words, index + 4 * LANE_COUNT);
+        transposeWordPair((long) LONG.get(bytes, offset + 3 * Long.BYTES), words, index + 6 * LANE_COUNT);
     }
 
-    private static void transposeBlock(byte[] bytes, int offset, int[] words, int lane) {
-        for (int word = 0; word < BLOCK_WORD_COUNT; word++) {
-            words[word * LANE_COUNT + lane] = (int) INT.get(bytes, offset + word * Integer.BYTES);
-        }
+    private static void transposeWordPair(long pair, int[] words, int index) {
+        words[index] = (int) (pair >>> Integer.SIZE);
+        words[index + LANE_COUNT] = (int) pair;
     }
 
     /** Sets the input of {@link #hashLeaves} to the 64 bytes of {@code block}, which include the padding. */
     public void setLeaf(int lane, byte[] block) {
-        transposeBlock(block, 0, schedule, lane);
+        transposeHash(block, 0, firstBlock, lane);
+        transposeHash(block, HASH_BYTE_COUNT, firstBlock, HASH_ARRAY_LENGTH + lane);
     }
 
     public void hashLeaves() {
-        System.arraycopy(INITIAL_HASH, 0, hashes, 0, hashes.length);
-        compressBlock();
+        compressBlock(INITIAL_HASH, firstBlock);
     }
 
     /** Sets the input of {@link #hashParents}: the two other children, in order, are the 64 bytes at {@code offset}. */
     public void setSiblings(int lane, int childIndex, byte[] bytes, int offset) {
-        childMasks[lane] = (childIndex - 1) >> 31;
-        childMasks[LANE_COUNT + lane] = -(childIndex >> 1);
-        transposeBlock(bytes, offset, siblings, lane);
+        int isFirst = (childIndex - 1) >> 31;
+        int isLast = -(childIndex >> 1);
+        childMasks[lane] = isFirst;
+        childMasks[LANE_COUNT + lane] = ~(isFirst | isLast);
+        childMasks[2 * LANE_COUNT + lane] = isLast;
+        transposeHash(bytes, offset, children, (isFirst & HASH_ARRAY_LENGTH) + lane);
+        transposeHash(
+                bytes, offset + HASH_BYTE_COUNT, children, 2 * HASH_ARRAY_LENGTH - (isLast & HASH_ARRAY_LENGTH) + lane);
     }
 
     public void hashParents() {
-        orderChildren();
-        System.arraycopy(INITIAL_HASH, 0, hashes, 0, hashes.length);
-        for (int firstWord = 0; firstWord < 2 * BLOCK_WORD_COUNT; firstWord += BLOCK_WORD_COUNT) {
-            loadNodeBlock(firstWord);
-            compressBlock();
-        }
+        encodeParents();
+        compressBlock(INITIAL_HASH, firstBlock);
+        compressBlock(hashes, secondBlock);
     }
 
     /** Returns whether the lane's current hash is the 32 bytes of {@code expected}. */
@@ -114,53 +134,35 @@ public final class LaneHasher {
         return difference == 0;
     }
 
-    private void orderChildren() {
-        int childLength = hashes.length;
-        for (int index = 0; index < childLength; index += LANE_COUNT) {
-            IntVector own = IntVector.fromArray(SPECIES, hashes, index);
-            IntVector lower = IntVector.fromArray(SPECIES, siblings, index);
-            IntVector upper = IntVector.fromArray(SPECIES, siblings, index + childLength);
-            IntVector isFirst = IntVector.fromArray(SPECIES, childMasks, 0);
-            IntVector isLast = IntVector.fromArray(SPECIES, childMasks, LANE_COUNT);
-            if (own.getClass() != CLASS
-                    || lower.getClass() != CLASS
-                    || upper.getClass() != CLASS
-                    || isFirst.getClass() != CLASS
-                    || isLast.getClass() != CLASS) {
+    /** The tag moves every child by one byte against the words of the blocks. */
+    private void encodeParents() {
+        IntVector previous = IntVector.fromArray(SPECIES, nodeTags, 0);
+        for (int word = 0; word <= CHILD_COUNT * HASH_WORD_COUNT; word++) {
+            IntVector sibling = IntVector.fromArray(SPECIES, children, word * LANE_COUNT);
+            IntVector own = IntVector.fromArray(SPECIES, hashes, word % HASH_WORD_COUNT * LANE_COUNT);
+            IntVector isOwn = IntVector.fromArray(SPECIES, childMasks, word / HASH_WORD_COUNT * LANE_COUNT);
+            if (previous.getClass() != CLASS
+                    || sibling.getClass() != CLASS
+                    || own.getClass() != CLASS
+                    || isOwn.getClass() != CLASS) {
                 throw WRONG_CLASS;
             }
-            IntVector lowerSwap = isFirst.lanewise(AND, own.lanewise(XOR, lower));
-            IntVector upperSwap = isLast.lanewise(AND, own.lanewise(XOR, upper));
-            lower.lanewise(XOR, lowerSwap).intoArray(nodeWords, LANE_COUNT + index);
-            own.lanewise(XOR, lowerSwap)
-                    .lanewise(XOR, upperSwap)
-                    .intoArray(nodeWords, LANE_COUNT + index + childLength);
-            upper.lanewise(XOR, upperSwap).intoArray(nodeWords, LANE_COUNT + index + 2 * childLength);
+            IntVector current = own.lanewise(XOR, sibling).lanewise(AND, isOwn).lanewise(XOR, sibling);
+            previous.lanewise(LSHL, 24)
+                    .lanewise(XOR, current.lanewise(LSHR, 8))
+                    .intoArray(
+                            word < BLOCK_WORD_COUNT ? firstBlock : secondBlock, word % BLOCK_WORD_COUNT * LANE_COUNT);
+            previous = current;
         }
     }
 
-    /** The tag moves every child by one byte against the words of the block. */
-    private void loadNodeBlock(int firstWord) {
-        for (int index = 0; index < BLOCK_WORD_COUNT * LANE_COUNT; index += LANE_COUNT) {
-            int source = firstWord * LANE_COUNT + index;
-            IntVector high = IntVector.fromArray(SPECIES, nodeWords, source);
-            IntVector low = IntVector.fromArray(SPECIES, nodeWords, source + LANE_COUNT);
-            if (high.getClass() != CLASS || low.getClass() != CLASS) {
-                throw WRONG_CLASS;
-            }
-            high.lanewise(LSHL, 24).lanewise(XOR, low.lanewise(LSHR, 8)).intoArray(schedule, index);
-        }
+    private void compressBlock(int[] state, int[] block) {
+        runRounds(state, block, variables);
+        addWorkingVariables(state);
     }
 
-    private void compressBlock() {
-        runRounds();
-        addWorkingVariables();
-    }
-
-    /** The variables have the names that FIPS 180-4 gives them, and end up in the first words of the schedule. */
-    private void runRounds() {
-        int[] state = hashes;
-        int[] words = schedule;
+    /** The variables have the names that FIPS 180-4 gives them. */
+    private static void runRounds(int[] state, int[] words, int[] output) {
         IntVector a = IntVector.fromArray(SPECIES, state, 0);
         IntVector b = IntVector.fromArray(SPECIES, state, LANE_COUNT);
         IntVector c = IntVector.fromArray(SPECIES, state, 2 * LANE_COUNT);
@@ -169,11 +171,11 @@ public final class LaneHasher {
         IntVector f = IntVector.fromArray(SPECIES, state, 5 * LANE_COUNT);
         IntVector g = IntVector.fromArray(SPECIES, state, 6 * LANE_COUNT);
         IntVector h = IntVector.fromArray(SPECIES, state, 7 * LANE_COUNT);
-        for (int index = 0; index < ROUND_COUNT * LANE_COUNT; index += LANE_COUNT) {
-            IntVector word = IntVector.fromArray(SPECIES, words, index);
-            IntVector constant = IntVector.fromArray(SPECIES, ROUND_CONSTANTS, index);
-            if (word.getClass() != CLASS
-                    || constant.getClass() != CLASS
+        for (int round = 0; round < ROUND_COUNT; round++) {
+            IntVector constant = IntVector.fromArray(SPECIES, ROUND_CONSTANTS, round * LANE_COUNT);
+            IntVector word = IntVector.fromArray(SPECIES, words, round * LANE_COUNT);
+            if (constant.getClass() != CLASS
+                    || word.getClass() != CLASS
                     || a.getClass() != CLASS
                     || b.getClass() != CLASS
                     || c.getClass() != CLASS
@@ -185,22 +187,21 @@ public final class LaneHasher {
                 throw WRONG_CLASS;
             }
             // Expanded here, the schedule waits for its own recent stores while the round computes.
-            int next = index + BLOCK_WORD_COUNT * LANE_COUNT;
-            if (next < words.length) {
+            if (round < ROUND_COUNT - BLOCK_WORD_COUNT) {
+                int next = (round + BLOCK_WORD_COUNT) * LANE_COUNT;
                 IntVector far = IntVector.fromArray(SPECIES, words, next - 15 * LANE_COUNT);
-                IntVector near = IntVector.fromArray(SPECIES, words, next - 2 * LANE_COUNT);
-
                 IntVector middle = IntVector.fromArray(SPECIES, words, next - 7 * LANE_COUNT);
-                if (far.getClass() != CLASS || near.getClass() != CLASS || middle.getClass() != CLASS) {
+                IntVector near = IntVector.fromArray(SPECIES, words, next - 2 * LANE_COUNT);
+                if (far.getClass() != CLASS || middle.getClass() != CLASS || near.getClass() != CLASS) {
                     throw WRONG_CLASS;
                 }
                 word.add(middle)
                         .add(far.lanewise(ROR, 7)
-                                .lanewise(XOR, far.lanewise(ROR, 18))
-                                .lanewise(XOR, far.lanewise(LSHR, 3)))
+                                .lanewise(XOR, far.lanewise(LSHR, 3))
+                                .lanewise(XOR, far.lanewise(ROR, 18)))
                         .add(near.lanewise(ROR, 17)
-                                .lanewise(XOR, near.lanewise(ROR, 19))
-                                .lanewise(XOR, near.lanewise(LSHR, 10)))
+                                .lanewise(XOR, near.lanewise(LSHR, 10))
+                                .lanewise(XOR, near.lanewise(ROR, 19)))
                         .intoArray(words, next);
             }
             IntVector t1 = word.add(constant)
@@ -230,20 +231,20 @@ public final class LaneHasher {
                 || h.getClass() != CLASS) {
             throw WRONG_CLASS;
         }
-        a.intoArray(words, 0);
-        b.intoArray(words, LANE_COUNT);
-        c.intoArray(words, 2 * LANE_COUNT);
-        d.intoArray(words, 3 * LANE_COUNT);
-        e.intoArray(words, 4 * LANE_COUNT);
-        f.intoArray(words, 5 * LANE_COUNT);
-        g.intoArray(words, 6 * LANE_COUNT);
-        h.intoArray(words, 7 * LANE_COUNT);
+        a.intoArray(output, 0 * LANE_COUNT);
+        b.intoArray(output, 1 * LANE_COUNT);
+        c.intoArray(output, 2 * LANE_COUNT);
+        d.intoArray(output, 3 * LANE_COUNT);
+        e.intoArray(output, 4 * LANE_COUNT);
+        f.intoArray(output, 5 * LANE_COUNT);
+        g.intoArray(output, 6 * LANE_COUNT);
+        h.intoArray(output, 7 * LANE_COUNT);
     }
 
-    private void addWorkingVariables() {
+    private void addWorkingVariables(int[] state) {
         for (int index = 0; index < HASH_WORD_COUNT * LANE_COUNT; index += LANE_COUNT) {
-            IntVector previous = IntVector.fromArray(SPECIES, hashes, index);
-            IntVector variable = IntVector.fromArray(SPECIES, schedule, index);
+            IntVector previous = IntVector.fromArray(SPECIES, state, index);
+            IntVector variable = IntVector.fromArray(SPECIES, variables, index);
             if (previous.getClass() != CLASS || variable.getClass() != CLASS) {
                 throw WRONG_CLASS;
             }
