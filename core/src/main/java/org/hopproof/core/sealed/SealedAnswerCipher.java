@@ -1,9 +1,11 @@
 package org.hopproof.core.sealed;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.security.GeneralSecurityException;
 import javax.crypto.Cipher;
-import javax.crypto.spec.IvParameterSpec;
-import javax.crypto.spec.SecretKeySpec;
+import javax.crypto.SecretKey;
 import org.hopproof.core.commitment.OpeningVerifier;
 import org.hopproof.core.commitment.PeerClaims;
 import org.hopproof.core.crypto.NativeCiphers;
@@ -20,27 +22,50 @@ public final class SealedAnswerCipher {
     public static final int ID_LENGTH = 16;
     public static final int KEY_LENGTH = 16;
 
-    private static final String TRANSFORMATION = "AES/CTR/NoPadding";
     private static final byte TAG = 0x17;
     private static final int HALF_LENGTH = 7;
     private static final int PROVER_OFFSET = 1 + 2 * HALF_LENGTH;
     private static final int ROOT_OFFSET = PROVER_OFFSET + 2 * Integer.BYTES;
-    private static final IvParameterSpec ZERO_COUNTER = new IvParameterSpec(new byte[16]);
+    private static final int BLOCK_LENGTH = 16;
+    private static final VarHandle NATIVE_LONG =
+            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+
+    /** A key that is overwritten for each answer. Unlike {@code SecretKeySpec}, it hands out no copy. */
+    private static final class MutableKey implements SecretKey {
+        private static final long serialVersionUID = 1;
+
+        private final byte[] bytes = new byte[KEY_LENGTH];
+
+        @Override
+        public String getAlgorithm() {
+            return "AES";
+        }
+
+        @Override
+        public String getFormat() {
+            return "RAW";
+        }
+
+        @Override
+        public byte[] getEncoded() {
+            return bytes;
+        }
+    }
 
     private final Sha256 sha256 = new Sha256();
     private final byte[] input = new byte[ROOT_OFFSET + Sha256.LENGTH];
+    private final MutableKey answerKey = new MutableKey();
     private final Cipher cipher;
 
     // The native provider copies each whole array that it gets, so it gets arrays of one answer's length.
-    private byte[] sourceCopy = new byte[0];
-    private byte[] targetCopy = sourceCopy;
+    private byte[] counterBlocks = new byte[0];
+    private byte[] keyStream = counterBlocks;
 
+    // ECB encrypts only counter blocks, which is CTR with fewer copies through JNI. See journal/vector-hash.md.
+    @SuppressWarnings("InsecureCryptoUsage")
     public SealedAnswerCipher() {
         try {
-            // Each answer has its own key, and before Java 25 the JDK's key schedule costs more than a native call.
-            cipher = Runtime.version().feature() >= 25
-                    ? Cipher.getInstance(TRANSFORMATION)
-                    : Cipher.getInstance(TRANSFORMATION, NativeCiphers.PROVIDER);
+            cipher = Cipher.getInstance("AES/ECB/NoPadding", NativeCiphers.PROVIDER);
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException(e);
         }
@@ -64,20 +89,39 @@ public final class SealedAnswerCipher {
         sha256.hash(input, 0, input.length, output, outputOffset);
     }
 
-    /** Encrypts or decrypts {@code length} bytes with AES-128-CTR. */
+    /**
+     * Encrypts or decrypts {@code length} bytes with AES-128-CTR, without allocation. The ranges in {@code source} and
+     * {@code target} must be identical or disjoint.
+     */
     public void applyKeyStream(
             byte[] key, int keyOffset, byte[] source, int sourceOffset, int length, byte[] target, int targetOffset) {
-        if (sourceCopy.length < length) {
-            sourceCopy = new byte[length];
-            targetCopy = new byte[length];
+        System.arraycopy(key, keyOffset, answerKey.bytes, 0, KEY_LENGTH);
+        byte[] stream = generateKeyStream(length);
+        int index = 0;
+        for (; index <= length - Long.BYTES; index += Long.BYTES) {
+            long word = (long) NATIVE_LONG.get(source, sourceOffset + index) ^ (long) NATIVE_LONG.get(stream, index);
+            NATIVE_LONG.set(target, targetOffset + index, word);
         }
-        System.arraycopy(source, sourceOffset, sourceCopy, 0, length);
+        for (; index < length; index++) {
+            target[targetOffset + index] = (byte) (source[sourceOffset + index] ^ stream[index]);
+        }
+    }
+
+    private byte[] generateKeyStream(int length) {
+        int paddedLength = (length + BLOCK_LENGTH - 1) & -BLOCK_LENGTH;
+        if (counterBlocks.length < paddedLength) {
+            counterBlocks = new byte[paddedLength];
+            keyStream = new byte[paddedLength];
+            for (int offset = 0; offset < paddedLength; offset += BLOCK_LENGTH) {
+                Sha256.INT.set(counterBlocks, offset + BLOCK_LENGTH - Integer.BYTES, offset / BLOCK_LENGTH);
+            }
+        }
         try {
-            cipher.init(Cipher.ENCRYPT_MODE, new SecretKeySpec(key, keyOffset, KEY_LENGTH, "AES"), ZERO_COUNTER);
-            cipher.update(sourceCopy, 0, length, targetCopy, 0);
-            System.arraycopy(targetCopy, 0, target, targetOffset, length);
+            cipher.init(Cipher.ENCRYPT_MODE, answerKey);
+            cipher.update(counterBlocks, 0, paddedLength, keyStream, 0);
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException(e);
         }
+        return keyStream;
     }
 }

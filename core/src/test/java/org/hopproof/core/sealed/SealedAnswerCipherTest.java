@@ -2,7 +2,12 @@ package org.hopproof.core.sealed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.security.GeneralSecurityException;
 import java.util.HexFormat;
+import java.util.Random;
+import javax.crypto.Cipher;
+import javax.crypto.spec.IvParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
 import org.hopproof.core.crypto.Sha256;
 import org.junit.jupiter.api.Test;
 
@@ -25,6 +30,28 @@ class SealedAnswerCipherTest {
                     .isEqualTo("f01fc7913d5280d9d880d1d16539cfcd1b60abde27863e9ec55304e81eb7c311");
             assertThat(HexFormat.of().formatHex(Sha256.hash(sealed)))
                     .isEqualTo("1574e3793a8081e87316980daa03c79c052da8f71aed46bd881ccee1f88edd51");
+        }
+    }
+
+    @Test
+    void matchesTheCounterModeOfTheJdkAtAnyLengthAndOffset() throws GeneralSecurityException {
+        Random random = new Random(1);
+        SealedAnswerCipher cipher = new SealedAnswerCipher();
+        Cipher reference = Cipher.getInstance("AES/CTR/NoPadding");
+        byte[] key = new byte[SealedAnswerCipher.KEY_LENGTH];
+        for (int call = 0; call < 500; call++) {
+            int length = random.nextInt(call % 2 == 0 ? 40 : 5_000);
+            int offset = random.nextInt(9);
+            byte[] actual = new byte[offset + length + 9];
+            random.nextBytes(key);
+            random.nextBytes(actual);
+            byte[] expected = actual.clone();
+            reference.init(Cipher.ENCRYPT_MODE, new SecretKeySpec(key, "AES"), new IvParameterSpec(new byte[16]));
+            reference.doFinal(actual, offset, length, expected, offset);
+
+            cipher.applyKeyStream(key, 0, actual, offset, length, actual, offset);
+
+            assertThat(actual).isEqualTo(expected);
         }
     }
 }
