@@ -32,8 +32,6 @@ final class RawHost extends BundleHost implements LookupFrames.ResultListener {
     /** A sealed answer in hexadecimal, {@link #MISS} or {@link #AWAITED}. */
     final BlockingQueue<String> results = new LinkedBlockingQueue<>();
 
-    volatile int maxRecordedLength = Integer.MAX_VALUE;
-
     private final int slotCount;
     private final int features;
 
@@ -137,7 +135,7 @@ final class RawHost extends BundleHost implements LookupFrames.ResultListener {
 
     @Override
     public void onHit(int tag, ByteBuf frame, int offset, int length) {
-        results.add(ByteBufUtil.hexDump(frame, offset, Math.min(length, maxRecordedLength)));
+        results.add(ByteBufUtil.hexDump(frame, offset, length));
     }
 
     @Override
