@@ -178,9 +178,7 @@ class SealedAnswersTest {
     @Test
     void unansweredLookupsCauseLiveQuestions() throws IOException {
         killRelays();
-        mutateLookups(
-                "boolean hasCapacity = true;",
-                "boolean hasCapacity = true; lookups.skipBytes(lookups.readableBytes());");
+        mutateLookups("writeBatch(lookups, count, results);", "lookups.skipBytes(lookups.readableBytes());");
         startProcesses();
 
         assertThat(decideTableLive().getIncrease(Counter.LOOKUP_HITS)).isZero();

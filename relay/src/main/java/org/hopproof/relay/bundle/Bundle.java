@@ -12,8 +12,6 @@ import java.nio.ByteBuffer;
  * unsigned order, and then their sealed answers in the same order. Immutable; nobody may modify the body or its indexes.
  */
 public final class Bundle {
-    private static final int CACHE_LINE_LENGTH = 64;
-
     private final BundleHeader header;
     private final ByteBuf body;
 
@@ -85,14 +83,9 @@ public final class Bundle {
         return entryCount * ID_LENGTH + entryIndex * sealedLength;
     }
 
-    /** Loads the entry's sealed answer into the processor's cache. The caller must use the result, which has no meaning. */
+    /** Loads the start of the entry's sealed answer into the processor's cache. The caller must use the result, which has no meaning. */
     public int prefetchAnswer(int entryIndex) {
-        int start = getAnswerOffset(entryIndex);
-        int sum = view.get(start + sealedLength - 1);
-        for (int offset = 0; offset < sealedLength; offset += CACHE_LINE_LENGTH) {
-            sum += view.get(start + offset);
-        }
-        return sum;
+        return view.get(getAnswerOffset(entryIndex));
     }
 
     /** Appends the entry's sealed answer to {@code output}. */

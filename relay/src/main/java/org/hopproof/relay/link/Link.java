@@ -7,6 +7,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
@@ -55,7 +56,10 @@ public abstract class Link extends ChannelInboundHandlerAdapter {
         LengthFieldBasedFrameDecoder decoder = new LengthFieldBasedFrameDecoder(Frames.MAX_LENGTH, 0, Short.BYTES);
         // Otherwise the buffer grows for 16 reads, and each growth copies the frames that were already handled.
         decoder.setDiscardAfterReads(1);
-        channel.pipeline().addLast(tls.newHandler(channel.alloc()), decoder, this);
+        SslHandler tlsHandler = tls.newHandler(channel.alloc());
+        // Each write starts a TLS record. The outbox has already joined the small frames.
+        tlsHandler.setWrapDataSize(0);
+        channel.pipeline().addLast(tlsHandler, decoder, this);
         Future<?> ticks = channel.eventLoop()
                 .scheduleWithFixedDelay(this::runTick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
         channel.closeFuture().addListener(closed -> {

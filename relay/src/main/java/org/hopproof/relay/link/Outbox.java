@@ -25,6 +25,9 @@ final class Outbox {
     /** A batch of this size gains nothing from waiting for the end of the pass. */
     private static final int FLUSH_BYTES = 128 * 1024;
 
+    /** The replies of one write, after which other links have their turn. It covers a host's frame of 256 lookups. */
+    private static final int MAX_REPLY_BYTES = 160 * 1024;
+
     /** With the two limits below, this bounds the bytes that a frame can wait behind in arrival order. */
     private static final int MAX_BUFFERED_BYTES = 1 << 20;
 
@@ -184,10 +187,8 @@ final class Outbox {
             boolean hasBacklog;
             do {
                 hasBacklog = takeChunks();
-                ByteBuf replies = takeReplies();
-                if (replies != null) {
-                    spareChunks.add(replies);
-                } else if (spareChunks.isEmpty()) {
+                takeReplies();
+                if (spareChunks.isEmpty()) {
                     return;
                 }
                 for (ByteBuf chunk : spareChunks) {
@@ -225,20 +226,23 @@ final class Outbox {
         return hasRequests() && !isClosed && mayBuffer();
     }
 
-    private @Nullable ByteBuf takeReplies() {
-        if (requests == null || isReplyScheduled || !canReply()) {
-            return null;
+    /** Adds replies to {@link #spareChunks}. */
+    private void takeReplies() {
+        if (requests == null || isReplyScheduled) {
+            return;
         }
         try {
-            ByteBuf replies = requests.pollReplies();
-            synchronized (this) {
-                addUnsentBytes(replies.readableBytes());
+            for (int byteCount = 0; byteCount < MAX_REPLY_BYTES && canReply(); ) {
+                ByteBuf replies = requests.pollReplies();
+                spareChunks.add(replies);
+                byteCount += replies.capacity();
+                synchronized (this) {
+                    addUnsentBytes(replies.readableBytes());
+                }
             }
-            return replies;
         } catch (IOException e) {
             requests.clear();
             channel.pipeline().fireExceptionCaught(e);
-            return null;
         }
     }
 

@@ -18,7 +18,6 @@ import java.util.function.Supplier;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.relay.bundle.Bundle;
 import org.hopproof.relay.bundle.BundleFrames;
-import org.hopproof.relay.bundle.BundleHeader;
 import org.hopproof.relay.bundle.LookupFrames;
 import org.hopproof.relay.link.FairQueue;
 import org.hopproof.relay.link.Frames;
@@ -35,10 +34,6 @@ public final class BundleService implements AutoCloseable {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(BundleService.class);
 
-    /** Four TLS records, which stay in the processor's cache between their copy and their encryption. */
-    private static final int MAX_RESULTS_LENGTH = 2 * Frames.MAX_LENGTH;
-
-    private static final int MAX_RESULT_LENGTH = LookupFrames.RESULT_HEADER_LENGTH + BundleHeader.MAX_SEALED_LENGTH;
     private static final int FRAMES_PER_TASK = 8;
 
     private final BundleStore store;
@@ -105,13 +100,7 @@ public final class BundleService implements AutoCloseable {
         if (!lookupHandlers.isSet()) {
             lookupHandlers.set(new LookupHandler(store, counters));
         }
-        int lookupCount = request.readableBytes() / LookupFrames.LOOKUP_LENGTH;
-        int capacity = Math.min(MAX_RESULTS_LENGTH, Frames.HEADER_LENGTH + lookupCount * MAX_RESULT_LENGTH);
-        ByteBuf output = allocator.directBuffer(capacity, capacity);
-        while (request.isReadable() && output.writableBytes() >= Frames.HEADER_LENGTH + MAX_RESULT_LENGTH) {
-            lookupHandlers.get().writeResults(request, output);
-        }
-        return output;
+        return lookupHandlers.get().createResults(request, allocator);
     }
 
     /** Takes a {@link Frames#BUNDLES} other than a read, from any thread. A peer that floods loses its own frames. */

@@ -1,9 +1,11 @@
 package org.hopproof.relay.store;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.hopproof.relay.bundle.Bundle;
+import org.hopproof.relay.bundle.BundleHeader;
 import org.hopproof.relay.bundle.LookupFrames;
 import org.hopproof.relay.link.Frames;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +15,10 @@ import org.jspecify.annotations.Nullable;
  * stages whose loads do not depend on each other. Not thread-safe: each event loop has its own.
  */
 public final class LookupHandler {
-    private static final int BATCH_COUNT = 32;
+    /** The results that fit one TLS record in a federation of up to 65,536 networks. */
+    private static final int BATCH_COUNT = 26;
+
+    private static final int MAX_RESULT_LENGTH = LookupFrames.RESULT_HEADER_LENGTH + BundleHeader.MAX_SEALED_LENGTH;
 
     private final BundleStore store;
     private final BundleCounters counters;
@@ -30,18 +35,16 @@ public final class LookupHandler {
         this.counters = counters;
     }
 
-    /** Reads lookups, and appends one frame with as many of their results as it and {@code output} can hold. */
-    public void writeResults(ByteBuf lookups, ByteBuf output) {
-        int frameStart = Frames.beginFrame(output, Frames.LOOKUP_RESULTS, 0);
-        int frameEnd = Math.min(frameStart + Frames.MAX_LENGTH, output.capacity());
-        ByteBuffer results = output.nioBuffer(output.writerIndex(), frameEnd - output.writerIndex());
-        boolean hasCapacity = true;
-        while (hasCapacity && lookups.isReadable(LookupFrames.LOOKUP_LENGTH)) {
-            int count = Math.min(BATCH_COUNT, lookups.readableBytes() / LookupFrames.LOOKUP_LENGTH);
-            findEntries(lookups, count);
-            hasCapacity = writeBatch(lookups, count, results);
-        }
-        Frames.endFrame(output.writerIndex(output.writerIndex() + results.position()), frameStart);
+    /** Reads up to one batch of lookups, and returns a frame with their results. The caller releases it. */
+    public ByteBuf createResults(ByteBuf lookups, ByteBufAllocator allocator) {
+        int count = Math.min(BATCH_COUNT, lookups.readableBytes() / LookupFrames.LOOKUP_LENGTH);
+        findEntries(lookups, count);
+        int capacity = Math.min(Frames.TLS_RECORD_LENGTH, Frames.HEADER_LENGTH + count * MAX_RESULT_LENGTH);
+        ByteBuf frame = allocator.directBuffer(capacity, capacity);
+        Frames.beginFrame(frame, Frames.LOOKUP_RESULTS, 0);
+        ByteBuffer results = frame.nioBuffer(frame.writerIndex(), frame.writableBytes());
+        writeBatch(lookups, count, results);
+        return Frames.endFrame(frame.writerIndex(frame.writerIndex() + results.position()), 0);
     }
 
     /** Each loop is short and misses the cache once in an iteration, so that the processor overlaps many iterations. */
@@ -114,8 +117,8 @@ public final class LookupHandler {
         entryIndexes[index] = !hasEpoch && store.isAwaited(prover, epoch) ? LookupFrames.AWAITED : LookupFrames.MISS;
     }
 
-    /** Returns false if a result did not fit. */
-    private boolean writeBatch(ByteBuf lookups, int count, ByteBuffer results) {
+    /** A lookup whose result does not fit stays in {@code lookups}. */
+    private void writeBatch(ByteBuf lookups, int count, ByteBuffer results) {
         int hitCount = 0;
         int index = 0;
         for (; index < count; index++) {
@@ -135,6 +138,5 @@ public final class LookupHandler {
         }
         lookups.skipBytes(index * LookupFrames.LOOKUP_LENGTH);
         counters.hits.add(hitCount);
-        return index == count;
     }
 }
