@@ -93,6 +93,7 @@ final class Consensus implements Transport, AutoCloseable {
                     } catch (IOException e) {
                         throw new UncheckedIOException(e);
                     }
+                    stateMachine.startReplay(image.getLastEntry().getIndex(), thread::execute);
                     RaftNode created = RaftNode.newBuilder()
                             .setGroupId(RaftCodec.GROUP_ID)
                             .setRestoredState(image.toRestoredState(self))

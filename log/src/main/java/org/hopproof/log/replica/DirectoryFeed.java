@@ -50,10 +50,15 @@ final class DirectoryFeed {
         return directory;
     }
 
-    synchronized void publishBlock(Directory next, Block block) {
-        byte[] encoded = Binary.encode(block.toDelta()::writeTo);
-        recentByPreviousHeight.put(directory.getHeight(), new RecentDelta(directory.getHead(), endOffset, encoded));
-        endOffset += encoded.length;
+    /** {@code blocks} lead from the current directory to {@code next}. */
+    synchronized void publishBlocks(Directory next, List<Block> blocks) {
+        ChainHead previous = directory.getHead();
+        for (Block block : blocks) {
+            byte[] encoded = Binary.encode(block.toDelta()::writeTo);
+            recentByPreviousHeight.put(previous.height(), new RecentDelta(previous, endOffset, encoded));
+            endOffset += encoded.length;
+            previous = block.head();
+        }
         while (recentByPreviousHeight.size() > MAX_RECENT_COUNT
                 || endOffset - recentByPreviousHeight.firstEntry().getValue().startOffset() > MAX_RECENT_BYTE_COUNT) {
             recentByPreviousHeight.pollFirstEntry();

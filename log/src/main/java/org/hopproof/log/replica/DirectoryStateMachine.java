@@ -3,7 +3,9 @@ package org.hopproof.log.replica;
 import io.microraft.statemachine.StateMachine;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.hopproof.log.directory.Binary;
 import org.hopproof.log.directory.Block;
@@ -13,7 +15,13 @@ import org.hopproof.log.directory.DirectoryEditor;
 import org.hopproof.log.directory.Outcome;
 import org.hopproof.log.storage.HistoryFile;
 
-/** Applies committed entries on the Raft thread, stores their blocks and publishes each directory to the feed. */
+/**
+ * Applies committed entries on the Raft thread, stores their blocks and publishes the directories to the feed.
+ *
+ * <p>Building and hashing a directory takes time linear in its size. After a start, Raft commits all stored entries in
+ * one task, during which a leader sends no heartbeat, so those entries share one directory. Every later block gets its
+ * own, because a client may ask for the digest of any height that another replica has served.
+ */
 final class DirectoryStateMachine implements StateMachine {
     enum Query {
         HEIGHT
@@ -24,6 +32,10 @@ final class DirectoryStateMachine implements StateMachine {
     private final DirectoryFeed feed;
     private final HistoryFile history;
     private final Consumer<Throwable> failureHandler;
+    private final List<Block> unpublishedBlocks = new ArrayList<>();
+    private DirectoryEditor editor;
+    private long lastStoredIndex;
+    private Executor raftThread = Runnable::run;
     private long appliedByteCount;
     private volatile boolean isSnapshotDue;
 
@@ -31,6 +43,13 @@ final class DirectoryStateMachine implements StateMachine {
         this.feed = feed;
         this.history = history;
         this.failureHandler = failureHandler;
+        editor = new DirectoryEditor(feed.getDirectory());
+    }
+
+    /** Defers publishing the entries before {@code lastStoredIndex} to a later task of {@code raftThread}. */
+    void startReplay(long lastStoredIndex, Executor raftThread) {
+        this.lastStoredIndex = lastStoredIndex;
+        this.raftThread = raftThread;
     }
 
     /** Returns whether the entries since the last snapshot are large enough to take one ahead of Raft's schedule. */
@@ -42,27 +61,48 @@ final class DirectoryStateMachine implements StateMachine {
     @Override
     public Object runOperation(long commitIndex, Object operation) {
         if (operation == Query.HEIGHT) {
+            publishBlocks();
             return feed.getDirectory().getHeight();
         }
         try {
-            return executeEntry((byte[]) operation);
+            boolean isPublishScheduled = !unpublishedBlocks.isEmpty();
+            List<Outcome> outcomes = executeEntry((byte[]) operation);
+            if (commitIndex >= lastStoredIndex) {
+                publishBlocks();
+            } else if (!isPublishScheduled) {
+                // The commit index stays below lastStoredIndex if the leader has truncated this replica's log.
+                raftThread.execute(this::publishBlocks);
+            }
+            return outcomes;
         } catch (IOException | RuntimeException | Error e) {
             failureHandler.accept(e);
             throw new IllegalStateException("cannot apply entry " + commitIndex, e);
         }
     }
 
+    /** The feed shows the result after {@link #publishBlocks}. */
     List<Outcome> executeEntry(byte[] entry) throws IOException {
         appliedByteCount += entry.length;
         isSnapshotDue = appliedByteCount > MAX_BYTES_PER_SNAPSHOT;
-        DirectoryEditor editor = new DirectoryEditor(feed.getDirectory());
         DirectoryEditor.Execution execution = editor.executeCommands(decodeEntry(entry));
         Block block = execution.block();
         if (block != null) {
             history.appendBlock(block);
-            feed.publishBlock(editor.build(), block);
+            unpublishedBlocks.add(block);
         }
         return execution.outcomes();
+    }
+
+    void publishBlocks() {
+        if (!unpublishedBlocks.isEmpty()) {
+            feed.publishBlocks(editor.build(), unpublishedBlocks);
+            resetEditor();
+        }
+    }
+
+    private void resetEditor() {
+        unpublishedBlocks.clear();
+        editor = new DirectoryEditor(feed.getDirectory());
     }
 
     static byte[] encodeEntry(List<Command> commands) {
@@ -75,6 +115,7 @@ final class DirectoryStateMachine implements StateMachine {
 
     @Override
     public void takeSnapshot(long commitIndex, Consumer<Object> chunkConsumer) {
+        publishBlocks();
         try {
             history.syncFiles();
         } catch (IOException e) {
@@ -90,6 +131,7 @@ final class DirectoryStateMachine implements StateMachine {
     public void installSnapshot(long commitIndex, List<Object> chunks) {
         try {
             feed.publishSnapshot(Binary.decode((byte[]) chunks.get(0), Directory::readFrom));
+            resetEditor();
         } catch (RuntimeException | Error e) {
             failureHandler.accept(e);
             throw e;

@@ -47,6 +47,7 @@ public final class ForcedRecovery {
             }
             stateMachine.executeEntry(DirectoryStateMachine.encodeEntry(
                     List.of(Commands.setReplicas(feed.getDirectory(), federationKey, federation.replicas()))));
+            stateMachine.publishBlocks();
             data.history().syncFiles();
             int term = image.term() + ThreadLocalRandom.current().nextInt(MIN_TERM_INCREASE, 2 * MIN_TERM_INCREASE);
             data.raftFile()

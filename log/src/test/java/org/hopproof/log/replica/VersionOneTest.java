@@ -65,7 +65,7 @@ class VersionOneTest {
             stateMachine.installSnapshot(image.snapshot().getIndex(), List.of(image.getSnapshotBytes()));
             assertThat(feed.getDirectory().getHeight()).isBetween(1L, 16L);
             for (LogEntry entry : image.entries()) {
-                stateMachine.executeEntry((byte[]) entry.getOperation());
+                stateMachine.runOperation(entry.getIndex(), entry.getOperation());
             }
 
             assertEqualsSnapshot(feed.getDirectory());

@@ -1,0 +1,157 @@
+package org.hopproof.log.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.hopproof.log.directory.Binary;
+import org.hopproof.log.directory.Command;
+import org.hopproof.log.directory.Commands;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.log.directory.DirectoryEditor;
+import org.hopproof.log.directory.Federation;
+import org.hopproof.log.directory.SigningKey;
+import org.hopproof.log.directory.StateHasher;
+import org.hopproof.log.storage.HistoryFile;
+import org.hopproof.log.wire.SyncResponse;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The replay of stored entries after a start. Entry N lists ASN N, and the feed has a digest for each directory built. */
+class ReplayTest {
+    private static final int STORED_COUNT = 200;
+
+    private final SigningKey federationKey = SigningKey.generate();
+    private final Directory empty = Directory.createEmpty(Federation.of(federationKey.getPublicKey(), List.of()));
+    private final List<Runnable> queuedTasks = new ArrayList<>();
+    private HistoryFile history;
+    private DirectoryFeed feed;
+    private DirectoryStateMachine stateMachine;
+
+    @BeforeEach
+    void startReplay(@TempDir Path dataDirectory) throws IOException {
+        history = new HistoryFile(dataDirectory, federationKey.getPublicKey());
+        feed = new DirectoryFeed(empty, history);
+        stateMachine = new DirectoryStateMachine(feed, history, failure -> {});
+        stateMachine.startReplay(STORED_COUNT, queuedTasks::add);
+    }
+
+    @AfterEach
+    void closeHistory() throws IOException {
+        history.close();
+    }
+
+    private List<Command> createEntry(int index) {
+        return Commands.listAsns(empty, federationKey, index);
+    }
+
+    private void commitEntries(int firstIndex, int lastIndex) {
+        for (int index = firstIndex; index <= lastIndex; index++) {
+            stateMachine.runOperation(index, DirectoryStateMachine.encodeEntry(createEntry(index)));
+        }
+    }
+
+    /** Builds one directory for each entry. */
+    private Directory buildExpectedDirectory(int lastIndex) {
+        Directory directory = empty;
+        for (int index = 1; index <= lastIndex; index++) {
+            DirectoryEditor editor = new DirectoryEditor(directory);
+            editor.executeCommands(createEntry(index));
+            directory = editor.build();
+        }
+        return directory;
+    }
+
+    private static long[] listBuiltHeights(DirectoryFeed feed) {
+        return LongStream.rangeClosed(1, feed.getDirectory().getHeight())
+                .filter(height -> feed.findDigest(height) != null)
+                .toArray();
+    }
+
+    @Test
+    void eachReplicaBuildsOneDirectoryAfterAllReboot(@TempDir Path root) throws IOException {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.listAsns(1, STORED_COUNT);
+            group.readFrom(0);
+            group.readFrom(1);
+            byte[] expectedDigest = new StateHasher().computeDigest(group.readFrom(2));
+            group.stop(0, 1, 2);
+            group.reboot(0, 1, 2);
+            group.start(0, 1, 2);
+
+            for (int index = 0; index < 3; index++) {
+                assertThat(new StateHasher().computeDigest(group.readFrom(index)))
+                        .isEqualTo(expectedDigest);
+                assertThat(listBuiltHeights(group.getReplica(index).feed)).containsExactly(STORED_COUNT);
+            }
+        }
+    }
+
+    @Test
+    void storedEntriesShareOneDirectoryAndLaterEntriesDoNot() {
+        commitEntries(1, STORED_COUNT + 2);
+        queuedTasks.forEach(Runnable::run);
+
+        assertThat(listBuiltHeights(feed)).containsExactly(STORED_COUNT, STORED_COUNT + 1, STORED_COUNT + 2);
+        assertThat(feed.findDigest(STORED_COUNT))
+                .isEqualTo(new StateHasher().computeDigest(buildExpectedDirectory(STORED_COUNT)));
+        assertThat(history.getHeight()).isEqualTo(STORED_COUNT + 2);
+    }
+
+    @Test
+    void clientAtAReplayedHeightGetsDeltas() throws IOException {
+        commitEntries(1, STORED_COUNT);
+        Directory known = buildExpectedDirectory(STORED_COUNT - 5);
+        SyncResponse response = feed.createResponse(known.getHeight());
+
+        assertThat(response.ancestor()).isEqualTo(known.getHead());
+        assertThat(response.deltas()).hasSize(5);
+        assertThat(response.applyTo(known).getHead())
+                .isEqualTo(feed.getDirectory().getHead());
+    }
+
+    @Test
+    void truncatedLogIsPublishedByTheNextTask() {
+        for (int lastIndex : new int[] {5, 10}) {
+            commitEntries(lastIndex - 4, lastIndex);
+            queuedTasks.remove(0).run();
+
+            assertThat(feed.getDirectory().getHeight()).isEqualTo(lastIndex);
+            assertThat(queuedTasks).isEmpty();
+        }
+    }
+
+    @Test
+    void queryIncludesUnpublishedEntries() {
+        commitEntries(1, 5);
+
+        assertThat(stateMachine.runOperation(5, DirectoryStateMachine.Query.HEIGHT))
+                .isEqualTo(5L);
+    }
+
+    @Test
+    void snapshotIncludesUnpublishedEntries() {
+        commitEntries(1, 5);
+        List<Object> chunks = new ArrayList<>();
+        stateMachine.takeSnapshot(5, chunks::add);
+
+        assertThat(chunks).singleElement().isEqualTo(Binary.encode(buildExpectedDirectory(5)::writeTo));
+    }
+
+    @Test
+    void installedSnapshotReplacesUnpublishedEntries() {
+        commitEntries(1, 5);
+        stateMachine.installSnapshot(20, List.of(Binary.encode(buildExpectedDirectory(20)::writeTo)));
+        queuedTasks.remove(0).run();
+        assertThat(feed.getDirectory().getHeight()).isEqualTo(20);
+
+        commitEntries(21, STORED_COUNT);
+        assertThat(feed.getDirectory().getHead())
+                .isEqualTo(buildExpectedDirectory(STORED_COUNT).getHead());
+    }
+}
