@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.util.concurrent.Ticker;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -44,6 +45,9 @@ final class BundleReplicator implements Downloader.Listener {
     private static final long SUBSCRIPTION_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private static final int MAX_DOUBLING_COUNT = 3;
+
+    /** A fill has a fetch for each network. Checking all of them in each tick would leave no time for their frames. */
+    static final int MAX_FETCHES_PER_TICK = 512;
 
     /** The memory of its bundle is reserved. */
     private static final class Fetch extends Download {
@@ -86,6 +90,10 @@ final class BundleReplicator implements Downloader.Listener {
     private final QuerySchedule queries;
     private final Downloader downloader;
     private final Map<Integer, List<Fetch>> fetchesByAsn = new ConcurrentHashMap<>();
+
+    /** All fetches, in the order of their next check. */
+    private final ObjectLinkedOpenHashSet<Fetch> fetchQueue = new ObjectLinkedOpenHashSet<>();
+
     private final Map<Integer, BundleHeader> announcedHeaders = new HashMap<>();
     private final Map<Destination, List<BundleHeader>> unsentHeaders = new LinkedHashMap<>();
 
@@ -248,6 +256,7 @@ final class BundleReplicator implements Downloader.Listener {
         List<Fetch> fetches = new ArrayList<>(getFetches(asn));
         fetches.add(fetch);
         fetchesByAsn.put(asn, fetches);
+        fetchQueue.add(fetch);
         if (isCurrent) {
             updateAwaiting(header);
             queries.resetNetwork(directory.findIndex(asn));
@@ -354,6 +363,7 @@ final class BundleReplicator implements Downloader.Listener {
     }
 
     private void removeFetch(Fetch fetch) {
+        fetchQueue.remove(fetch);
         fetchesByAsn.compute(fetch.header.getProver(), (asn, fetches) -> {
             List<Fetch> others =
                     fetches.stream().filter(other -> !other.equals(fetch)).toList();
@@ -383,7 +393,9 @@ final class BundleReplicator implements Downloader.Listener {
         IntSet newRelays = topology.update(directory.getRelayCount());
         changedAsns.forEach(asn -> handleChange(directory, asn));
         downloader.failStalledSources();
-        for (Fetch fetch : listFetches()) {
+        for (int remaining = Math.min(fetchQueue.size(), MAX_FETCHES_PER_TICK); remaining > 0; remaining--) {
+            Fetch fetch = fetchQueue.first();
+            fetchQueue.addAndMoveToLast(fetch);
             if (ticker.nanoTime() - fetch.startNanos > BundleStore.RETENTION_NANOS
                     && !fetch.header.isCurrent(directory)) {
                 cancelFetch(fetch);
@@ -427,12 +439,8 @@ final class BundleReplicator implements Downloader.Listener {
         return true;
     }
 
-    private List<Fetch> listFetches() {
-        return fetchesByAsn.values().stream().flatMap(List::stream).toList();
-    }
-
     void cancelFetches() {
-        listFetches().forEach(this::cancelFetch);
+        List.copyOf(fetchQueue).forEach(this::cancelFetch);
     }
 
     /** Returns whether a header shows that the network seals its current epoch, and the bundle has yet to arrive. Thread-safe. */

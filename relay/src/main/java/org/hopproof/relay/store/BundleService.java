@@ -34,7 +34,8 @@ public final class BundleService implements AutoCloseable {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(BundleService.class);
 
-    private static final int FRAMES_PER_TASK = 8;
+    /** About the chunks of the {@link Downloader}'s whole window. Past it, a flood of replies would starve the offers. */
+    private static final int REPLIES_PER_TASK = 64;
 
     private final BundleStore store;
     private final BundlePeers peers;
@@ -44,7 +45,15 @@ public final class BundleService implements AutoCloseable {
     private final List<EventLoop> readerLoops;
     private final BundleCounters counters = new BundleCounters();
     private final BundleReplicator replicator;
-    private final FairQueue inbox = new FairQueue(QueueBudget.createDefault());
+    private final QueueBudget inboxBudget = QueueBudget.createDefault();
+    private final FairQueue inbox = new FairQueue(inboxBudget);
+
+    /**
+     * Replies to reads. Behind the signature checks of all peers' offers they would miss their deadline, and their
+     * sources would be suspended for this relay's own backlog.
+     */
+    private final FairQueue replyInbox = new FairQueue(inboxBudget);
+
     private final FastThreadLocal<LookupHandler> lookupHandlers = new FastThreadLocal<>();
     private volatile Future<?> ticks = CompletableFuture.completedFuture(null);
     private boolean isDrainPending;
@@ -105,11 +114,11 @@ public final class BundleService implements AutoCloseable {
 
     /** Takes a {@link Frames#BUNDLES} other than a read, from any thread. A peer that floods loses its own frames. */
     public void handleFrame(int peerId, ByteBuf frame) {
-        // A flow of their own keeps a host's chunks from waiting behind its offers.
-        int flowId = 2 * peerId + (BundleFrames.getOperation(frame) == BundleFrames.DATA ? 1 : 0);
+        int operation = BundleFrames.getOperation(frame);
+        FairQueue queue = operation == BundleFrames.DATA || operation == BundleFrames.ABSENT ? replyInbox : inbox;
         byte[] bytes = ByteBufUtil.getBytes(frame.setInt(Frames.SOURCE_HOST, peerId));
         synchronized (inbox) {
-            if (!inbox.offerFrame(flowId, bytes) || isDrainPending) {
+            if (!queue.offerFrame(peerId, bytes) || isDrainPending) {
                 return;
             }
             isDrainPending = true;
@@ -118,20 +127,32 @@ public final class BundleService implements AutoCloseable {
     }
 
     private void drainInbox() {
-        for (int count = 0; count < FRAMES_PER_TASK; count++) {
-            byte[] bytes;
-            synchronized (inbox) {
-                bytes = inbox.pollFrame();
-                isDrainPending = bytes != null;
-            }
-            if (bytes == null) {
+        int replyCount = 0;
+        while (replyCount < REPLIES_PER_TASK && handleNextFrame(replyInbox)) {
+            replyCount++;
+        }
+        handleNextFrame(inbox);
+        synchronized (inbox) {
+            isDrainPending = !inbox.isEmpty() || !replyInbox.isEmpty();
+            if (!isDrainPending) {
                 return;
             }
-            ByteBuf frame = Unpooled.wrappedBuffer(bytes);
-            runStep(() -> replicator.handleFrame(frame.getInt(Frames.SOURCE_HOST), frame));
         }
         // A scheduled task lets the event loop poll its sockets first.
         eventLoop.schedule(this::drainInbox, 0, TimeUnit.NANOSECONDS);
+    }
+
+    /** Returns false if {@code queue} is empty. */
+    private boolean handleNextFrame(FairQueue queue) {
+        byte[] bytes;
+        synchronized (inbox) {
+            bytes = queue.pollFrame();
+        }
+        if (bytes != null) {
+            ByteBuf frame = Unpooled.wrappedBuffer(bytes);
+            runStep(() -> replicator.handleFrame(frame.getInt(Frames.SOURCE_HOST), frame));
+        }
+        return bytes != null;
     }
 
     /** Follows the end of the connection that carries a peer's chunks. */

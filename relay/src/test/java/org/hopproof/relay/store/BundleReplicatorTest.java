@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.relay.bundle.Bundle;
 import org.hopproof.relay.bundle.BundleFrames;
@@ -83,6 +85,32 @@ class BundleReplicatorTest {
                         .mapToLong(node -> node.counters.hostBytes.sum())
                         .sum())
                 .isEqualTo((long) byteCount);
+    }
+
+    @Test
+    void tickChecksALimitedNumberOfFetchesAndLaterTicksCheckTheOthers() {
+        Node node = relays.addRelay(0, CAPACITY_BYTES);
+        relays.addRelay(0, CAPACITY_BYTES);
+        int fetchCount = BundleReplicator.MAX_FETCHES_PER_TICK + 10;
+        List<Member> members = IntStream.range(0, fetchCount)
+                .mapToObj(index -> relays.addMember(1))
+                .toList();
+        relays.advanceMillis(BundleService.TICK_MILLIS);
+        for (Member member : members) {
+            BundleFrames.writeHeaders(
+                    BundleFrames.SUBSCRIBE,
+                    List.of(member.createBundle(1, 0).getHeader()),
+                    frame -> node.replicator.handleFrame(1, frame));
+        }
+        LongSupplier countFetches = () -> IntStream.rangeClosed(1, fetchCount)
+                .filter(asn -> node.replicator.isFetching(asn, 1))
+                .count();
+
+        // No network commits its epoch, so all fetches expire at once.
+        relays.advanceUntil(() -> countFetches.getAsLong() < fetchCount);
+        assertThat(countFetches.getAsLong()).isEqualTo(10);
+        relays.advanceMillis(BundleService.TICK_MILLIS);
+        assertThat(countFetches.getAsLong()).isZero();
     }
 
     /** CUBIC reaches about 250 KB/s at a round trip of 200 ms and 0.1% packet loss. */
