@@ -101,11 +101,16 @@ final class AvailabilityCheck {
         return timeMs >= period.startMs() && timeMs < period.endMs();
     }
 
+    /** Unknown counts only where it is the right verdict: a dropped link leaves a fully cited path neither valid nor a leak. */
     private static boolean isDecided(Result result) {
-        return result.verdict() == Verdict.VALID
-                || result.verdict() == Verdict.INVALID
-                || ((result.reason().equals("peering_unconfirmed")
-                                || result.reason().equals("neighbor_unlisted"))
-                        && ResultCheck.createOracle(result).hasDroppedLink());
+        if (result.verdict() == Verdict.VALID || result.verdict() == Verdict.INVALID) {
+            return true;
+        }
+        Oracle oracle = ResultCheck.createOracle(result);
+        return (result.reason().equals("peering_unconfirmed") || result.reason().equals("neighbor_unlisted"))
+                && oracle.hasDroppedLink()
+                && oracle.isEveryHopProven()
+                && !oracle.isValleyFree()
+                && !oracle.isLeakProven();
     }
 }

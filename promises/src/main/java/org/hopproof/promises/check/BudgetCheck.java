@@ -19,6 +19,7 @@ final class BudgetCheck {
 
     private final History history;
     private final Report report;
+    private boolean hasGuessAtSpentBudget;
 
     BudgetCheck(History history, Report report) {
         this.history = history;
@@ -42,6 +43,9 @@ final class BudgetCheck {
                             .filter(guess -> guess.path().get(0) == network.asn())
                             .toList()));
         }
+        if (!hasGuessAtSpentBudget) {
+            report.addViolation(Promise.COVERAGE, "no guess was sent to a spent budget", figures);
+        }
         report.addFigure("guesses/answers/charges of each network: " + String.join(" ", figures));
     }
 
@@ -56,6 +60,9 @@ final class BudgetCheck {
         }
         if (chargedSubjects.size() > MAX_CHARGE_COUNT) {
             report.addViolation(Promise.P5_BUDGET, "AS" + asn + " paid for too many subjects", chargedSubjects);
+        }
+        for (Result guess : guesses) {
+            hasGuessAtSpentBudget |= guess.sentMs() > exhaustedMs;
         }
         List<Result> answered =
                 guesses.stream().filter(guess -> !guess.citations().isEmpty()).toList();

@@ -24,7 +24,13 @@ final class LogCheck {
     void checkLog() {
         List<LogRead> reads = history.selectEvents(LogRead.class);
         reads.forEach(read -> addRoot(new Commitment(read.asn(), read.epoch()), read.root(), read.receivedMs(), read));
-        for (Result result : history.selectEvents(Result.class)) {
+        List<Result> results = history.selectEvents(Result.class);
+        if (results.stream()
+                .flatMap(result -> result.proofs().stream())
+                .noneMatch(proof -> roots.containsKey(new Commitment(proof.asn(), proof.epoch())))) {
+            report.addViolation(Promise.COVERAGE, "no proof has the epoch of any of the log reads", reads.size());
+        }
+        for (Result result : results) {
             result.proofs()
                     .forEach(proof -> addRoot(
                             new Commitment(proof.asn(), proof.epoch()), proof.root(), result.receivedMs(), result));

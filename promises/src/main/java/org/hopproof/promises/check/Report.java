@@ -25,7 +25,9 @@ public final class Report {
         CHANGE_DURABILITY,
         STREAM_PROTOCOL,
         AVAILABILITY,
-        PROGRESS
+        PROGRESS,
+        /** The history lacks the events without which another check cannot fail. */
+        COVERAGE
     }
 
     private final Map<Promise, Integer> violationCounts = new EnumMap<>(Promise.class);

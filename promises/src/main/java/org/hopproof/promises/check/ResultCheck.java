@@ -45,6 +45,10 @@ final class ResultCheck {
                 checkVerdict(result);
             }
         }
+        if (results.stream().noneMatch(ResultCheck::isAnsweredPeeringGuess)) {
+            report.addViolation(
+                    Promise.COVERAGE, "no peering's two ends answered the querier without tokens", Topology.OUTSIDER);
+        }
         report.addFigure("%,d results: %,d valid, %,d with a proven leak; %,d citations, %,d proofs"
                 .formatted(
                         results.size(),
@@ -58,6 +62,12 @@ final class ResultCheck {
                         results.stream()
                                 .mapToLong(result -> result.proofs().size())
                                 .sum()));
+    }
+
+    private static boolean isAnsweredPeeringGuess(Result result) {
+        return result.request() == Request.GUESS
+                && result.host().asn() == Topology.OUTSIDER
+                && result.citations().size() == 2;
     }
 
     private void checkReason(Result result) {

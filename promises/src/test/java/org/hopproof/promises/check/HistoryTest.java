@@ -87,6 +87,21 @@ class HistoryTest {
         events.add(createTrueResult(Request.VERIFY, LEAK_PATH, 2000));
         events.add(createTrueResult(Request.VERIFY, UP_PATH, 99_000));
         events.add(new LogRead(0, CHANGED_ASN, END_MS + 3, END_MS + 4, 3, "c3"));
+        events.add(new LogRead(0, 64501, 500, 501, 1, "a1"));
+        events.add(new Result(
+                Request.GUESS,
+                new Host(Topology.OUTSIDER, 0),
+                List.of(64501, 64502),
+                600,
+                601,
+                UNKNOWN,
+                "peering_unconfirmed",
+                false,
+                List.of(new Citation(64501, 64502, 1, NOT_PROVIDER), new Citation(64502, 64501, 1, NOT_PROVIDER)),
+                List.of(new Proof(64501, 64502, 1, false, "a1"))));
+        addCharges(new Host(64506, 0), 0, BudgetCheck.MAX_CHARGE_COUNT);
+        events.add(createResult(
+                Request.GUESS, List.of(64506, Topology.FIRST_GUESS + 20), 6000, UNKNOWN, "budget_exceeded", List.of()));
     }
 
     private static Set<Integer> getProviders(int asn, int epoch) {
@@ -174,6 +189,12 @@ class HistoryTest {
     private void assertViolations(Promise... expected) {
         Report report = new History(completeEvents()).checkPromises(faults);
         assertThat(report.getViolatedPromises()).as(report.toString()).containsExactlyInAnyOrder(expected);
+    }
+
+    private void assertViolation(String expectedMessage, Promise... expected) {
+        assertViolations(expected);
+        assertThat(new History(completeEvents()).checkPromises(faults).toString())
+                .contains(expectedMessage);
     }
 
     @Test
@@ -404,7 +425,7 @@ class HistoryTest {
 
     @Test
     void rejectsReplicaThatServesNoFinalRead() {
-        events.removeIf(LogRead.class::isInstance);
+        events.removeIf(event -> event instanceof LogRead read && read.sentMs() > END_MS);
         assertViolations(Promise.PROGRESS);
     }
 
@@ -428,6 +449,108 @@ class HistoryTest {
         assertViolations();
         faults = Fault.parseFaults(List.of("50 55 tolerated 2 power loss"));
         assertViolations(Promise.AVAILABILITY);
+    }
+
+    @Test
+    void lastHopNeedsTheAnswerOfTheVerifierOnly() {
+        addResult(UP_PATH, 3000, VALID, List.of(UP_CITATIONS.get(0), UP_CITATIONS.get(2)));
+        assertViolations();
+        addResult(UP_PATH, 3000, VALID, UP_CITATIONS.subList(0, 2));
+        assertViolation("a hop of a decided path is unproven", Promise.P2_CITATION);
+    }
+
+    @Test
+    void rejectsBadProof() {
+        events.add(createResult(Request.GUESS, List.of(64501, 64502), 3000, UNKNOWN, "bad_proof", List.of()));
+        assertViolation("proof failed", Promise.P2_CITATION);
+    }
+
+    @Test
+    void rejectsTwoPoliciesOfOneEpoch() {
+        events.add(new PolicyRead(STANDBY, 500, 501, 1, REMAINING_PROVIDERS, Set.of(), Set.of()));
+        assertViolation("the policy differs", Promise.P3_LOG);
+    }
+
+    @Test
+    void rejectsChangeWithoutItsProviders() {
+        events.replaceAll(event -> event instanceof PolicyRead read && read.epoch() == 3
+                ? new PolicyRead(HOST, read.sentMs(), read.receivedMs(), 3, Set.of(), read.peers(), read.customers())
+                : event);
+        assertViolation("the providers are not those of the last change", Promise.CHANGE_ATOMICITY);
+    }
+
+    @Test
+    void rejectsReadThatLacksAnUnreplicatedChangeAfter30Seconds() {
+        events.replaceAll(event -> event instanceof Change change && change.marker() == DROP_MARKER
+                ? new Change(HOST, DROP_MARKER, REMAINING_PROVIDERS, 10_000, 10_010, 200, 2, false, "")
+                : event);
+        events.add(createRead(STANDBY, 40_010, 1, Set.of(), Set.of()));
+        assertViolations();
+        events.add(createRead(STANDBY, 40_011, 1, Set.of(), Set.of()));
+        assertViolation("lacks a change of over 30 s before", Promise.P4_FRESHNESS);
+    }
+
+    @Test
+    void rejectsHostThatTakesNoFinalChange() {
+        events.replaceAll(event -> event instanceof Change change && change.epoch() == 3
+                ? new Change(HOST, FINAL_MARKER, REMAINING_PROVIDERS, END_MS + 1, END_MS + 2, 503, 0, false, "")
+                : event);
+        assertViolation("no final change", Promise.PROGRESS);
+    }
+
+    @Test
+    void rejectsHostThatServesNoFinalPolicy() {
+        events.removeIf(
+                event -> event instanceof PolicyRead read && read.host().asn() == 64507 && read.sentMs() > END_MS);
+        assertViolation("no final policy", Promise.PROGRESS);
+    }
+
+    @Test
+    void rejectsHostsThatEndWithDifferentCustomers() {
+        events.add(createChange(EXTRA_MARKER, null, 50_000, 0, 0));
+        events.add(createRead(
+                STANDBY,
+                END_MS + 3,
+                3,
+                Set.of(DROP_MARKER, FINAL_MARKER),
+                Set.of(DROP_MARKER, FINAL_MARKER, EXTRA_MARKER)));
+        assertViolation("different customers", Promise.PROGRESS);
+    }
+
+    @Test
+    void rejectsRouterThatStaysDisconnected() {
+        events.add(new Event.Disconnect(HOST, 60_000));
+        assertViolation("too few were watched", Promise.PROGRESS);
+    }
+
+    @Test
+    void rejectsOutageThatExcusesTheEndOfTheLoad() {
+        faults = Fault.parseFaults(List.of("50 90 outage 0 power loss"));
+        assertViolation("the load ended before the recovery", Promise.PROGRESS);
+    }
+
+    @Test
+    void recorderStallExcusesNoLateResult() {
+        events.add(new Event.Stall(3201, 201));
+        events.add(new Result(
+                Request.VERIFY, new Host(64502, 0), UP_PATH, 3000, 3201, VALID, "", false, UP_CITATIONS, List.of()));
+        assertViolation("late=1, longest_recorder_stall_ms=201", Promise.AVAILABILITY);
+    }
+
+    @Test
+    void droppedLinkExcusesNoUnknownForAProvenLeak() {
+        Result leak = createTrueResult(Request.VERIFY, List.of(64504, CHANGED_ASN, 64503), 20_000);
+        assertThat(leak.verdict()).isEqualTo(INVALID);
+        events.add(createResult(Request.VERIFY, leak.path(), 20_000, UNKNOWN, "peering_unconfirmed", leak.citations()));
+        assertViolations(Promise.AVAILABILITY);
+    }
+
+    @Test
+    void rejectsHistoryInWhichACheckCannotFail() {
+        events.removeIf(event -> event instanceof Result result && result.request() == Request.GUESS);
+        assertViolation("no proof has the epoch", Promise.COVERAGE);
+        assertViolation("no guess was sent to a spent budget", Promise.COVERAGE);
+        assertViolation("no peering's two ends answered", Promise.COVERAGE);
     }
 
     @Test
