@@ -184,6 +184,8 @@
                 </path>
               </annotationProcessorPaths>
               <compilerArgs>
+                <!-- Each dynamic concatenation would generate classes on its first use, during a node's start. -->
+                <arg>-XDstringConcat=inline</arg>
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>--should-stop=ifError=FLOW</arg>
               </compilerArgs>

@@ -2,6 +2,7 @@ package org.hopproof.daemon;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -52,12 +53,16 @@ public final class NodeDaemon implements Closeable {
     /** Decrypting and splitting an update costs about half as much as a verdict from cached answers. */
     private static final int VERIFIER_LOOPS_PER_STREAM_LOOP = 2;
 
-    /** A host of more networks needs its cores to build their trees, and warms up afterwards. */
+    /** A host of more networks needs its cores to build their trees, and warms up fully afterwards. */
     private static final int MAX_EARLY_WARM_UP_NETWORK_COUNT = 16;
+
+    /** The age of the process up to which the warm-up delays the readiness of a host of few networks. */
+    private static final long READY_UPTIME_MILLIS = 4_400;
 
     /** In the order of closing. */
     private final Deque<AutoCloseable> resources;
 
+    private final WarmUp warmUp;
     private final Host host;
     private final RouterServer routerServer;
     private final StreamServer streamServer;
@@ -68,6 +73,7 @@ public final class NodeDaemon implements Closeable {
             Identity identity,
             LogClient logClient,
             Environment environment,
+            WarmUp warmUp,
             Deque<AutoCloseable> resources)
             throws IOException {
         this.resources = resources;
@@ -82,9 +88,9 @@ public final class NodeDaemon implements Closeable {
                         config.resolvePath(config.dataDirectory).resolve("relay-bundles")),
                 threadCount,
                 config.budget);
-        WarmUp warmUp = new WarmUp(config, environment);
+        this.warmUp = warmUp;
         resources.push(warmUp);
-        host = Host.start(settings, logClient, environment, warmUp::start);
+        host = Host.start(settings, logClient, environment, this::startWarmUp);
         resources.push(host);
         if (host.getNodes().size() <= MAX_EARLY_WARM_UP_NETWORK_COUNT) {
             warmUp.start();
@@ -130,6 +136,21 @@ public final class NodeDaemon implements Closeable {
 
     /** Opens every listener and returns without waiting for the log. A host with an empty data directory first waits for its partners. A failed start leaves nothing open. */
     public static NodeDaemon start(NodeConfig config, Environment environment) throws IOException {
+        WarmUp warmUp = new WarmUp(config, environment);
+        try {
+            // Loading the classes of a node takes one core, and a small machine needs the other's time for the warm-up.
+            if (WarmUp.IS_SMALL_MACHINE) {
+                warmUp.start();
+            }
+            return startFromFiles(config, environment, warmUp);
+        } catch (IOException | RuntimeException e) {
+            warmUp.close();
+            throw e;
+        }
+    }
+
+    private static NodeDaemon startFromFiles(NodeConfig config, Environment environment, WarmUp warmUp)
+            throws IOException {
         Path dataDirectory = config.resolvePath(config.dataDirectory);
         Federation federation = Federation.load(config.resolvePath(config.federationFile));
         Path identityFile = dataDirectory.resolve(NodeConfig.IDENTITY_FILE_NAME);
@@ -148,20 +169,36 @@ public final class NodeDaemon implements Closeable {
                 identity,
                 RemoteLogClient.createForHost(federation, identity, keys, environment)
                         .updateFederationFile(config.resolvePath(config.federationFile)),
-                environment);
+                environment,
+                warmUp);
     }
 
     /** Starts with the given key and log, and takes ownership of {@code logClient}. */
     public static NodeDaemon start(NodeConfig config, Identity identity, LogClient logClient, Environment environment)
             throws IOException {
+        return start(config, identity, logClient, environment, new WarmUp(config, environment));
+    }
+
+    private static NodeDaemon start(
+            NodeConfig config, Identity identity, LogClient logClient, Environment environment, WarmUp warmUp)
+            throws IOException {
         Deque<AutoCloseable> resources = new ArrayDeque<>();
         resources.push(logClient);
         try {
-            return new NodeDaemon(config, identity, logClient, environment, resources);
+            return new NodeDaemon(config, identity, logClient, environment, warmUp, resources);
         } catch (IOException | RuntimeException e) {
             closeResources(resources);
             throw e;
         }
+    }
+
+    private CompletableFuture<Void> startWarmUp(Host startedHost) {
+        return startedHost.getNodes().size() <= MAX_EARLY_WARM_UP_NETWORK_COUNT
+                ? warmUp.startInBackground(
+                        READY_UPTIME_MILLIS
+                                - ManagementFactory.getRuntimeMXBean().getUptime(),
+                        () -> startedHost.getStatistics().countRequests())
+                : warmUp.start();
     }
 
     private Supplier<AspaStatus> startAspaSource(NodeConfig config) {
@@ -206,9 +243,14 @@ public final class NodeDaemon implements Closeable {
         }
     }
 
-    /** Completes when the host is ready and the warm-up has ended. Requests are served before that, more slowly. */
+    /** Completes when the host is ready. Requests are served before that, more slowly. */
     public CompletableFuture<Void> whenReady() {
         return host.whenReady();
+    }
+
+    /** Completes when the host is ready and the part of the warm-up that runs in the background has ended too. */
+    public CompletableFuture<Void> whenWarmedUp() {
+        return whenReady().thenCompose(ready -> warmUp.start());
     }
 
     public Host getHost() {

@@ -28,7 +28,9 @@ final class RouterWarmUp implements AutoCloseable {
     private static final List<Address> ANY_PORT = List.of(new Address("127.0.0.1", 0));
 
     /** The byte streams of the two protocols; one that the node does not use is empty. */
-    record Tables(ByteBuf bgp, ByteBuf bmp) {}
+    record Tables(ByteBuf bgp, ByteBuf bmp) {
+        static final Tables EMPTY = new Tables(Unpooled.EMPTY_BUFFER, Unpooled.EMPTY_BUFFER);
+    }
 
     /** Drops the returned routes, and the connection reset with which a round may end. */
     private static final class DiscardingHandler extends SimpleChannelInboundHandler<ByteBuf> {

@@ -15,6 +15,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.LongSupplier;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.http.api.ApiClient;
 import org.hopproof.net.Environment;
@@ -25,7 +26,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Has the JIT compiler compile the hot path before real traffic needs it, by loading a {@link PrivateFederation} until
- * the compiler is idle or the time is up. A failure costs only the warm-up. Thread-safe.
+ * the compiler is idle, the time is up, or a ready host gets heavy traffic. A failure costs only the warm-up. Thread-safe.
  *
  * <p>Each round has new connections and a policy change, and the verifiers keep losing their cached answers. The rounds
  * share one federation, because starting one would take most of a small machine's time.
@@ -41,18 +42,26 @@ final class WarmUp implements AutoCloseable {
 
     /** The compiler's time in a round below which it is idle. On a small machine it includes the waits for a core. */
     private static final long IDLE_COMPILATION_MILLIS =
-            Math.max(IS_SMALL_MACHINE ? 500 : 200, 25L * Runtime.getRuntime().availableProcessors());
+            Math.max(200, 25L * Runtime.getRuntime().availableProcessors());
 
     private static final long MIN_DECIDED_COUNT = 50_000;
 
-    private static final int EVICTIONS_PER_ROUND = 4;
+    /** The earlier rounds leave the compiler to the code that runs for each update, which every interface needs first. */
+    private static final int FIRST_FULL_ROUND = IS_SMALL_MACHINE ? 2 : 0;
+
+    private static final int STEPS_PER_ROUND = 20;
+
+    /** Real traffic above this count in a step needs the cores, and trains the compiler by itself. */
+    private static final int MAX_REAL_REQUESTS_PER_STEP = 250;
 
     private final Duration timeLimit;
     private final NodeConfig config;
     private final Environment environment;
-    private final CountDownLatch closed = new CountDownLatch(1);
+    private final CountDownLatch stopped = new CountDownLatch(1);
     private final CompletableFuture<Void> finished = new CompletableFuture<>();
     private boolean isStarted;
+    private volatile LongSupplier realRequestCounter = () -> 0;
+    private long realRequestCount;
 
     /** The daemon's own {@code config} and {@code environment} keep the compiler's type profiles accurate. */
     WarmUp(NodeConfig config, Environment environment) {
@@ -63,7 +72,7 @@ final class WarmUp implements AutoCloseable {
 
     /** Runs the warm-up on its own thread, unless it has been started. The future never fails. */
     synchronized CompletableFuture<Void> start() {
-        if (timeLimit.isZero() || closed.getCount() == 0) {
+        if (timeLimit.isZero() || stopped.getCount() == 0) {
             return CompletableFuture.completedFuture(null);
         }
         if (!isStarted) {
@@ -76,6 +85,19 @@ final class WarmUp implements AutoCloseable {
         return finished;
     }
 
+    /**
+     * Returns when the host may report itself ready: at the end of the warm-up, or after {@code delayMillis} with
+     * the rest in the background. From then on, a fast increase of {@code requestCounter} ends the warm-up.
+     */
+    CompletableFuture<Void> startInBackground(long delayMillis, LongSupplier requestCounter) {
+        return start().copy()
+                .completeOnTimeout(null, delayMillis, TimeUnit.MILLISECONDS)
+                .thenRun(() -> {
+                    long initialCount = requestCounter.getAsLong();
+                    realRequestCounter = () -> requestCounter.getAsLong() - initialCount;
+                });
+    }
+
     private void runLogged() {
         LOG.info("warming up on a private federation for at most {} s", timeLimit.toSeconds());
         try {
@@ -83,7 +105,9 @@ final class WarmUp implements AutoCloseable {
             long decidedCount = runRounds();
             // Otherwise the first real traffic would pause for the warm-up's garbage. The daemon's options make it
             // concurrent.
-            System.gc();
+            if (stopped.getCount() > 0) {
+                System.gc();
+            }
             LOG.info("warmed up with {} verdicts in {} ms", decidedCount, (System.nanoTime() - startNanos) / 1_000_000);
         } catch (IOException | ExecutionException | InterruptedException | RuntimeException e) {
             LOG.warn("the warm-up failed, so the first updates may be slow: {}", e.toString());
@@ -99,14 +123,17 @@ final class WarmUp implements AutoCloseable {
         try (PrivateFederation federation =
                 new PrivateFederation(WarmUpTopology.POLICIES, NON_MEMBER_COUNT, environment)) {
             WarmUpTokens tokens = new WarmUpTokens(federation);
-            RouterWarmUp.Tables tables = RouterWarmUp.encodeTables(config, tokens);
-            federation.getDaemon().whenReady().get(endNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+            RouterWarmUp.Tables tables = RouterWarmUp.Tables.EMPTY;
             sendHttpRequests(new ApiClient(federation.getProfiles().get(0)));
+            federation.getDaemon().whenReady().get(endNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
             try (WarmUpLoad load = new WarmUpLoad(federation, tokens)) {
                 long compilationMillis;
                 int round = 0;
                 do {
                     long previousMillis = readCompilationMillis();
+                    if (round == FIRST_FULL_ROUND) {
+                        tables = RouterWarmUp.encodeTables(config, tokens);
+                    }
                     runRound(federation.getDaemon().getHost(), load, tables, round++, endNanos);
                     load.reconnect();
                     compilationMillis = readCompilationMillis() - previousMillis;
@@ -117,7 +144,7 @@ final class WarmUp implements AutoCloseable {
                             decidedCount,
                             compilationMillis);
                 } while (endNanos - System.nanoTime() > ROUND_NANOS / 2
-                        && closed.getCount() > 0
+                        && stopped.getCount() > 0
                         && (compilationMillis > IDLE_COMPILATION_MILLIS || decidedCount < MIN_DECIDED_COUNT));
             }
         } catch (TimeoutException timeIsUp) {
@@ -132,14 +159,24 @@ final class WarmUp implements AutoCloseable {
             routers.sendTables(tables);
             Policy changed = WarmUpTopology.createChangedPolicy(round);
             getNode(host, changed.asn()).getProver().setPolicy(changed);
-            long stepNanos = Math.min(ROUND_NANOS, endNanos - System.nanoTime()) / EVICTIONS_PER_ROUND;
-            for (int step = 0; step < EVICTIONS_PER_ROUND; step++) {
-                closed.await(stepNanos, TimeUnit.NANOSECONDS);
+            long stepNanos = Math.min(ROUND_NANOS, endNanos - System.nanoTime()) / STEPS_PER_ROUND;
+            for (int step = 1; step <= STEPS_PER_ROUND && !stopped.await(stepNanos, TimeUnit.NANOSECONDS); step++) {
+                stopIfHostIsBusy();
                 host.getNodes().forEach(Node::evictAnswers);
-                if (step == 0) {
+                load.setSingleUpdates(
+                        round >= FIRST_FULL_ROUND && step >= STEPS_PER_ROUND / 2 && step < STEPS_PER_ROUND);
+                if (step == STEPS_PER_ROUND / 4) {
                     load.sendSpike();
                 }
             }
+        }
+    }
+
+    private void stopIfHostIsBusy() {
+        long previousCount = realRequestCount;
+        realRequestCount = realRequestCounter.getAsLong();
+        if (realRequestCount - previousCount > MAX_REAL_REQUESTS_PER_STEP) {
+            stopped.countDown();
         }
     }
 
@@ -167,7 +204,7 @@ final class WarmUp implements AutoCloseable {
     /** Ends a running warm-up and waits until its directory is deleted. */
     @Override
     public synchronized void close() {
-        closed.countDown();
+        stopped.countDown();
         if (isStarted) {
             finished.join();
         }

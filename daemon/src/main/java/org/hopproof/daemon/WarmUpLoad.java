@@ -18,9 +18,9 @@ final class WarmUpLoad implements AutoCloseable {
     private static final int WINDOW_SIZE = 1024;
     private static final int MAX_BURST_SIZE = 1024;
 
-    /** A small machine gets 25,000 updates a second, since more would take the compiler's cores, and a large one 130,000. */
-    private static final int BURSTS_PER_LARGE_BURST = WarmUp.IS_SMALL_MACHINE ? 32 : 4;
-
+    private static final int BURSTS_PER_LARGE_BURST = 4;
+    private static final int BURST_INTERVAL_MICROS = 1000;
+    private static final int SINGLE_UPDATE_INTERVAL_MICROS = 50;
     private static final int SPIKE_GROWTH = WarmUp.IS_SMALL_MACHINE ? 500 : 4_000;
     private static final int ROUTE_IDS_PER_VERIFIER = 128;
 
@@ -35,12 +35,13 @@ final class WarmUpLoad implements AutoCloseable {
     private List<StreamSession> sessions = List.of();
     private int pendingCount;
     private int spikeCount;
+    private volatile boolean sendsSingleUpdates;
 
     WarmUpLoad(PrivateFederation federation, WarmUpTokens tokens) {
         this.tokens = tokens;
         profiles = federation.getProfiles();
         reconnect();
-        eventLoop.scheduleWithFixedDelay(this::sendBurst, 1, 1, TimeUnit.MILLISECONDS);
+        eventLoop.execute(this::sendBurst);
     }
 
     /** Continues on a new connection. Earlier ones stay open, with their watched routes. */
@@ -66,7 +67,18 @@ final class WarmUpLoad implements AutoCloseable {
 
     private void sendBurst() {
         int burstSize = 1 + random.nextInt(random.nextInt(BURSTS_PER_LARGE_BURST) == 0 ? MAX_BURST_SIZE : 16);
-        sendUpdates(Math.min(burstSize, WINDOW_SIZE - pendingCount));
+        sendUpdates(Math.min(sendsSingleUpdates ? 1 : burstSize, WINDOW_SIZE - pendingCount));
+        if (!eventLoop.isShuttingDown()) {
+            eventLoop.schedule(
+                    this::sendBurst,
+                    sendsSingleUpdates ? SINGLE_UPDATE_INTERVAL_MICROS : BURST_INTERVAL_MICROS,
+                    TimeUnit.MICROSECONDS);
+        }
+    }
+
+    /** Single updates exercise the code that runs once for each read, write or pass of an event loop. */
+    void setSingleUpdates(boolean isEnabled) {
+        sendsSingleUpdates = isEnabled;
     }
 
     /**

@@ -12,9 +12,9 @@ import org.hopproof.core.policy.Policy;
  * run from 1 in that order, and every network outside the core has two providers.
  */
 final class WarmUpTopology {
-    static final int MEMBER_COUNT = 128;
-    private static final int CORE_COUNT = 8;
-    private static final int TRANSIT_COUNT = 40;
+    static final int MEMBER_COUNT = WarmUp.IS_SMALL_MACHINE ? 32 : 128;
+    private static final int CORE_COUNT = WarmUp.IS_SMALL_MACHINE ? 4 : 8;
+    private static final int TRANSIT_COUNT = 5 * MEMBER_COUNT / 16;
     private static final int FIRST_STUB = CORE_COUNT + TRANSIT_COUNT + 1;
 
     static final List<Policy> POLICIES = createPolicies();

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.core.verdict.Verdict;
@@ -49,6 +50,20 @@ class WarmUpTest {
     }
 
     @Test
+    void continuesAfterReadinessUntilRealTrafficIsHeavy() throws Exception {
+        NodeConfig config = new NodeConfig();
+        config.warmUpSeconds = 60;
+        AtomicLong pollCount = new AtomicLong();
+        try (WarmUp warmUp = new WarmUp(config, Environment.SYSTEM)) {
+            warmUp.startInBackground(0, () -> pollCount.incrementAndGet() * (pollCount.get() < 5 ? 100 : 10_000))
+                    .join();
+            assertThat(warmUp.start()).isNotDone();
+            warmUp.start().join();
+            assertThat(pollCount).hasValue(5);
+        }
+    }
+
+    @Test
     void leavesNoTraceInTheRealHostOrItsLog(@TempDir Path directory) throws Exception {
         InMemoryLog log = new InMemoryLog();
         var networks =
@@ -62,7 +77,7 @@ class WarmUpTest {
         config.threads = 1;
         config.warmUpSeconds = 2;
         try (NodeDaemon daemon = NodeDaemon.start(config, Identity.generate(), log, Environment.SYSTEM)) {
-            daemon.whenReady().join();
+            daemon.whenWarmedUp().join();
             assertThat(daemon.getHost().getStatistics().receivedQuestions()).isZero();
             assertThat(log.getDirectory().getSize()).isEqualTo(1);
             assertThat(log.getDirectory().getHostCount()).isEqualTo(1);

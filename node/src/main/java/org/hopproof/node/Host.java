@@ -7,7 +7,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.hopproof.core.policy.AspaRecords;
 import org.hopproof.log.client.LogClient;
 import org.hopproof.log.client.LogMirror;
@@ -43,7 +43,7 @@ public final class Host implements Closeable {
             HostSettings settings,
             LogClient logClient,
             Environment environment,
-            Supplier<CompletableFuture<Void>> warmUp,
+            Function<Host, CompletableFuture<Void>> warmUp,
             Deque<Runnable> cleanUps)
             throws IOException {
         identity = settings.identity();
@@ -78,17 +78,20 @@ public final class Host implements Closeable {
             if (failure != null) {
                 ready.completeExceptionally(failure);
             } else {
-                hostTransport.whenSettled().thenCompose(settled -> warmUp.get()).whenComplete((result, ignored) -> {
-                    hostTransport.getEndpoint().setWarmingUp(false);
-                    ready.complete(null);
-                });
+                hostTransport
+                        .whenSettled()
+                        .thenCompose(settled -> warmUp.apply(this))
+                        .whenComplete((result, ignored) -> {
+                            hostTransport.getEndpoint().setWarmingUp(false);
+                            ready.complete(null);
+                        });
             }
         });
     }
 
     /** Opens the listener and returns without waiting for the log. Closing the host leaves {@code logClient} open. */
     public static Host start(HostSettings settings, LogClient logClient, Environment environment) throws IOException {
-        return start(settings, logClient, environment, () -> CompletableFuture.completedFuture(null));
+        return start(settings, logClient, environment, host -> CompletableFuture.completedFuture(null));
     }
 
     /** Calls {@code warmUp}, which must not block, as the last step before the host is ready. */
@@ -96,7 +99,7 @@ public final class Host implements Closeable {
             HostSettings settings,
             LogClient logClient,
             Environment environment,
-            Supplier<CompletableFuture<Void>> warmUp)
+            Function<Host, CompletableFuture<Void>> warmUp)
             throws IOException {
         Deque<Runnable> cleanUps = new ArrayDeque<>();
         try {

@@ -20,11 +20,8 @@ import org.hopproof.relay.store.BundleSettings;
  */
 public final class JvmOptions {
     /** Leaves out the optimizing compiler, whose work outweighs its gain in a short, lightly loaded run. */
-    public static final List<String> QUICK_START = List.of(
-            "-XX:TieredStopAtLevel=1",
-            "-XX:ActiveProcessorCount=2",
-            "-XX:-UseTransparentHugePages",
-            "-XX:InitialRAMPercentage=0");
+    public static final List<String> QUICK_START =
+            List.of("-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=2", "-XX:-UseTransparentHugePages", "-Xms16m");
 
     private static final long MIB = 1 << 20;
     private static final long BASE_HOST_HEAP = 1024 * MIB;
