@@ -16,6 +16,7 @@ import org.hopproof.core.commitment.OwnCommitment;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.core.verdict.Answer;
 import org.hopproof.verifier.cache.AnswerCache;
+import org.hopproof.verifier.cache.CacheLock;
 import org.hopproof.verifier.cache.LinkEnd;
 import org.hopproof.verifier.evaluation.OwnPolicy;
 import org.hopproof.verifier.fetch.LogReader;
@@ -74,13 +75,16 @@ public final class NetworkVerifier implements Verifier, WatchedTable {
 
     @Override
     public synchronized boolean isCold() {
-        return cache == null || cache.getWriteCount() == 0;
+        return cache == null || cache.getOutcomeCount() == 0;
     }
 
     /** Forgets half of the cached answers, as a full cache would. */
     public synchronized void evictAnswers() {
         if (cache != null) {
-            cache.evictLinks();
+            try (CacheLock lock = new CacheLock()) {
+                lock.lockCache(cache);
+                cache.evictLinks();
+            }
         }
     }
 

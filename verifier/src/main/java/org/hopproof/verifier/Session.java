@@ -1,11 +1,12 @@
 package org.hopproof.verifier;
 
 import java.util.concurrent.atomic.AtomicLong;
+import org.hopproof.core.path.NormalizedPath;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
-import org.hopproof.verifier.evaluation.PathRequest;
-import org.hopproof.verifier.evaluation.RequestSource;
+import org.hopproof.verifier.evaluation.Evaluation;
+import org.hopproof.verifier.evaluation.PathSource;
 import org.hopproof.verifier.fetch.EvidenceCollector;
 import org.hopproof.verifier.fetch.LogReader;
 import org.hopproof.verifier.fetch.Querier;
@@ -18,7 +19,7 @@ import org.slf4j.LoggerFactory;
  * Connects one listener to a partition of the verifier. An exception from a listener, or its lack of direct memory, is logged and affects no other
  * route or session. Confined to its event loop.
  */
-final class Session extends RequestSource implements VerifierSession, RouteTable.Listener {
+final class Session implements VerifierSession, RouteTable.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(Session.class);
     private static final AtomicLong LAST_ID = new AtomicLong();
 
@@ -27,6 +28,9 @@ final class Session extends RequestSource implements VerifierSession, RouteTable
     private final String clientName;
     private final VerifierLoop loop;
     private final VerdictListener listener;
+    private final Querier querier;
+    private final PathSource.Backlog requestBacklog = new PathSource.Backlog();
+    private RequestTable requests;
     private @Nullable RouteTable table;
     private boolean isInBatch;
     private long arrivalMillis;
@@ -34,28 +38,35 @@ final class Session extends RequestSource implements VerifierSession, RouteTable
     private boolean isClosed;
 
     Session(NetworkVerifier verifier, Querier querier, String clientName, VerifierLoop loop, VerdictListener listener) {
-        super(verifier.ownPolicy, querier);
+        this.querier = querier;
         this.verifier = verifier;
         this.clientName = clientName;
         this.loop = loop;
         this.listener = listener;
+        requests = createRequestTable(querier);
     }
 
     @Override
     public void verify(long requestId, Update update, boolean withEvidence) {
         recordArrival();
-        PathRequest request = loop.scheduler.createRequest(this);
-        request.requestId = requestId;
-        String error = request.path.loadUpdate(update, querier.asn());
-        if (error != null) {
-            completeRequest(request, Result.refuse(Reason.MALFORMED_PATH, error));
-            loop.scheduler.releaseRequest(request);
+        NormalizedPath path = loop.pipeline.getScratchPath();
+        String error = path.loadUpdate(update, querier.asn());
+        Result result = error != null
+                ? Result.refuse(Reason.MALFORMED_PATH, error)
+                : withEvidence ? null : loop.pipeline.readScratchPath(requests);
+        if (result != null) {
+            completeRequest(requestId, result);
             return;
         }
-        if (withEvidence) {
-            request.querier = EvidenceCollector.createQuerier(request.path, querier);
+        if (requests.isFull()) {
+            requests = createRequestTable(querier);
         }
-        loop.scheduler.submitRequest(request, arrivalMillis, update);
+        RequestTable target =
+                withEvidence ? createRequestTable(EvidenceCollector.createQuerier(path, querier)) : requests;
+        loop.encoder.encodePath(path, update);
+        loop.pipeline.submitPath(
+                target, target.addRequest(requestId, loop.encoder), arrivalMillis, Evaluation.FOREGROUND);
+        endCall();
     }
 
     @Override
@@ -65,21 +76,23 @@ final class Session extends RequestSource implements VerifierSession, RouteTable
         }
         recordArrival();
         if (table == null) {
-            table = new RouteTable(ownPolicy, querier, loop.watcher, this, listener.getPrefixSource());
+            table = new RouteTable(verifier.ownPolicy, querier, loop.watcher, this, listener.getPrefixSource());
         }
         table.announceRoute(routeId, update, arrivalMillis);
+        endCall();
     }
 
     @Override
     public void beginBatch(long arrivalNanos) {
         isInBatch = true;
-        loop.scheduler.beginBatch();
+        loop.log.refresh();
         arrivalMillis = Math.min(LogReader.toMillis(arrivalNanos), loop.log.getNowMillis());
     }
 
     @Override
     public void endBatch() {
         isInBatch = false;
+        endCall();
     }
 
     @Override
@@ -98,11 +111,10 @@ final class Session extends RequestSource implements VerifierSession, RouteTable
         }
     }
 
-    @Override
-    protected void completeRequest(PathRequest request, Result result) {
+    void completeRequest(long requestId, Result result) {
         if (!isClosed) {
             loop.counters.lookupCounts[result.verdict.ordinal()]++;
-            sendResult(request.requestId, result, true);
+            sendResult(requestId, result, true);
         }
     }
 
@@ -149,6 +161,16 @@ final class Session extends RequestSource implements VerifierSession, RouteTable
         isFlushPending = false;
         if (!isClosed) {
             runGuarded(listener::onFlush);
+        }
+    }
+
+    private RequestTable createRequestTable(Querier tableQuerier) {
+        return new RequestTable(verifier.ownPolicy, tableQuerier, requestBacklog, this);
+    }
+
+    private void endCall() {
+        if (!isInBatch) {
+            loop.pipeline.runStages();
         }
     }
 

@@ -22,7 +22,7 @@ import org.hopproof.net.Clock;
 import org.hopproof.transport.QuestionSender;
 import org.hopproof.transport.SealedAnswerSource;
 import org.hopproof.verifier.cache.MemoryLimit;
-import org.hopproof.verifier.evaluation.RequestScheduler;
+import org.hopproof.verifier.evaluation.Pipeline;
 import org.hopproof.verifier.fetch.AnswerSources;
 import org.hopproof.verifier.fetch.LogReader;
 import org.jspecify.annotations.Nullable;
@@ -56,9 +56,9 @@ public final class VerifierGroup {
         this.eventLoops = List.copyOf(eventLoops);
         this.viewSupplier = viewSupplier;
         this.clock = clock;
-        if (eventLoops.size() > RequestScheduler.MAX_LOOP_COUNT) {
+        if (eventLoops.size() > Pipeline.MAX_LOOP_COUNT) {
             throw new IllegalArgumentException(
-                    "threads is " + eventLoops.size() + "; the limit is " + RequestScheduler.MAX_LOOP_COUNT);
+                    "threads is " + eventLoops.size() + "; the limit is " + Pipeline.MAX_LOOP_COUNT);
         }
         for (EventLoop eventLoop : eventLoops) {
             loops.add(new VerifierLoop(
@@ -87,9 +87,9 @@ public final class VerifierGroup {
         return new VerifierStatistics(
                 sumByLabel(verdicts, loop -> loop.counters.verdictCounts),
                 sumByLabel(reasons, loop -> loop.counters.reasonCounts),
-                sumCounter(loop -> loop.scheduler.getCounters().sentQuestionCount),
-                sumCounter(loop -> loop.scheduler.getCounters().verifiedAnswerCount),
-                sumByLabel(QUESTION_FAILURES, loop -> loop.scheduler.getCounters().failedQuestionCounts),
+                sumCounter(loop -> loop.pipeline.getCounters().sentQuestionCount),
+                sumCounter(loop -> loop.pipeline.getCounters().verifiedAnswerCount),
+                sumByLabel(QUESTION_FAILURES, loop -> loop.pipeline.getCounters().failedQuestionCounts),
                 sumCounter(loop -> loop.watcher.getWatchedRouteCount()),
                 sumCounter(loop -> loop.counters.pushedChangeCount),
                 answerMemory.getUsedBytes(),

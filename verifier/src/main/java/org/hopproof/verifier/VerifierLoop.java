@@ -8,10 +8,10 @@ import java.util.Queue;
 import java.util.function.Supplier;
 import org.hopproof.core.policy.AspaRecords;
 import org.hopproof.verifier.cache.MemoryLimit;
-import org.hopproof.verifier.evaluation.RequestScheduler;
-import org.hopproof.verifier.fetch.AnswerRequest;
+import org.hopproof.verifier.evaluation.Pipeline;
 import org.hopproof.verifier.fetch.AnswerSources;
 import org.hopproof.verifier.fetch.LogReader;
+import org.hopproof.verifier.path.PathEncoder;
 import org.hopproof.verifier.watch.WatchScheduler;
 
 /** What the verifiers on one event loop share: transport, timers and scratch space, and no answer. Confined to that loop. */
@@ -20,12 +20,13 @@ final class VerifierLoop {
 
     final EventLoop eventLoop;
     final LogReader log;
-    final RequestScheduler scheduler;
+    final Pipeline pipeline;
+    final PathEncoder encoder = new PathEncoder();
     final WatchScheduler watcher;
     final VerifierCounters counters = new VerifierCounters();
     private final List<VerifierLoop> loops;
 
-    /** By the index of another loop, the handles of its requests to resume. */
+    /** By the index of another loop, the messages for its pipeline. */
     private final LongArrayList[] outboxes;
 
     private final Queue<Session> unflushedSessions = new ArrayDeque<>();
@@ -44,15 +45,9 @@ final class VerifierLoop {
         this.loops = loops;
         this.log = log;
         outboxes = new LongArrayList[loopCount];
-        scheduler = new RequestScheduler(new RequestScheduler.Dependencies(
-                loops.size(),
-                log,
-                sources,
-                aspaSupplier,
-                this::forwardHandle,
-                index -> loops.get(index).scheduler,
-                (long) (Runtime.getRuntime().maxMemory() * WAITING_HEAP_SHARE / loopCount)));
-        watcher = new WatchScheduler(eventLoop, log, scheduler, aspaSupplier, routeMemory);
+        long maxWaitingBytes = (long) (Runtime.getRuntime().maxMemory() * WAITING_HEAP_SHARE / loopCount);
+        pipeline = new Pipeline(loops.size(), log, sources, aspaSupplier, this::forwardMessage, maxWaitingBytes);
+        watcher = new WatchScheduler(eventLoop, log, pipeline, aspaSupplier, routeMemory);
     }
 
     void scheduleFlush(Session session) {
@@ -67,12 +62,11 @@ final class VerifierLoop {
         }
     }
 
-    private void forwardHandle(long handle) {
-        int index = AnswerRequest.getLoopIndex(handle);
+    private void forwardMessage(int index, long message) {
         if (outboxes[index] == null) {
             outboxes[index] = new LongArrayList();
         }
-        outboxes[index].add(handle);
+        outboxes[index].add(message);
         scheduleFlush();
     }
 
@@ -80,22 +74,15 @@ final class VerifierLoop {
         isFlushScheduled = false;
         for (int index = 0; index < outboxes.length; index++) {
             if (outboxes[index] != null && !outboxes[index].isEmpty()) {
-                long[] handles = outboxes[index].toLongArray();
+                long[] messages = outboxes[index].toLongArray();
                 outboxes[index].clear();
                 VerifierLoop target = loops.get(index);
-                target.eventLoop.execute(() -> target.resumeRequests(handles));
+                target.eventLoop.execute(() -> target.pipeline.receiveMessages(messages));
             }
         }
         // A listener's flush may submit more work, which is flushed by the next task.
         for (int count = unflushedSessions.size(); count > 0; count--) {
             unflushedSessions.remove().flushResults();
-        }
-    }
-
-    private void resumeRequests(long[] handles) {
-        log.refresh();
-        for (long handle : handles) {
-            scheduler.resumeRequest(handle);
         }
     }
 }

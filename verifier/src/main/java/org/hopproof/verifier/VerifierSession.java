@@ -1,16 +1,16 @@
 package org.hopproof.verifier;
 
 import org.hopproof.core.path.Update;
-import org.hopproof.verifier.evaluation.RequestScheduler;
+import org.hopproof.verifier.evaluation.Pipeline;
 
 /**
  * One client's requests and watched routes. Every method must be called on its event loop. The
- * update is not retained. Each request gets exactly one {@link VerdictListener#onVerdict} by the deadline: during
- * the call when the answers are cached, otherwise later and in any order.
+ * update is not retained. Each request gets exactly one {@link VerdictListener#onVerdict} by the deadline: by the end of
+ * the call or of its batch when the answers are cached, otherwise later and in any order.
  */
 public interface VerifierSession {
     /** The time from the arrival of an update to its result. */
-    int TIME_LIMIT_MILLIS = RequestScheduler.TIME_LIMIT_MILLIS;
+    int TIME_LIMIT_MILLIS = Pipeline.TIME_LIMIT_MILLIS;
 
     /** Verifies one path. With {@code withEvidence} the cache is bypassed and the result carries its proofs. */
     void verify(long requestId, Update update, boolean withEvidence);

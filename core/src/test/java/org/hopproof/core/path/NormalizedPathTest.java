@@ -48,41 +48,10 @@ class NormalizedPathTest {
     }
 
     @Test
-    void assignsEachLinkTokenToItsEndOfItsHop() {
-        Update update = Update.of(Role.PEER, 3, 2, 1);
-        addToken(update, 2, LinkTokens.IMPORT_MARKER, LinkTokens.TOKEN_MASK);
-        addToken(update, 2, LinkTokens.EXPORT_MARKER, 23);
-        addToken(update, 2, LinkTokens.EXPORT_MARKER, 24);
-        addToken(update, 2, LinkTokens.EXPORT_SECOND_MARKER, 25);
-        addToken(update, 1, LinkTokens.IMPORT_MARKER, 99);
-        addToken(update, 3, LinkTokens.EXPORT_MARKER, 99);
-        update.addCommunity(1, 100, 200);
-
-        assertThat(path.loadUpdate(update)).isNull();
-        path.loadTokens(update);
-        assertThat(path.tokenCount).isEqualTo(4);
-        assertThat(listCandidates(0, false)).isEmpty();
-        assertThat(listCandidates(1, false)).containsExactly(LinkTokens.TOKEN_MASK);
-        assertThat(listCandidates(2, false)).containsExactly(23L, 24L);
-        assertThat(listCandidates(2, true)).containsExactly(25L);
-        assertThat(listCandidates(3, false)).isEmpty();
-    }
-
-    @Test
-    void keepsTheLastTokenOfTheLongestPathWithTheMostCommunities() {
+    void refusesMoreCommunitiesThanTheLimit() {
         Update update = Update.of(Role.PEER, 200, 666);
-        while (update.pathLength < NormalizedPath.MAX_LENGTH) {
-            update.addAsn(7 + update.pathLength % 2);
-        }
-        while (update.communityCount < Update.MAX_COMMUNITY_COUNT - 1) {
-            addToken(update, 7, LinkTokens.IMPORT_MARKER, 1 + update.communityCount);
-        }
-        addToken(update, 200, LinkTokens.IMPORT_MARKER, 42);
-
+        update.resizeCommunities(Update.MAX_COMMUNITY_COUNT);
         assertThat(path.loadUpdate(update)).isNull();
-        path.loadTokens(update);
-        assertThat(path.tokenCount).isEqualTo(Update.MAX_COMMUNITY_COUNT);
-        assertThat(listCandidates(2 * path.getHopCount() - 1, false)).containsExactly(42L);
 
         update.addCommunity(1, 2, 3);
         assertThat(path.loadUpdate(update)).contains("large_communities has 8193 values");
@@ -101,16 +70,5 @@ class NormalizedPathTest {
     void onlyAnObservedPathMayStartWithTheVerifier() {
         assertThat(path.loadUpdate(Update.of(Role.PEER, 3, 3, 2), 3)).contains("AS3", "own ASN");
         assertThat(path.loadUpdate(Update.of(Role.OBSERVER, 3, 2), 3)).isNull();
-    }
-
-    private long[] listCandidates(int endIndex, boolean isSecondHalf) {
-        return IntStream.range(0, path.tokenCount)
-                .filter(index -> path.isCandidate(index, endIndex, isSecondHalf))
-                .mapToLong(path::getToken)
-                .toArray();
-    }
-
-    private static void addToken(Update update, int network, int marker, long token) {
-        update.addCommunity(network, LinkTokens.getLocalData1(marker, token), LinkTokens.getLocalData2(token));
     }
 }

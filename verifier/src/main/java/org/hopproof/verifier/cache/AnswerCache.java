@@ -1,24 +1,75 @@
 package org.hopproof.verifier.cache;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Arrays;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.StampedLock;
 import org.hopproof.core.crypto.SecretHash;
+import org.hopproof.core.verdict.Answer;
 import org.jspecify.annotations.Nullable;
 
+/*
+ * A hash table with linear probing, whose entry holds both ends of one link, so that a hop costs one lookup. A key is
+ * published after its words and is never removed from an array. Growth and eviction fill a new array, and a reader of
+ * the old one sees older facts. The table has what a verdict needs; what only a question needs is in LinkDetails.
+ */
 /**
- * One network's verified answers, shared by its event loops. Thread-safe; {@link #loadWords} takes no lock.
+ * One network's verified answers, shared by its event loops. {@link #prefetchLinks}, {@link #loadWords} and {@link
+ * #getOutcomeCount} are thread-safe. Every other method needs the {@link CacheLock}.
  *
- * <p>An entry holds both ends of one link, so a hop costs one lookup. Only the query that has claimed a link writes
- * its entry, which keeps one question in flight for each prover and subject. A link with an owner is never evicted.
+ * <p>An {@code end} is the position of one end's {@link LinkEnd} word, and {@code end ^ 1} is that of the other end. It
+ * is valid until the lock is released or a link is added.
  */
 public final class AnswerCache {
-    private static final int SEGMENT_BITS = 4;
+    public static final int NO_END = -1;
 
-    private final CacheSegment[] segments = new CacheSegment[1 << SEGMENT_BITS];
+    /** The end's latest lookup has no outcome yet. */
+    public static final int LOOKING_UP = 1;
+
+    /** A live question to the end has no outcome yet. */
+    public static final int ASKING = 2;
+
+    /** The end's token is a link token that a route carried, and not an answer token. */
+    private static final int HAS_LINK_TOKEN = 4;
+
+    private static final VarHandle WORDS = MethodHandles.arrayElementVarHandle(long[].class);
+
+    /** An entry is the key, the state, and the words of the ends. End 0 has the smaller ASN. */
+    private static final int STRIDE = 4;
+
+    /** The time of the last failure (32 bits), the flags of each end (4 and 4), and the id of the details (24). */
+    private static final int STATE = 1;
+
+    private static final int ENDS = 2;
+    private static final int DETAILS_BITS = 24;
+    private static final int DETAILS_MASK = (1 << DETAILS_BITS) - 1;
+    private static final long PENDING_MASK = (LOOKING_UP | ASKING) * 0x11L << DETAILS_BITS;
+
+    /** For 655,360 links: several full routing tables. */
+    private static final int MAX_CAPACITY = 1 << 20;
+
+    /** A table this small may grow even when the host's memory limit is reached. */
+    private static final int GUARANTEED_CAPACITY = 1 << 9;
+
+    private static final int INITIAL_CAPACITY = 32;
+
+    final StampedLock lock = new StampedLock();
+    private final @Nullable MemoryLimit memoryLimit;
+    private volatile long[] table = new long[INITIAL_CAPACITY * STRIDE];
+    private final LinkDetails details = new LinkDetails();
+    private final UnpairedClaims claims = new UnpairedClaims();
+    private long reportedBytes;
 
     /** Without {@code memoryLimit} the cache is a temporary one, and its memory is not counted. */
     public AnswerCache(@Nullable MemoryLimit memoryLimit) {
-        Arrays.setAll(segments, unused -> new CacheSegment(memoryLimit));
+        this.memoryLimit = memoryLimit;
+        reportMemory();
+    }
+
+    public static long getKey(int asn, int otherAsn) {
+        return (long) Math.min(asn, otherAsn) << 32 | Integer.toUnsignedLong(Math.max(asn, otherAsn));
     }
 
     /**
@@ -28,12 +79,16 @@ public final class AnswerCache {
     public long prefetchLinks(int[] asns, int hopCount) {
         long sum = 0;
         for (int hop = 0; hop < hopCount; hop++) {
-            int hash = hashKey(LinkState.getKey(asns[hop], asns[hop + 1]));
-            long[] entries = getSegment(hash).table;
-            int entry = CacheSegment.getHomeEntry(entries, hash);
-            sum += entries[entry] + entries[entry + CacheSegment.STRIDE - 1];
+            sum += prefetchLink(asns[hop], asns[hop + 1]);
         }
         return sum;
+    }
+
+    /** Like {@link #prefetchLinks}, for one link. */
+    public long prefetchLink(int asn, int otherAsn) {
+        long[] entries = table;
+        int entry = getHomeEntry(entries, getKey(asn, otherAsn));
+        return entries[entry] + entries[entry + STRIDE - 1];
     }
 
     /**
@@ -41,72 +96,229 @@ public final class AnswerCache {
      * are 0 for a link that is not cached.
      */
     public void loadWords(int[] asns, int hopCount, long[] words) {
+        long[] entries = table;
         for (int hop = 0; hop < hopCount; hop++) {
-            long key = LinkState.getKey(asns[hop], asns[hop + 1]);
-            int hash = hashKey(key);
-            long[] entries = getSegment(hash).table;
-            int entry = CacheSegment.findEntry(entries, key, hash);
+            int entry = findEntry(entries, getKey(asns[hop], asns[hop + 1]));
             if (entry < 0) {
                 words[2 * hop] = 0;
                 words[2 * hop + 1] = 0;
             } else {
-                int senderEnd = (int) (((long) asns[hop + 1] - asns[hop]) >>> 63);
-                words[2 * hop] = (long) CacheSegment.WORDS.getOpaque(entries, entry + CacheSegment.ENDS + senderEnd);
-                words[2 * hop + 1] =
-                        (long) CacheSegment.WORDS.getOpaque(entries, entry + CacheSegment.ENDS + 1 - senderEnd);
+                int sender = getEnd(entry, asns[hop], asns[hop + 1]);
+                words[2 * hop] = (long) WORDS.getOpaque(entries, sender);
+                words[2 * hop + 1] = (long) WORDS.getOpaque(entries, sender ^ 1);
             }
         }
     }
 
-    /** Copies the entry of {@code key} to {@code link}, and returns false if there is none. */
-    public boolean loadLink(long key, LinkState link) {
-        int hash = hashKey(key);
-        CacheSegment segment = getSegment(hash);
-        return CacheSegment.findEntry(segment.table, key, hash) >= 0 && segment.loadLink(key, hash, link);
-    }
-
-    /**
-     * Gives the entry to {@code link.owner}, adding it if it is absent. Returns false if the entry has an owner, or has
-     * changed since {@code link} was loaded.
-     */
-    public boolean claimLink(LinkState link) {
-        int hash = hashKey(link.key);
-        return getSegment(hash).claimLink(link, hash);
-    }
-
-    /** Writes a claimed entry, and releases it if {@code link} has no owner. Returns and removes its waiters. */
-    public @Nullable LongArrayList storeLink(LinkState link) {
-        int hash = hashKey(link.key);
-        return getSegment(hash).storeLink(link, hash);
-    }
-
-    /** Adds a waiter for the next {@link #storeLink}. Returns false if the entry has changed since it was loaded. */
-    public boolean addWaiter(LinkState link, long handle) {
-        int hash = hashKey(link.key);
-        return getSegment(hash).addWaiter(link, hash, handle);
-    }
-
     /** Returns a number that changes, perhaps after a delay, whenever a question has ended. It starts at 0. */
-    public int getWriteCount() {
-        int count = 0;
-        for (CacheSegment segment : segments) {
-            count += segment.writeCount;
+    public int getOutcomeCount() {
+        return details.outcomeCount;
+    }
+
+    /** Returns the end of {@code prover} on its link to {@code subject}, or {@link #NO_END}. */
+    public int findEnd(int prover, int subject) {
+        int entry = findEntry(table, getKey(prover, subject));
+        return entry < 0 ? NO_END : getEnd(entry, prover, subject);
+    }
+
+    /** Adds a link that is absent, given the directory indices of its ends, and returns the end of {@code prover}. */
+    public int addLink(int prover, int proverIndex, int subject, int subjectIndex) {
+        if (details.getLinkCount() >= getMaxLinkCount()) {
+            growOrEvict();
         }
-        return count;
+        long[] entries = table;
+        long key = getKey(prover, subject);
+        int entry = ~findEntry(entries, key);
+        int end = getEnd(entry, prover, subject);
+        entries[entry + STATE] = details.addLink();
+        entries[end] = LinkEnd.create(proverIndex, 0, Answer.NONE);
+        entries[end ^ 1] = LinkEnd.create(subjectIndex, 0, Answer.NONE);
+        WORDS.setRelease(entries, entry, key);
+        return end;
+    }
+
+    public int getAsn(int end) {
+        return (int) (table[end & -STRIDE] >> (32 * (~end & 1)));
+    }
+
+    public long getWord(int end) {
+        return table[end];
+    }
+
+    public void setWord(int end, long word) {
+        WORDS.setOpaque(table, end, word);
+    }
+
+    public boolean hasFlag(int end, int flags) {
+        return (table[getStateIndex(end)] & shiftFlags(end, flags)) != 0;
+    }
+
+    public void setFlags(int end, int flags, boolean isSet) {
+        long[] entries = table;
+        long state = entries[getStateIndex(end)];
+        entries[getStateIndex(end)] = isSet ? state | shiftFlags(end, flags) : state & ~shiftFlags(end, flags);
+    }
+
+    /** Returns the monotonic time of the last failure at either end. It wraps. */
+    public int getFailureMillis(int end) {
+        return (int) (table[getStateIndex(end)] >> 32);
+    }
+
+    public void setFailureMillis(int end, int millis) {
+        long[] entries = table;
+        entries[getStateIndex(end)] = (long) millis << 32 | (entries[getStateIndex(end)] & 0xFFFF_FFFFL);
+    }
+
+    /** Returns the token that {@code end} returned with its last answer, or 0. */
+    public long getAnswerToken(int end) {
+        return hasFlag(end, HAS_LINK_TOKEN) ? 0 : details.getToken(getDetailsId(end));
+    }
+
+    /** Returns a link token that a route carried for an end that has never answered live, or 0. */
+    public long getLinkToken(int end) {
+        return hasFlag(end, HAS_LINK_TOKEN) ? details.getToken(getDetailsId(end)) : 0;
+    }
+
+    /** Stores {@code token}, which replaces a link token: an answer token carries the same rights. */
+    public void setAnswerToken(int end, long token) {
+        details.setToken(getDetailsId(end), token);
+        setFlags(end, HAS_LINK_TOKEN, false);
+    }
+
+    /** Keeps {@code token} for paths that carry none, unless {@code end} has a token or has refused one. */
+    public void offerLinkToken(int end, long token) {
+        if (details.getToken(getDetailsId(end)) == 0 && getTokenHash(end) == 0) {
+            setLinkToken(end, token);
+        }
+    }
+
+    /** Keeps {@code token}, which has opened a sealed answer, in place of any other token of {@code end}. */
+    public void setLinkToken(int end, long token) {
+        details.setToken(getDetailsId(end), token);
+        setFlags(end, HAS_LINK_TOKEN, true);
+    }
+
+    /** Returns the hash of the link tokens in the last question that {@code end} answered or refused, or 0. */
+    public int getTokenHash(int end) {
+        return details.getTokenHash(getDetailsId(end));
+    }
+
+    public void setTokenHash(int end, int hash) {
+        details.setHashes(getDetailsId(end), hash, getLookupHash(end));
+    }
+
+    /** Returns the hash of the token halves of the end's latest lookup. */
+    public int getLookupHash(int end) {
+        return details.getLookupHash(getDetailsId(end));
+    }
+
+    public void setLookupHash(int end, int hash) {
+        details.setHashes(getDetailsId(end), getTokenHash(end), hash);
+    }
+
+    public UnpairedClaims getClaims() {
+        return claims;
+    }
+
+    /** Adds a positive {@code waiter} of up to 39 bits to an end that is {@link #LOOKING_UP} or {@link #ASKING}. */
+    public void addWaiter(int end, long waiter) {
+        details.addWaiter(getDetailsId(end), waiter);
+    }
+
+    /** Counts an outcome at {@code end}, and moves its waiters to {@code target}, newest first. */
+    public void removeWaiters(int end, LongArrayList target) {
+        details.outcomeCount++;
+        details.removeWaiters(getDetailsId(end), target);
     }
 
     /** Evicts every second link that has no question in flight. */
     public void evictLinks() {
-        for (CacheSegment segment : segments) {
-            segment.evictLinks();
+        long[] old = table;
+        long[] entries = new long[old.length];
+        IntArrayList retainedIds = new IntArrayList();
+        int parity = ThreadLocalRandom.current().nextInt(2);
+        for (int entry = 0; entry < old.length; entry += STRIDE) {
+            long state = old[entry + STATE];
+            if (old[entry] != 0 && ((state & PENDING_MASK) != 0 || (parity++ & 1) == 0)) {
+                entries[copyEntry(old, entry, entries) + STATE] = (state & ~DETAILS_MASK) | 2L * retainedIds.size();
+                retainedIds.add((int) state & DETAILS_MASK);
+            }
+        }
+        details.retainLinks(retainedIds);
+        claims.clear();
+        table = entries;
+    }
+
+    private int getMaxLinkCount() {
+        return table.length / STRIDE / 8 * 5;
+    }
+
+    private void growOrEvict() {
+        int capacity = table.length / STRIDE;
+        if (capacity >= MAX_CAPACITY
+                || (capacity >= GUARANTEED_CAPACITY && memoryLimit != null && memoryLimit.isExhausted())) {
+            evictLinks();
+            if (details.getLinkCount() < getMaxLinkCount() / 8 * 7) {
+                return;
+            }
+        }
+        long[] old = table;
+        long[] entries = new long[2 * old.length];
+        for (int entry = 0; entry < old.length; entry += STRIDE) {
+            if (old[entry] != 0) {
+                copyEntry(old, entry, entries);
+            }
+        }
+        table = entries;
+        reportMemory();
+    }
+
+    private void reportMemory() {
+        if (memoryLimit != null) {
+            long bytes = (long) Long.BYTES * table.length + (long) LinkDetails.BYTES_PER_LINK * getMaxLinkCount();
+            memoryLimit.addUsage(bytes - reportedBytes);
+            reportedBytes = bytes;
         }
     }
 
-    static int hashKey(long key) {
-        return (int) SecretHash.hashLong(key);
+    private static int copyEntry(long[] source, int entry, long[] target) {
+        int targetEntry = ~findEntry(target, source[entry]);
+        for (int field = 0; field < STRIDE; field++) {
+            target[targetEntry + field] = source[entry + field];
+        }
+        return targetEntry;
     }
 
-    private CacheSegment getSegment(int hash) {
-        return segments[hash >>> (Integer.SIZE - SEGMENT_BITS)];
+    private static int getHomeEntry(long[] entries, long key) {
+        return (int) SecretHash.hashLong(key) & (entries.length - STRIDE);
+    }
+
+    /** Returns the entry of {@code key}, or the complement of the empty entry at which it belongs. */
+    private static int findEntry(long[] entries, long key) {
+        for (int entry = getHomeEntry(entries, key); ; entry = (entry + STRIDE) & (entries.length - STRIDE)) {
+            long found = (long) WORDS.getAcquire(entries, entry);
+            if (found == key) {
+                return entry;
+            }
+            if (found == 0) {
+                return ~entry;
+            }
+        }
+    }
+
+    private static int getEnd(int entry, int asn, int otherAsn) {
+        return entry + ENDS + (int) (((long) otherAsn - asn) >>> 63);
+    }
+
+    private static int getStateIndex(int end) {
+        return (end & -STRIDE) + STATE;
+    }
+
+    private static long shiftFlags(int end, int flags) {
+        return (long) flags << (DETAILS_BITS + 4 * (end & 1));
+    }
+
+    private int getDetailsId(int end) {
+        return ((int) table[getStateIndex(end)] & DETAILS_MASK) + (end & 1);
     }
 }

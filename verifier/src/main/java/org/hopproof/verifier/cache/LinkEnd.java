@@ -18,8 +18,6 @@ public final class LinkEnd {
 
     /** The last failure was that of a question without link tokens, so it says nothing about one with them. */
     public static final int FAILED_WITHOUT_TOKEN = 1 << 8;
-    /** The last failure was a lookup in a bundle that the relay still awaits. The prover was not asked. */
-    public static final int AWAITED = 1 << 9;
 
     private static final int ANSWER_MASK = 3;
     private static final int FAILURE_SHIFT = 2;
@@ -61,10 +59,13 @@ public final class LinkEnd {
         return REASONS[(int) word >> FAILURE_SHIFT & FAILURE_MASK];
     }
 
+    public static boolean hasFailedForLackOfToken(long word) {
+        return getFailure(word) == Reason.BUDGET_EXCEEDED || (word & FAILED_WITHOUT_TOKEN) != 0;
+    }
+
     /** Returns {@code word} with a failure in {@code epoch}, and no flag of an earlier one. An answer from the same epoch stays. */
     public static long addFailure(long word, int epoch, Reason reason) {
         long base = getEpoch(word) == epoch ? word : create(getIndex(word), epoch, Answer.NONE);
-        return (base & ~(FAILURE_MASK << FAILURE_SHIFT | FAILED_WITHOUT_TOKEN | AWAITED))
-                | reason.ordinal() << FAILURE_SHIFT;
+        return (base & ~(FAILURE_MASK << FAILURE_SHIFT | FAILED_WITHOUT_TOKEN)) | reason.ordinal() << FAILURE_SHIFT;
     }
 }

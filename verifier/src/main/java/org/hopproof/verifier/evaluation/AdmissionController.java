@@ -37,9 +37,6 @@ final class AdmissionController {
     /** A request that has waited no longer is tried, so that wrong estimates cannot lock everything out. It is also the least time that a round is given. */
     private static final int MIN_WAIT_MILLIS = 30;
 
-    /** The relay is near, so a fixed window serves: 100,000 lookups a second for each loop at a round trip of 20 ms. */
-    private static final int LOOKUP_WINDOW_SIZE = 2_048;
-
     /** Enough for full batches. */
     private static final int MIN_WINDOW_SIZE = 256;
 
@@ -107,8 +104,9 @@ final class AdmissionController {
         return millis + 3 * queueDelayMillis / 2;
     }
 
-    boolean isWindowFull(int openQuestionCount, int openLookupCount) {
-        return openQuestionCount >= windowSize || openLookupCount >= LOOKUP_WINDOW_SIZE;
+    /** Returns how many live questions may be in flight. */
+    long getWindowSize() {
+        return windowSize;
     }
 
     /**

@@ -5,6 +5,7 @@ import java.util.function.Supplier;
 import org.hopproof.core.path.NormalizedPath;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.policy.AspaRecords;
+import org.hopproof.core.policy.Policy;
 import org.hopproof.core.policy.Relation;
 import org.hopproof.core.verdict.Answer;
 import org.hopproof.core.verdict.HopType;
@@ -19,7 +20,7 @@ import org.hopproof.verifier.fetch.EvidenceCollector;
 import org.hopproof.verifier.fetch.LogReader;
 
 /**
- * Reads a path's answers from the cache into a result, and decides it. Confined to one event loop.
+ * Reads the answers of {@link Evaluation#path} from the cache into a result, and decides it. Confined to one event loop.
  *
  * <p>The proven up-ramp from the origin and the proven down-ramp to the neighbor leave a gap, and only answers about
  * hops in the gap can change the verdict or prove a leak. All answers are read against one directory and only for its
@@ -44,35 +45,37 @@ final class PathEvaluator {
     boolean isDownstream;
 
     private final LogReader log;
+    private final Evaluation evaluation;
     private final Supplier<AspaRecords> aspaSupplier;
     private int relationOrdinal;
 
-    PathEvaluator(LogReader log, Supplier<AspaRecords> aspaSupplier) {
+    PathEvaluator(LogReader log, Evaluation evaluation, Supplier<AspaRecords> aspaSupplier) {
         this.log = log;
+        this.evaluation = evaluation;
         this.aspaSupplier = aspaSupplier;
     }
 
     /** Returns true when {@link #result} is final, and false when answers in the gap may change it. */
-    boolean readPath(PathRequest request) {
-        NormalizedPath path = request.path;
+    boolean readPath(PathSource source) {
+        NormalizedPath path = evaluation.path;
         int hopCount = path.getHopCount();
-        AnswerCache cache = request.querier.cache();
-        request.isRetryable = false;
-        request.lacksLinkToken = false;
+        AnswerCache cache = source.querier.cache();
+        evaluation.isRetryable = false;
+        evaluation.lacksLinkToken = false;
         if (!log.isUsable()) {
-            return setUnproven(request, Reason.STALE_LOG);
+            return setUnproven(Reason.STALE_LOG);
         }
         Directory directory = log.getDirectory();
         Relation relation = Relation.NONE;
         if (path.getRole() == Role.OBSERVER) {
             result.reset(hopCount);
         } else {
-            OwnPolicy.Snapshot own = request.source.ownPolicy.findSnapshot(directory);
+            OwnPolicy.Snapshot own = source.ownPolicy.findSnapshot(directory);
             if (own == null) {
-                return setUnproven(request, Reason.NO_COMMITMENT);
+                return setUnproven(Reason.NO_COMMITMENT);
             }
             result.reset(hopCount + 1);
-            relation = readOwnHop(request, own, directory);
+            relation = readOwnHop(source, own, directory);
         }
         relationOrdinal = relation.ordinal();
         isDownstream = !VerdictRules.selectsUpstream(path.getRole(), relation);
@@ -81,27 +84,27 @@ final class PathEvaluator {
         boolean isFinal = gapStart == gapEnd
                 || (isDownstream && gapEnd - gapStart == 1 && result.getHopType(gapStart) == HopType.PEER);
         if (isFinal) {
-            decidePath(request, Reason.NONE);
+            decidePath(source, Reason.NONE);
         }
         return isFinal;
     }
 
     /** Decides the path that was read last. {@code missingCause} is why answers in its gap are missing, if any are. */
-    void decidePath(PathRequest request, Reason missingCause) {
-        NormalizedPath path = request.path;
+    void decidePath(PathSource source, Reason missingCause) {
+        NormalizedPath path = evaluation.path;
         if (missingCause != Reason.NONE) {
             citeAspaRecords(path);
         }
         VerdictRules.decidePath(result, path.getHopCount(), RELATIONS[relationOrdinal], path.getRole(), missingCause);
         if (result.verdict.isDecided()) {
-            request.isRetryable = false;
+            evaluation.isRetryable = false;
         } else if (result.reason == Reason.PEERING_UNCONFIRMED && missingCause != Reason.NONE) {
             // Both ends have answered, but their claims could not be fetched together.
             result.reason = missingCause;
         }
-        result.lacksLinkToken = request.lacksLinkToken
+        result.lacksLinkToken = evaluation.lacksLinkToken
                 && (result.reason == Reason.PEERING_UNCONFIRMED || result.reason == Reason.BUDGET_EXCEEDED);
-        EvidenceCollector evidence = request.querier.evidence();
+        EvidenceCollector evidence = source.querier.evidence();
         if (evidence != null) {
             result.evidence = evidence.getProofs(result);
         }
@@ -116,11 +119,11 @@ final class PathEvaluator {
     }
 
     /** Tells the source which of the refused ends keep the path that was decided last from being a proven leak. */
-    void reportBlockedEnds(PathRequest request, IntPredicate isRefused) {
-        NormalizedPath path = request.path;
+    void reportBlockedEnds(PathSource source, IntPredicate isRefused) {
+        NormalizedPath path = evaluation.path;
         for (int endIndex : VerdictRules.findBlockedEnds(
                 result, path.getHopCount(), RELATIONS[relationOrdinal], path.getRole(), isRefused)) {
-            request.source.reportBlockedHop(path.getEndAsn(endIndex), path.getEndAsn(endIndex ^ 1));
+            source.reportBlockedHop(path.getEndAsn(endIndex), path.getEndAsn(endIndex ^ 1));
         }
     }
 
@@ -172,14 +175,13 @@ final class PathEvaluator {
     }
 
     /** Fills the last hop of the result, and returns what the neighbor is to the verifier. */
-    private Relation readOwnHop(PathRequest request, OwnPolicy.Snapshot own, Directory directory) {
-        int neighbor = request.path.getNeighbor();
+    private Relation readOwnHop(PathSource source, OwnPolicy.Snapshot own, Directory directory) {
+        int neighbor = evaluation.path.getNeighbor();
         int code = own.getNeighborCode(neighbor, directory);
-        Relation relation = request.proposedPolicy != null
-                ? request.proposedPolicy.getRelation(neighbor)
-                : OwnPolicy.Snapshot.getRelation(code);
+        Policy proposed = source.getProposedPolicy();
+        Relation relation = proposed != null ? proposed.getRelation(neighbor) : OwnPolicy.Snapshot.getRelation(code);
         int hop = result.hopCount - 1;
-        result.asns[hop + 1] = request.querier.asn();
+        result.asns[hop + 1] = source.querier.asn();
         boolean hasLeaf = OwnPolicy.Snapshot.hasLeaf(code);
         // The own leaf says not_provider for a neighbor without a leaf, and cannot hold a peer claim.
         if (!hasLeaf
@@ -192,13 +194,13 @@ final class PathEvaluator {
         } else if (relation == Relation.PEER) {
             result.setHop(hop, HopType.PEER, Answer.NONE, 0, Answer.PEER, own.getEpoch());
         } else {
-            boolean isCustomer = relation == Relation.CUSTOMER || request.path.getRole() == Role.CUSTOMER;
+            boolean isCustomer = relation == Relation.CUSTOMER || evaluation.path.getRole() == Role.CUSTOMER;
             HopType type = isCustomer ? HopType.UP : HopType.UNLISTED;
             result.setHop(hop, type, Answer.NONE, 0, Answer.NOT_PROVIDER, own.getEpoch());
         }
-        EvidenceCollector evidence = request.querier.evidence();
+        EvidenceCollector evidence = source.querier.evidence();
         if (evidence != null) {
-            evidence.addProof(own.createProof(hasLeaf ? neighbor : request.querier.asn(), directory));
+            evidence.addProof(own.createProof(hasLeaf ? neighbor : source.querier.asn(), directory));
         }
         return relation;
     }
@@ -219,8 +221,8 @@ final class PathEvaluator {
         return index >= 0 && log.getDirectory().isMember(index) ? Answer.NONE : records.getAnswer(asn, subject);
     }
 
-    private boolean setUnproven(PathRequest request, Reason reason) {
-        NormalizedPath path = request.path;
+    private boolean setUnproven(Reason reason) {
+        NormalizedPath path = evaluation.path;
         result.reset(path.getHopCount());
         System.arraycopy(path.asns, 0, result.asns, 0, path.length);
         for (int hop = 0; hop < result.hopCount; hop++) {
@@ -229,7 +231,7 @@ final class PathEvaluator {
         result.verdict = Verdict.UNKNOWN;
         result.rampCheck = Verdict.UNKNOWN;
         result.reason = reason;
-        request.isRetryable = true;
+        evaluation.isRetryable = true;
         return true;
     }
 }

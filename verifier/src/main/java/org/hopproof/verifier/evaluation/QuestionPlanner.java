@@ -5,8 +5,7 @@ import org.hopproof.core.verdict.HopType;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.verifier.cache.LinkEnd;
-import org.hopproof.verifier.fetch.AnswerFetcher;
-import org.hopproof.verifier.fetch.QueryRunner;
+import org.hopproof.verifier.fetch.QuestionDispatcher;
 
 /**
  * Chooses the questions for the gap of the path that a {@link PathEvaluator} has just read. Confined to one event loop.
@@ -24,11 +23,12 @@ final class QuestionPlanner {
     private static final int MAX_GUESSED_TWO_ROUNDS_MILLIS = 40;
 
     /** A peering takes a further round after a new epoch, a new token, or a wait for another event loop's question. */
-    private static final int MAX_CLAIM_ROUND = 5;
+    private static final int MAX_CLAIM_ROUND_COUNT = 5;
 
     private final PathEvaluator evaluator;
     private final AnswerFetcher fetcher;
-    private final QueryRunner runner;
+    private final Evaluation evaluation;
+    private final QuestionDispatcher dispatcher;
     private final Result result;
     private final long[] words;
     private Reason missingCause = Reason.NONE;
@@ -44,8 +44,10 @@ final class QuestionPlanner {
     private boolean hasExclusion;
     private boolean hasRefusal;
 
-    QuestionPlanner(PathEvaluator evaluator, AnswerFetcher fetcher, QueryRunner runner) {
-        this.runner = runner;
+    QuestionPlanner(
+            Evaluation evaluation, PathEvaluator evaluator, AnswerFetcher fetcher, QuestionDispatcher dispatcher) {
+        this.evaluation = evaluation;
+        this.dispatcher = dispatcher;
         this.evaluator = evaluator;
         this.fetcher = fetcher;
         result = evaluator.result;
@@ -55,7 +57,10 @@ final class QuestionPlanner {
     }
 
     /** Fetches what the gap lacks, and returns the cause of the answers that stay missing. */
-    Reason fetchGap(PathRequest request) {
+    Reason fetchGap(boolean mayWait) {
+        evaluation.mayWait = mayWait;
+        evaluation.isBlocked = false;
+        evaluation.awaitedCount = 0;
         planNumber++;
         isCauseFromUnprovenHop = false;
         hasExclusion = false;
@@ -68,67 +73,73 @@ final class QuestionPlanner {
         int roundTripMillis = 0;
         for (int hop = gapStart; hop < gapEnd; hop++) {
             if (result.getHopType(hop) == HopType.UNPROVEN) {
-                roundTripMillis = Math.max(roundTripMillis, fetchUnprovenHop(request, hop));
+                roundTripMillis = Math.max(roundTripMillis, fetchUnprovenHop(hop));
             }
         }
-        request.roundTripMillis = request.round == 0 ? roundTripMillis : request.roundTripMillis;
+        if (!evaluation.hasFlag(Evaluation.SENT)) {
+            evaluation.setInt(Evaluation.ROUND_TRIP_MILLIS, roundTripMillis);
+        }
         int firstNonUpHop = gapStart;
-        while (firstNonUpHop < gapEnd && mayExtendRamp(request, 2 * firstNonUpHop)) {
+        while (firstNonUpHop < gapEnd && mayExtendRamp(2 * firstNonUpHop)) {
             firstNonUpHop++;
         }
         int lastNonDownHop = evaluator.isDownstream ? gapEnd - 1 : gapEnd;
-        while (evaluator.isDownstream && lastNonDownHop >= gapStart && mayExtendRamp(request, 2 * lastNonDownHop + 1)) {
+        while (evaluator.isDownstream && lastNonDownHop >= gapStart && mayExtendRamp(2 * lastNonDownHop + 1)) {
             lastNonDownHop--;
         }
         for (int hop = gapStart; hop < gapEnd; hop++) {
             if (result.getHopType(hop) == HopType.DOWN && hop < lastNonDownHop) {
-                fetchIfMissing(request, 2 * hop);
+                fetchIfMissing(2 * hop);
             } else if (result.getHopType(hop) == HopType.UP && hop > firstNonUpHop) {
-                fetchIfMissing(request, 2 * hop + 1);
+                fetchIfMissing(2 * hop + 1);
             }
         }
         boolean isApexOnly = evaluator.isDownstream && gapEnd - gapStart == 1;
         if (isApexOnly && !hasExclusion && result.getHopType(gapStart) == HopType.UNLISTED) {
-            fetchPeerClaims(request, gapStart);
+            fetchPeerClaims(gapStart);
         }
         return missingCause;
     }
 
     /** Reports the refusals of the last plan that keep the decided path from being a proven leak. */
-    void reportRefusals(PathRequest request) {
+    void reportRefusals() {
         if (hasRefusal) {
-            evaluator.reportBlockedEnds(request, endIndex -> getCause(endIndex) == Reason.BUDGET_EXCEEDED);
+            evaluator.reportBlockedEnds(
+                    evaluation.getOwner(), endIndex -> getCause(endIndex) == Reason.BUDGET_EXCEEDED);
         }
     }
 
     /** Returns the round trip of the end that is asked first. */
-    private int fetchUnprovenHop(PathRequest request, int hop) {
-        int hopCount = request.path.getHopCount();
+    private int fetchUnprovenHop(int hop) {
+        int hopCount = evaluation.path.getHopCount();
         boolean isExpectedUp = !evaluator.isDownstream || (hop == 0 && hopCount >= 2);
         boolean isExpectedDown = evaluator.isDownstream && hop == hopCount - 1 && hopCount >= 4;
         int endIndex = isExpectedUp || (!isExpectedDown && 2 * hop <= hopCount) ? 2 * hop : 2 * hop + 1;
         boolean isExpected = isExpectedUp || isExpectedDown;
         // The likely provider would be charged for each customer that its policy omits, and could prove no leak.
-        boolean mayAskEarly = !isExpected || request.path.hasCandidate(endIndex ^ 1);
-        request.maxTwoRoundsMillis =
+        boolean mayAskEarly = !isExpected || evaluation.getTokenHalf(endIndex ^ 1, 0) != 0;
+        int maxTwoRoundsMillis =
                 !mayAskEarly ? Integer.MAX_VALUE : isExpected ? MAX_TWO_ROUNDS_MILLIS : MAX_GUESSED_TWO_ROUNDS_MILLIS;
-        fetchIfMissing(request, endIndex);
+        fetchIfMissing(endIndex);
         // A lookup goes no further than this host's relay.
-        boolean isLookup = AnswerFetcher.hasTokenPair(request.path, endIndex);
+        boolean isLookup = fetcher.isLookingUp;
         int roundTripMillis = isLookup ? 0 : getRoundTripMillis(endIndex);
-        if ((request.isHedged && mayAskEarly)
+        if ((evaluation.hasFlag(Evaluation.HEDGED) && mayAskEarly)
                 || !isPending(endIndex)
                 || LinkEnd.getFailure(words[endIndex]) != Reason.NONE
-                || (!isLookup && roundTripMillis + getRoundTripMillis(endIndex ^ 1) > request.maxTwoRoundsMillis)) {
-            fetchIfMissing(request, endIndex ^ 1);
+                || (!isLookup && roundTripMillis + getRoundTripMillis(endIndex ^ 1) > maxTwoRoundsMillis)) {
+            evaluation.setFlags(Evaluation.EAGER, true);
+            fetchIfMissing(endIndex ^ 1);
         }
         return roundTripMillis;
     }
 
     /** Returns whether the end says provider, or may yet say it in answer to {@link #fetchUnprovenHop}. */
-    private boolean mayExtendRamp(PathRequest request, int endIndex) {
+    private boolean mayExtendRamp(int endIndex) {
         return getAnswer(endIndex) == Answer.PROVIDER
-                || (!request.isHedged && result.getHopType(endIndex >> 1) == HopType.UNPROVEN && isPending(endIndex));
+                || (!evaluation.hasFlag(Evaluation.HEDGED)
+                        && result.getHopType(endIndex >> 1) == HopType.UNPROVEN
+                        && isPending(endIndex));
     }
 
     private boolean isPending(int endIndex) {
@@ -140,28 +151,34 @@ final class QuestionPlanner {
     }
 
     /** Asks both ends again if their claims were never tried together, or were withheld and this route has new tokens. */
-    private void fetchPeerClaims(PathRequest request, int hop) {
+    private void fetchPeerClaims(int hop) {
         long flags = words[2 * hop] & words[2 * hop + 1];
         if ((flags & LinkEnd.PAIRED) != 0) {
-            request.lacksLinkToken = (flags & LinkEnd.WITHHELD) != 0;
-            if (!request.lacksLinkToken || !fetcher.hasNewLinkTokens(request, hop)) {
+            evaluation.lacksLinkToken = (flags & LinkEnd.WITHHELD) != 0;
+            if (!evaluation.lacksLinkToken || !fetcher.hasNewLinkTokens(hop)) {
                 return;
             }
         }
         // One claim is useless without the other, so both ends are checked before either is asked.
-        boolean mayWait = request.mayWait;
-        request.mayWait = false;
-        Reason senderCause = fetcher.fetchAnswer(request, 2 * hop, words, true);
-        Reason receiverCause = fetcher.fetchAnswer(request, 2 * hop + 1, words, true);
-        request.mayWait = mayWait;
+        boolean mayWait = evaluation.mayWait;
+        evaluation.mayWait = false;
+        Reason senderCause = fetcher.fetchAnswer(2 * hop, words, true);
+        Reason receiverCause = fetcher.fetchAnswer(2 * hop + 1, words, true);
+        evaluation.mayWait = mayWait;
         if (isFailure(senderCause) || isFailure(receiverCause)) {
             missingCause = isFailure(senderCause) ? senderCause : receiverCause;
-        } else if (!mayWait || request.round >= MAX_CLAIM_ROUND) {
+        } else if (!mayWait || countClaimRounds(hop) > MAX_CLAIM_ROUND_COUNT) {
             missingCause = Reason.TIMEOUT;
         } else {
-            recordCause(hop, fetcher.fetchAnswer(request, 2 * hop, words, true));
-            recordCause(hop, fetcher.fetchAnswer(request, 2 * hop + 1, words, true));
+            recordCause(hop, fetcher.fetchAnswer(2 * hop, words, true));
+            recordCause(hop, fetcher.fetchAnswer(2 * hop + 1, words, true));
         }
+    }
+
+    /** Counts a round unless one is in flight, and returns their number. */
+    private int countClaimRounds(int hop) {
+        int flags = evaluation.getEndFlags(2 * hop) | evaluation.getEndFlags(2 * hop + 1);
+        return evaluation.addInt(Evaluation.CLAIM_ROUND_COUNT, (flags & Evaluation.END_WAITING) == 0 ? 1 : 0);
     }
 
     private static boolean isFailure(Reason cause) {
@@ -177,20 +194,19 @@ final class QuestionPlanner {
         // Both words are 0 for a link with an end that is not in the directory.
         return (words[endIndex] | words[endIndex ^ 1]) == 0
                 ? 0
-                : runner.getRoundTripMillis(LinkEnd.getIndex(words[endIndex]));
+                : dispatcher.getRoundTripMillis(LinkEnd.getIndex(words[endIndex]));
     }
 
-    private void fetchIfMissing(PathRequest request, int endIndex) {
-        if (fetchedPlans[endIndex] != planNumber && getAnswer(endIndex) == Answer.NONE && !request.isBlocked) {
+    private void fetchIfMissing(int endIndex) {
+        if (fetchedPlans[endIndex] != planNumber && getAnswer(endIndex) == Answer.NONE && !evaluation.isBlocked) {
             fetchedPlans[endIndex] = planNumber;
-            request.exclusionEpoch = 0;
-            Reason cause = fetcher.fetchAnswer(request, endIndex, words, false);
+            Reason cause = fetcher.fetchAnswer(endIndex, words, false);
             causes[endIndex] = cause;
             hasRefusal |= cause == Reason.BUDGET_EXCEEDED;
             recordCause(endIndex >> 1, cause);
-            if (request.exclusionEpoch != 0) {
+            if (fetcher.exclusionEpoch != 0) {
                 hasExclusion = true;
-                evaluator.citeExclusion(endIndex, request.exclusionEpoch);
+                evaluator.citeExclusion(endIndex, fetcher.exclusionEpoch);
             }
         }
     }

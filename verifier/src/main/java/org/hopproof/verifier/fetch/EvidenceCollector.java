@@ -9,8 +9,8 @@ import org.hopproof.core.verdict.Answer;
 import org.hopproof.core.verdict.Evidence;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.verifier.cache.AnswerCache;
+import org.hopproof.verifier.cache.CacheLock;
 import org.hopproof.verifier.cache.LinkEnd;
-import org.hopproof.verifier.cache.LinkState;
 
 /** Keeps the openings of a request for proofs, for which every answer is fetched again. Not thread-safe. */
 public final class EvidenceCollector {
@@ -23,15 +23,22 @@ public final class EvidenceCollector {
     /** Returns a querier with a private cache that has the tokens of {@code source}, so that it spends no budget. */
     public static Querier createQuerier(NormalizedPath path, Querier source) {
         AnswerCache cache = new AnswerCache(null);
-        LinkState link = new LinkState();
-        for (int hop = 0; hop < path.getHopCount(); hop++) {
-            if (source.cache().loadLink(LinkState.getKey(path.asns[hop], path.asns[hop + 1]), link)) {
-                link.owner = LinkState.NO_OWNER;
-                for (int end = 0; end < 2; end++) {
-                    link.setWord(end, LinkEnd.create(link.getIndex(end), 0, Answer.NONE));
-                    link.setTokenHash(end, 0);
+        AnswerCache shared = source.cache();
+        try (CacheLock lock = new CacheLock()) {
+            lock.lockCache(shared);
+            for (int hop = 0; hop < path.getHopCount(); hop++) {
+                int sender = path.asns[hop];
+                int receiver = path.asns[hop + 1];
+                int sharedEnd = shared.findEnd(sender, receiver);
+                if (sharedEnd != AnswerCache.NO_END && cache.findEnd(sender, receiver) == AnswerCache.NO_END) {
+                    int senderIndex = LinkEnd.getIndex(shared.getWord(sharedEnd));
+                    int end = cache.addLink(
+                            sender, senderIndex, receiver, LinkEnd.getIndex(shared.getWord(sharedEnd ^ 1)));
+                    for (int side = 0; side < 2; side++) {
+                        cache.setAnswerToken(end ^ side, shared.getAnswerToken(sharedEnd ^ side));
+                        cache.offerLinkToken(end ^ side, shared.getLinkToken(sharedEnd ^ side));
+                    }
                 }
-                cache.claimLink(link);
             }
         }
         return new Querier(source.asn(), cache, new EvidenceCollector());

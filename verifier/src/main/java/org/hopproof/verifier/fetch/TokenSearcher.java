@@ -6,18 +6,19 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import org.hopproof.core.crypto.SecretHash;
 import org.hopproof.core.verdict.Reason;
-import org.hopproof.log.directory.Directory;
 import org.hopproof.transport.Question;
 import org.hopproof.transport.QuestionSender;
-import org.hopproof.verifier.cache.LinkState;
-import org.jspecify.annotations.Nullable;
+import org.hopproof.verifier.cache.LinkEnd;
 
 /**
- * Finds out which of a route's candidate link tokens a prover accepts. A search does not own its link, so any number
- * run beside each other and beside the link's {@link LinkQuery}: forged candidates delay only their own route. Its
+ * Finds out which of a route's candidate link tokens a prover accepts. Any number of searches
+ * run beside each other and beside the link's own question: forged candidates delay only their own route. Its
  * questions require a token, so they spend no budget. Confined to one event loop.
  */
-final class TokenSearcher {
+public final class TokenSearcher {
+    /** How long a failed question is not repeated. Longer than the deadline, so that no path asks in a loop. */
+    public static final int FAILURE_CACHE_MILLIS = 250;
+
     private static final int TAG_FLAG = 1 << 30;
 
     /** Bounds the memory of the searches to 4 MiB. */
@@ -27,12 +28,12 @@ final class TokenSearcher {
     private static final int RESULT_CACHE_MILLIS = 10_000;
 
     /** One list of candidates for one end of a link. */
-    static final class Search {
+    public static final class Search {
         /** The candidates of the question that was answered; empty if there was none. */
-        long[] acceptedTokens = {};
+        public long[] acceptedTokens = {};
 
         /** Why some candidates were neither accepted nor refused. */
-        Reason failure = Reason.NONE;
+        public Reason failure = Reason.NONE;
 
         private final LongArrayList waiters = new LongArrayList(1);
         private final int weight;
@@ -46,7 +47,16 @@ final class TokenSearcher {
             weight = Math.max(512, candidates.length);
         }
 
-        boolean isFinished() {
+        public boolean isInFlight() {
+            return inFlightCount > 0;
+        }
+
+        /** Wakes {@code waiter} when the search has finished or has no question in flight. */
+        public void addWaiter(long waiter) {
+            waiters.add(waiter);
+        }
+
+        public boolean isFinished() {
             return expiryMillis != Long.MAX_VALUE;
         }
 
@@ -78,20 +88,23 @@ final class TokenSearcher {
         return (tag & TAG_FLAG) != 0;
     }
 
-    /** Returns the running or finished search of {@code candidates}, if there is one. */
-    @Nullable
-    Search findSearch(Querier querier, LinkState link, int end, LongArrayList candidates) {
-        Search search = searches.getAndMoveToLast(hashSearch(querier, link, end, candidates));
-        return search == null || search.expiryMillis <= log.getNowMillis() ? null : search;
+    public static long hashTokens(long seed, LongArrayList tokens) {
+        long hash = seed;
+        for (int index = 0; index < tokens.size(); index++) {
+            hash = SecretHash.addWord(hash, tokens.getLong(index));
+        }
+        return SecretHash.finishHash(hash);
     }
 
-    /** Returns the finished search of {@code candidates}, or null if {@code request} now waits for it or is blocked. */
-    @Nullable
-    Search awaitSearch(AnswerRequest request, LinkState link, int end, LongArrayList candidates) {
-        Search search = findSearch(request.querier, link, end, candidates);
-        if (search == null) {
+    /** Returns the search of {@code candidates} at {@code end} of the querier's locked cache, and sends what it has not sent. */
+    public Search continueSearch(Querier querier, int end, LongArrayList candidates) {
+        QuestionDispatcher.describeQuestion(question, querier, end, log.getDirectory());
+        long hash = SecretHash.addWord(0, (long) question.prover << 32 | Integer.toUnsignedLong(question.subject));
+        hash = hashTokens(SecretHash.addWord(hash, ((long) question.querier << 32) + question.proverEpoch), candidates);
+        Search search = searches.getAndMoveToLast(hash);
+        if (search == null || search.expiryMillis <= log.getNowMillis()) {
             search = new Search(candidates.toLongArray());
-            Search expired = searches.put(hashSearch(request.querier, link, end, candidates), search);
+            Search expired = searches.put(hash, search);
             totalWeight += search.weight - (expired == null ? 0 : expired.weight);
             while (totalWeight > MAX_TOTAL_WEIGHT) {
                 Search evicted = searches.removeFirst();
@@ -99,19 +112,8 @@ final class TokenSearcher {
                 evicted.discardUnsentCandidates();
             }
         }
-        if (request.maySend) {
-            sendCandidates(search, request.querier, link, end);
-        }
-        if (search.isFinished()) {
-            return search;
-        }
-        if (search.inFlightCount == 0) {
-            request.isBlocked = true;
-        } else {
-            search.waiters.add(request.handle);
-            request.awaitedAnswerCount++;
-        }
-        return null;
+        sendCandidates(search, LinkEnd.getIndex(querier.cache().getWord(end)));
+        return search;
     }
 
     /** Ends the question with {@code tag}. {@link Reason#NONE} means that it was answered. */
@@ -134,25 +136,22 @@ final class TokenSearcher {
         }
         finishIfComplete(search);
         if (search.isFinished() || search.inFlightCount == 0) {
-            long[] handles = search.waiters.toLongArray();
+            search.waiters.forEach(waiter -> waiters.wakeWaiter(waiter, Waiters.CHANGED));
             search.waiters.clear();
             search.waiters.trim();
-            // The question that follows the search must not wait for a silent prover.
-            Arrays.stream(handles).forEach(waiters::interruptRequest);
+            waiters.runStages();
         }
     }
 
     /** Sends all unsent candidates at once, as far as the transport accepts them. */
-    private void sendCandidates(Search search, Querier querier, LinkState link, int end) {
-        Directory directory = log.getDirectory();
-        LinkQuery.describeQuestion(question, querier, link, end, directory);
+    private void sendCandidates(Search search, int proverIndex) {
         question.requiresToken = true;
         while (search.sentTokenCount < search.candidates.length) {
             int tokenEnd = Math.min(search.candidates.length, search.sentTokenCount + Question.LINK_TOKEN_COUNT);
             long[] tokens = Arrays.copyOfRange(search.candidates, search.sentTokenCount, tokenEnd);
             Arrays.setAll(question.linkTokens, index -> index < tokens.length ? tokens[index] : 0);
             int tag = TAG_FLAG | (nextTag++ & (TAG_FLAG - 1));
-            Reason failure = sender.sendQuestion(directory, link.getIndex(end), question, tag);
+            Reason failure = sender.sendQuestion(log.getDirectory(), proverIndex, question, tag);
             if (failure == Reason.OVERLOADED) {
                 return;
             }
@@ -178,14 +177,7 @@ final class TokenSearcher {
 
     private void finishSearch(Search search) {
         search.discardUnsentCandidates();
-        search.expiryMillis = log.getNowMillis()
-                + (search.failure == Reason.NONE ? RESULT_CACHE_MILLIS : QueryRunner.FAILURE_CACHE_MILLIS);
-    }
-
-    private long hashSearch(Querier querier, LinkState link, int end, LongArrayList candidates) {
-        long hash = SecretHash.addWord(SecretHash.addWord(0, link.key), end);
-        hash = SecretHash.addWord(
-                hash, ((long) querier.asn() << 32) + log.getDirectory().getEpoch(link.getIndex(end)));
-        return AnswerFetcher.mixTokens(hash, candidates);
+        search.expiryMillis =
+                log.getNowMillis() + (search.failure == Reason.NONE ? RESULT_CACHE_MILLIS : FAILURE_CACHE_MILLIS);
     }
 }

@@ -1,15 +1,22 @@
 package org.hopproof.verifier.fetch;
 
-import java.util.function.Consumer;
-
-/** The requests that wait for answers, on any event loop. */
+/** The paths that wait for answers, on any event loop. A waiter stands for one end of one path. */
 public interface Waiters {
-    /** Reports that one of a request's questions has ended. */
-    void resumeRequest(long handle);
+    /** The end has answered provider, so its hop needs no further question. */
+    int PROVIDER = 0;
 
-    /** Like {@link #resumeRequest}, but the request, which is of this event loop, does not wait for its other questions. */
-    void interruptRequest(long handle);
+    /** Another answer, a failure, a new epoch or the end of a search: a further question may follow. */
+    int CHANGED = 1;
 
-    /** Runs {@code task} on the event loop with {@code loopIndex}, with that loop's runner. */
-    void executeOnLoop(int loopIndex, Consumer<QueryRunner> task);
+    /** A lookup got no valid answer. */
+    int MISSED = 2;
+
+    /** A lookup was for a bundle that the relay still awaits. */
+    int AWAITED = 3;
+
+    /** Reports the outcome for which {@code waiter} has waited. It is called under a cache's lock, and runs no stage. */
+    void wakeWaiter(long waiter, int outcome);
+
+    /** Follows the last {@link #wakeWaiter} of a batch, under no lock. */
+    void runStages();
 }

@@ -6,15 +6,16 @@ import org.hopproof.core.path.Update;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.core.verdict.Verdict;
+import org.hopproof.verifier.evaluation.Evaluation;
 import org.hopproof.verifier.evaluation.OwnPolicy;
-import org.hopproof.verifier.evaluation.PathRequest;
-import org.hopproof.verifier.evaluation.RequestSource;
+import org.hopproof.verifier.evaluation.PathSource;
+import org.hopproof.verifier.path.PathStore;
 
 /**
  * A dry run on one table: evaluates, under a proposed policy, the paths whose neighbor would change its relation. It
  * works in small slices beside the router's traffic. Confined to the table's event loop.
  */
-public final class PolicyPreview extends RequestSource {
+public final class PolicyPreview extends PathSource {
     @FunctionalInterface
     public interface ChangeListener {
         /** {@code route} is reused after the call. */
@@ -30,10 +31,11 @@ public final class PolicyPreview extends RequestSource {
     private final CompletableFuture<Long> future = new CompletableFuture<>();
     private final Update update = new Update();
     private int cursor = WatchedPaths.FIRST_ID;
-    private int openRequestCount;
+    private int openPathCount;
+    private int storedPathCount;
 
     public PolicyPreview(RouteTable table, WatchScheduler watcher, Policy proposed, ChangeListener listener) {
-        super(table.getOwnPolicy(), table.getQuerier());
+        super(table.getOwnPolicy(), table.getQuerier(), new PathStore(), new Backlog());
         this.table = table;
         this.watcher = watcher;
         this.proposed = proposed;
@@ -47,12 +49,12 @@ public final class PolicyPreview extends RequestSource {
     }
 
     private void runSlice() {
-        if (openRequestCount == 0 && cursor >= table.paths.getEndId()) {
+        if (openPathCount == 0 && cursor >= table.paths.getEndId()) {
             future.complete((long) table.routes.getSize());
             return;
         }
         watcher.eventLoop.schedule(this::runSlice, 1, TimeUnit.MILLISECONDS);
-        if (openRequestCount < PATHS_PER_SLICE) {
+        if (openPathCount < PATHS_PER_SLICE) {
             submitPaths(table.paths);
         }
     }
@@ -67,22 +69,36 @@ public final class PolicyPreview extends RequestSource {
             if (!paths.hasFlag(pathId, WatchedPaths.FREE)
                     && (current == null
                             || current.getPolicy().getRelation(neighbor) != proposed.getRelation(neighbor))) {
-                PathRequest request = watcher.scheduler.createRequest(this);
-                paths.loadPath(pathId, request.path);
-                request.requestId = pathId;
-                request.proposedPolicy = proposed;
-                request.isBackground = true;
-                openRequestCount++;
-                watcher.scheduler.submitRequest(request, watcher.log.getNowMillis(), null);
+                paths.copyPath(pathId, watcher.encoder);
+                openPathCount++;
+                storedPathCount++;
+                watcher.pipeline.submitPath(
+                        this,
+                        store.appendPath(watcher.encoder, pathId),
+                        watcher.log.getNowMillis(),
+                        Evaluation.BACKGROUND);
             }
+        }
+        watcher.pipeline.runStages();
+    }
+
+    @Override
+    protected Policy getProposedPolicy() {
+        return proposed;
+    }
+
+    @Override
+    protected void releasePath(int pathId) {
+        if (--storedPathCount == 0) {
+            store.clear();
         }
     }
 
     @Override
-    protected void completeRequest(PathRequest request, Result result) {
-        openRequestCount--;
-        int pathId = (int) request.requestId;
-        if (!table.paths.holdsPath(pathId, request.path)) {
+    protected void completePath(Evaluation evaluation, Result result) {
+        openPathCount--;
+        int pathId = (int) store.getKey(evaluation.getPathId());
+        if (table.paths.hasFlag(pathId, WatchedPaths.FREE) || !table.paths.matchesPath(pathId, evaluation.path)) {
             return;
         }
         for (int route = table.paths.getFirstRoute(pathId);
@@ -91,7 +107,7 @@ public final class PolicyPreview extends RequestSource {
             int code = table.routes.getResultCode(route);
             if (code != ResultCodes.AWAITING && ResultCodes.getVerdict(code) != result.verdict) {
                 table.routes.loadPrefix(route, update);
-                request.path.storeUpdate(update);
+                evaluation.path.storeUpdate(update);
                 listener.onChange(update, ResultCodes.getVerdict(code), result.verdict);
             }
         }

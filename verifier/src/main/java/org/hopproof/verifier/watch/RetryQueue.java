@@ -7,8 +7,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
  * stays queued when its path is decided or freed, so the flag is checked again on removal. Not thread-safe.
  */
 final class RetryQueue {
-    static final int NO_PATH = 0;
-
     private final WatchedPaths paths;
     private final int flag;
     private final int queuedFlag;
@@ -37,11 +35,13 @@ final class RetryQueue {
         dueCount = Math.min(maxCount, pathIds.size());
     }
 
-    /** Removes a due path. Returns {@link #NO_PATH} if it no longer needs a retry, or has an open request. */
+    /** Removes a due path. Returns {@link WatchedPaths#NO_PATH} if it no longer needs a retry, or is being evaluated. */
     int pollPath() {
         dueCount--;
         int pathId = pathIds.dequeueInt();
         paths.setFlags(pathId, queuedFlag, false);
-        return paths.hasFlag(pathId, flag) && !paths.hasFlag(pathId, WatchedPaths.EVALUATING) ? pathId : NO_PATH;
+        return paths.hasFlag(pathId, flag) && !paths.hasFlag(pathId, WatchedPaths.EVALUATING)
+                ? pathId
+                : WatchedPaths.NO_PATH;
     }
 }

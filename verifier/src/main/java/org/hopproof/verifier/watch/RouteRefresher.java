@@ -17,9 +17,9 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.concurrent.ThreadLocalRandom;
 import org.hopproof.core.crypto.SecretHash;
 import org.hopproof.verifier.cache.AnswerCache;
-import org.hopproof.verifier.cache.LinkState;
+import org.hopproof.verifier.evaluation.Evaluation;
 import org.hopproof.verifier.evaluation.OwnPolicy;
-import org.hopproof.verifier.evaluation.RequestScheduler;
+import org.hopproof.verifier.evaluation.StepScheduler;
 import org.hopproof.verifier.fetch.LogReader;
 import org.jspecify.annotations.Nullable;
 
@@ -37,16 +37,10 @@ import org.jspecify.annotations.Nullable;
  * expired, so no other member can delay that.
  */
 final class RouteRefresher {
-    /** How a path is evaluated again. */
-    enum Mode {
-        CHANGE,
-        RETRY,
-        CACHE_ONLY
-    }
-
     @FunctionalInterface
     interface PathRefresher {
-        void refreshPath(int pathId, Mode mode);
+        /** {@code mode} is one of the public flags of {@link Evaluation}. */
+        void refreshPath(int pathId, int mode);
     }
 
     private static final int TARGET_QUESTIONS_PER_SECOND = 200_000;
@@ -114,7 +108,7 @@ final class RouteRefresher {
     private final OwnPolicy ownPolicy;
     private final AnswerCache cache;
     private final LogReader log;
-    private final RequestScheduler scheduler;
+    private final StepScheduler scheduler;
     private final PathRefresher pathRefresher;
     private final RetryQueue failedPaths;
     private final RetryQueue tokenlessPaths;
@@ -128,7 +122,7 @@ final class RouteRefresher {
     private @Nullable Changes scannedChanges;
     private @Nullable LongSet deferredLinks;
     private OwnPolicy.@Nullable Snapshot lastSnapshot;
-    private int lastWriteCount;
+    private int lastOutcomeCount;
     private boolean wasLogUsable;
     private int scannedFlags;
 
@@ -145,7 +139,7 @@ final class RouteRefresher {
         this.ownPolicy = ownPolicy;
         this.cache = cache;
         log = watcher.log;
-        scheduler = watcher.scheduler;
+        scheduler = watcher.pipeline.getScheduler();
         this.pathRefresher = pathRefresher;
         failedPaths = new RetryQueue(paths, RETRY);
         tokenlessPaths = new RetryQueue(paths, LACKS_TOKEN);
@@ -219,9 +213,9 @@ final class RouteRefresher {
         if (wasLogUsable && failedPaths.getDueCount() == 0 && retryTimer.resetIfDue(nowMillis)) {
             failedPaths.setDueCount(Integer.MAX_VALUE);
         }
-        if (tokenTimer.isDue(nowMillis) && cache.getWriteCount() != lastWriteCount) {
+        if (tokenTimer.isDue(nowMillis) && cache.getOutcomeCount() != lastOutcomeCount) {
             tokenTimer.resetIfDue(nowMillis);
-            lastWriteCount = cache.getWriteCount();
+            lastOutcomeCount = cache.getOutcomeCount();
             tokenlessPaths.setDueCount(Integer.MAX_VALUE);
         }
         postponedPaths.setDueCount(scheduler.hasSpareCapacity() ? Integer.MAX_VALUE : MIN_POSTPONED_COUNT);
@@ -254,8 +248,8 @@ final class RouteRefresher {
         }
         for (int units = 0; units < workUnits && queue.getDueCount() > 0; units += EVALUATION_COST) {
             int pathId = queue.pollPath();
-            if (pathId != RetryQueue.NO_PATH) {
-                pathRefresher.refreshPath(pathId, Mode.RETRY);
+            if (pathId != WatchedPaths.NO_PATH) {
+                pathRefresher.refreshPath(pathId, Evaluation.RETRY);
             }
         }
         return true;
@@ -267,21 +261,22 @@ final class RouteRefresher {
             int pathId = cursor;
             cursor = paths.getNextId(pathId);
             remainingUnits -= SCAN_COST;
-            // An open request ends on the newest view, so its path needs nothing.
+            // An evaluation ends on the newest view, so its path needs nothing.
             if (paths.hasFlag(pathId, FREE | EVALUATING)) {
                 continue;
             }
             if (markIfChanged(pathId) || paths.hasFlag(pathId, scannedFlags & DEFERRED)) {
                 // Paths that wait for a silent prover must not occupy the requests of the others.
                 boolean isRetry = paths.hasFlag(pathId, RETRY);
-                boolean mayAsk = isRetry ? scheduler.acceptsRetry() : scheduler.acceptsBackgroundRequest();
-                pathRefresher.refreshPath(pathId, !mayAsk ? Mode.CACHE_ONLY : isRetry ? Mode.RETRY : Mode.CHANGE);
+                boolean mayAsk = isRetry ? scheduler.acceptsRetry() : scheduler.acceptsBackgroundPath();
+                pathRefresher.refreshPath(
+                        pathId, !mayAsk ? Evaluation.CACHE_ONLY : isRetry ? Evaluation.RETRY : Evaluation.BACKGROUND);
                 remainingUnits -= EVALUATION_COST;
             } else if (paths.hasFlag(pathId, scannedFlags & EXPIRING) && paths.hasFlag(pathId, DECIDED)) {
                 if (paths.getExpiryMillis(pathId) - getNowMillis() > 0) {
                     scheduleExpiry(pathId);
                 } else {
-                    pathRefresher.refreshPath(pathId, Mode.CACHE_ONLY);
+                    pathRefresher.refreshPath(pathId, Evaluation.CACHE_ONLY);
                     remainingUnits -= EVALUATION_COST;
                 }
             }
@@ -314,7 +309,8 @@ final class RouteRefresher {
             if (deferredLinks == null) {
                 deferredLinks = new LongOpenCustomHashSet(SecretHash.LONG_STRATEGY);
             }
-            deferredLinks.add(LinkState.getKey(paths.getAsn(pathId, peeringHop), paths.getAsn(pathId, peeringHop + 1)));
+            deferredLinks.add(
+                    AnswerCache.getKey(paths.getAsn(pathId, peeringHop), paths.getAsn(pathId, peeringHop + 1)));
         }
         return isDue;
     }

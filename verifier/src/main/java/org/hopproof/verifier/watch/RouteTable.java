@@ -13,17 +13,18 @@ import org.hopproof.core.verdict.HopType;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.core.verdict.Verdict;
+import org.hopproof.verifier.evaluation.Evaluation;
 import org.hopproof.verifier.evaluation.OwnPolicy;
-import org.hopproof.verifier.evaluation.PathRequest;
-import org.hopproof.verifier.evaluation.RequestSource;
+import org.hopproof.verifier.evaluation.PathSource;
 import org.hopproof.verifier.fetch.Querier;
+import org.hopproof.verifier.path.PathEncoder;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One session's watched routes and the results that they were told. Routes with the same path and tokens share one
  * evaluation. Confined to the session's event loop.
  */
-public final class RouteTable extends RequestSource {
+public final class RouteTable extends PathSource {
     /** Receives what happens to the routes. It must not call back into the table, or keep an argument. */
     public interface Listener {
         void onRouteResult(long routeId, Result result, boolean isFirstResult);
@@ -51,7 +52,7 @@ public final class RouteTable extends RequestSource {
     /** What a listener keeps of a leak once it has reached its own memory limit. */
     private static final long BYTES_PER_LEAK = 64;
 
-    final WatchedPaths paths = new WatchedPaths();
+    final WatchedPaths paths;
     final WatchedRoutes routes;
     final RouteRefresher refresher;
     private final WatchScheduler watcher;
@@ -67,7 +68,8 @@ public final class RouteTable extends RequestSource {
             WatchScheduler watcher,
             Listener listener,
             @Nullable PrefixSource prefixSource) {
-        super(ownPolicy, querier);
+        super(ownPolicy, querier, new WatchedPaths(), new Backlog());
+        paths = (WatchedPaths) store;
         routes = new WatchedRoutes(paths, prefixSource);
         this.watcher = watcher;
         this.listener = listener;
@@ -76,27 +78,21 @@ public final class RouteTable extends RequestSource {
     }
 
     public void announceRoute(long routeId, Update update, long arrivalMillis) {
-        PathRequest request = watcher.scheduler.createRequest(this);
-        String error = request.path.loadUpdate(update, querier.asn());
-        if (error == null) {
-            request.path.loadTokens(update);
-        }
-        if (error != null || !hasCapacity(routeId, request.path)) {
-            watcher.scheduler.releaseRequest(request);
+        NormalizedPath path = watcher.pipeline.getScratchPath();
+        String error = path.loadUpdate(update, querier.asn());
+        int pathId = error == null ? internPath(routeId, path, update) : WatchedPaths.NO_PATH;
+        if (pathId == WatchedPaths.NO_PATH) {
             withdrawRoute(routeId);
             listener.onRouteResult(
                     routeId, error != null ? reportMalformedRoute(routeId, update, error) : TABLE_FULL, true);
             return;
         }
-        int pathId = paths.internPath(request.path);
         int oldSize = routes.getSize();
         endLeak(routeId, routes.putRoute(routeId, pathId, update));
         watcher.watchedRouteCount += routes.getSize() - oldSize;
         reportMemory();
-        if (paths.hasFlag(pathId, EVALUATING)) {
-            watcher.scheduler.releaseRequest(request);
-        } else {
-            submitRequest(request, pathId, arrivalMillis);
+        if (!paths.hasFlag(pathId, EVALUATING)) {
+            submitPath(pathId, arrivalMillis, Evaluation.FOREGROUND);
         }
     }
 
@@ -126,13 +122,13 @@ public final class RouteTable extends RequestSource {
     }
 
     @Override
-    protected void completeRequest(PathRequest request, Result result) {
+    protected void completePath(Evaluation evaluation, Result result) {
         if (isClosed) {
             return;
         }
-        int pathId = (int) request.requestId;
+        int pathId = evaluation.getPathId();
         int resultCode = ResultCodes.encodeResult(result);
-        boolean keepsOldResult = keepsOldResult(request, result, pathId);
+        boolean keepsOldResult = keepsOldResult(evaluation, result, pathId);
         boolean updatesAllRoutes =
                 !keepsOldResult && (resultCode != paths.getResultCode(pathId) || paths.hasFlag(pathId, MIXED));
         if (keepsOldResult) {
@@ -140,10 +136,10 @@ public final class RouteTable extends RequestSource {
             paths.setFlags(pathId, MIXED, true);
             refresher.scheduleExpiry(pathId);
         } else {
-            paths.setResult(pathId, resultCode, findPeeringHop(result, request.path.getHopCount()));
+            paths.setResult(pathId, resultCode, findPeeringHop(result, evaluation.path.getHopCount()));
             paths.setFlags(pathId, DECIDED, result.verdict == Verdict.VALID || result.leakProven);
         }
-        scheduleRetry(request, result, pathId);
+        scheduleRetry(evaluation, result, pathId);
         // The routes that await their first result are the newest, and so come first.
         for (int route = paths.getFirstRoute(pathId); route != NO_ROUTE; route = routes.getNext(route)) {
             int oldCode = routes.getResultCode(route);
@@ -153,14 +149,13 @@ public final class RouteTable extends RequestSource {
             if (oldCode != resultCode) {
                 routes.setResultCode(route, resultCode);
                 if (result.leakProven) {
-                    startLeak(route, request.path, result, !ResultCodes.isLeakProven(oldCode));
+                    startLeak(route, evaluation.path, result, !ResultCodes.isLeakProven(oldCode));
                 } else {
                     endLeak(routes.getRouteId(route), oldCode);
                 }
                 listener.onRouteResult(routes.getRouteId(route), result, oldCode == ResultCodes.AWAITING);
             }
         }
-        paths.freeIfUnused(pathId);
     }
 
     @Override
@@ -171,36 +166,40 @@ public final class RouteTable extends RequestSource {
     }
 
     @Override
-    protected void handleLateOutcome(long requestId, boolean isLast) {
-        int pathId = (int) requestId;
-        // The answer counts at once, before a further round that may wait for a silent prover.
-        if (needsRetry(pathId)) {
-            refreshPath(pathId, RouteRefresher.Mode.CACHE_ONLY);
-        }
-        if (isLast && needsRetry(pathId) && watcher.scheduler.acceptsRetry()) {
-            refreshPath(pathId, RouteRefresher.Mode.RETRY);
-        }
+    protected boolean acceptsLateResult(int pathId) {
+        return !isClosed && paths.hasFlag(pathId, RETRY) && paths.getFirstRoute(pathId) != NO_ROUTE;
     }
 
-    private boolean needsRetry(int pathId) {
-        return !isClosed && paths.hasFlag(pathId, RETRY) && !paths.hasFlag(pathId, EVALUATING);
+    @Override
+    protected void releasePath(int pathId) {
+        paths.freeIfUnused(pathId);
     }
 
-    private boolean hasCapacity(long routeId, NormalizedPath path) {
-        return (routes.getSize() < MAX_ROUTE_COUNT && !watcher.routeMemory.isExhausted())
-                || (routes.containsRoute(routeId) && (paths.hasCapacity(path) || !watcher.routeMemory.isExhausted()));
+    /** Returns {@link WatchedPaths#NO_PATH} at a limit, unless the route replaces another and allocates nothing. */
+    private int internPath(long routeId, NormalizedPath path, Update update) {
+        boolean isExhausted = watcher.routeMemory.isExhausted();
+        if ((isExhausted || routes.getSize() >= MAX_ROUTE_COUNT) && !routes.containsRoute(routeId)) {
+            return WatchedPaths.NO_PATH;
+        }
+        long key = PathEncoder.hashPath(path, update);
+        int pathId = paths.findPath(path, key);
+        if (pathId != WatchedPaths.NO_PATH) {
+            return pathId;
+        }
+        watcher.encoder.encodePath(path, update);
+        return isExhausted && !paths.hasCapacity(watcher.encoder) ? pathId : paths.addPath(watcher.encoder, key);
     }
 
     /**
      * Valid and a proven leak outlast a failed renewal while their epochs are usable, so that a slow prover causes no
      * flap. Answers that contradict them end them at once.
      */
-    private boolean keepsOldResult(PathRequest request, Result result, int pathId) {
+    private boolean keepsOldResult(Evaluation evaluation, Result result, int pathId) {
         boolean isRefused = result.verdict == Verdict.REFUSED;
         if (!paths.hasFlag(pathId, DECIDED)) {
-            return isRefused || (request.isCacheOnly && result.reason == Reason.TIMEOUT && !result.leakProven);
+            return isRefused || (evaluation.isProvisional() && result.reason == Reason.TIMEOUT && !result.leakProven);
         }
-        if (!(request.isRetryable || isRefused) || result.reason == Reason.STALE_LOG) {
+        if (!(evaluation.isRetryable || isRefused) || result.reason == Reason.STALE_LOG) {
             return false;
         }
         boolean hadLeak = ResultCodes.isLeakProven(paths.getResultCode(pathId));
@@ -211,13 +210,13 @@ public final class RouteTable extends RequestSource {
         return paths.getExpiryMillis(pathId) - (int) watcher.log.getNowMillis() > 0;
     }
 
-    private void scheduleRetry(PathRequest request, Result result, int pathId) {
-        if (result.verdict == Verdict.REFUSED && !request.isBackground && !paths.hasFlag(pathId, DECIDED)) {
+    private void scheduleRetry(Evaluation evaluation, Result result, int pathId) {
+        if (result.verdict == Verdict.REFUSED && !evaluation.isBackground() && !paths.hasFlag(pathId, DECIDED)) {
             paths.setFlags(pathId, RETRY, false);
             refresher.postponeRetry(pathId);
-        } else if (request.isRetryable || result.verdict == Verdict.REFUSED) {
+        } else if (evaluation.isRetryable || result.verdict == Verdict.REFUSED) {
             refresher.scheduleRetry(pathId);
-        } else if (request.lacksLinkToken && !result.verdict.isDecided()) {
+        } else if (evaluation.lacksLinkToken && !result.verdict.isDecided()) {
             refresher.scheduleTokenRetry(pathId);
         }
     }
@@ -255,19 +254,13 @@ public final class RouteTable extends RequestSource {
         return -1;
     }
 
-    private void refreshPath(int pathId, RouteRefresher.Mode mode) {
-        PathRequest request = watcher.scheduler.createRequest(this);
-        paths.loadPath(pathId, request.path);
-        request.isBackground = true;
-        request.isRetry = mode == RouteRefresher.Mode.RETRY;
-        request.isCacheOnly = mode == RouteRefresher.Mode.CACHE_ONLY;
-        submitRequest(request, pathId, watcher.log.getNowMillis());
+    private void refreshPath(int pathId, int mode) {
+        submitPath(pathId, watcher.log.getNowMillis(), mode);
     }
 
-    private void submitRequest(PathRequest request, int pathId, long arrivalMillis) {
-        request.requestId = pathId;
+    private void submitPath(int pathId, long arrivalMillis, int mode) {
         paths.setFlags(pathId, EVALUATING, true);
-        watcher.scheduler.submitRequest(request, arrivalMillis, null);
+        watcher.pipeline.submitPath(this, pathId, arrivalMillis, mode);
     }
 
     private void reportMemory() {

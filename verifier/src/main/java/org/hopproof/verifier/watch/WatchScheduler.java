@@ -13,8 +13,9 @@ import org.hopproof.core.policy.AspaRecords;
 import org.hopproof.log.client.LogView;
 import org.hopproof.verifier.cache.MemoryLimit;
 import org.hopproof.verifier.evaluation.OwnPolicy;
-import org.hopproof.verifier.evaluation.RequestScheduler;
+import org.hopproof.verifier.evaluation.Pipeline;
 import org.hopproof.verifier.fetch.LogReader;
+import org.hopproof.verifier.path.PathEncoder;
 
 /**
  * Keeps the route tables of one event loop current: notifies them of changes, and runs their scans in slices.
@@ -27,19 +28,20 @@ public final class WatchScheduler {
     private static final long SLICE_NANOS = TimeUnit.MICROSECONDS.toNanos(300);
 
     private static final int SLICE_PAUSE_MICROS = 500;
-    private static final int WORK_UNITS_PER_STEP = 128;
+    private static final int WORK_UNITS_PER_STEP = 256;
 
     /** The usability window, less the time for one more attempt and its push. */
     private static final int OLD_VERDICT_LIFETIME_MILLIS = 23_000;
 
     final ScheduledExecutorService eventLoop;
     final LogReader log;
-    final RequestScheduler scheduler;
+    final Pipeline pipeline;
     final MemoryLimit routeMemory;
 
     /** Reused for each leak that a table reports. */
     final Update leakedRoute = new Update();
 
+    final PathEncoder encoder = new PathEncoder();
     long watchedRouteCount;
     private final Supplier<AspaRecords> aspaSupplier;
     private final Set<RouteTable> tables = new ObjectLinkedOpenHashSet<>();
@@ -51,12 +53,12 @@ public final class WatchScheduler {
     public WatchScheduler(
             ScheduledExecutorService eventLoop,
             LogReader log,
-            RequestScheduler scheduler,
+            Pipeline pipeline,
             Supplier<AspaRecords> aspaSupplier,
             MemoryLimit routeMemory) {
         this.eventLoop = eventLoop;
         this.log = log;
-        this.scheduler = scheduler;
+        this.pipeline = pipeline;
         this.aspaSupplier = aspaSupplier;
         this.routeMemory = routeMemory;
         log.setChangeListener(this::handleDirectoryChange);
@@ -150,6 +152,7 @@ public final class WatchScheduler {
             log.refresh();
             RouteTable table = scanningTables.removeFirst();
             waitingCount = table.refresher.continueScan(WORK_UNITS_PER_STEP) ? 0 : waitingCount + 1;
+            pipeline.runStages();
             if (table.refresher.isScanning()) {
                 scanningTables.add(table);
             }

@@ -2,6 +2,7 @@ package org.hopproof.verifier.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -9,64 +10,70 @@ import org.junit.jupiter.api.Test;
 class AnswerCacheTest {
     private static final int HUB = -7;
 
-    private final LinkState link = new LinkState();
-
     @Test
-    void fullTableOfLinksFitsInTwelveMebibytes() {
+    void fullTableOfLinksFitsInSixteenMebibytes() {
         MemoryLimit memory = new MemoryLimit(Long.MAX_VALUE);
         AnswerCache cache = new AnswerCache(memory);
-        for (int asn = 1; asn <= 98_000; asn++) {
-            addLink(cache, asn, LinkState.NO_OWNER);
+        for (int asn = 1; asn <= 160_000; asn++) {
+            addLink(cache, asn);
         }
 
-        assertThat(memory.getUsedBytes()).isLessThanOrEqualTo(12 << 20);
-        for (int asn = 1; asn <= 98_000; asn++) {
-            assertThat(cache.loadLink(LinkState.getKey(HUB, asn), link)).isTrue();
-            assertThat(link.getAnswerToken(1)).isEqualTo(asn);
+        assertThat(memory.getUsedBytes()).isLessThanOrEqualTo(16 << 20);
+        for (int asn = 1; asn <= 160_000; asn++) {
+            assertThat(cache.getAnswerToken(cache.findEnd(asn, HUB))).isEqualTo(asn);
         }
     }
 
     @Test
-    void exhaustedMemoryEvictsLinksButNeverOneWithAnOwner() {
+    void exhaustedMemoryEvictsLinksButNeverOneWithAQuestionInFlight() {
         MemoryLimit memory = new MemoryLimit(0);
         AnswerCache cache = new AnswerCache(memory);
         for (int asn = 1; asn <= 50_000; asn++) {
-            addLink(cache, asn, asn <= 100 ? asn : LinkState.NO_OWNER);
+            int end = addLink(cache, asn);
+            if (asn <= 100) {
+                cache.setFlags(end, asn % 2 == 0 ? AnswerCache.ASKING : AnswerCache.LOOKING_UP, true);
+                cache.addWaiter(end, asn);
+                cache.addWaiter(end, (1L << 39) - asn);
+            }
         }
 
         assertThat(memory.getUsedBytes()).isLessThan(64 << 10);
         for (int asn = 1; asn <= 100; asn++) {
-            assertThat(cache.loadLink(LinkState.getKey(asn, HUB), link)).isTrue();
-            assertThat(link.owner).isEqualTo(asn);
-            assertThat(link.getAnswerToken(1)).isEqualTo(asn);
+            int end = cache.findEnd(asn, HUB);
+            LongArrayList waiters = new LongArrayList();
+            cache.removeWaiters(end, waiters);
+            assertThat(waiters.toLongArray()).containsExactly((1L << 39) - asn, asn);
+            assertThat(cache.getAnswerToken(end)).isEqualTo(asn);
         }
     }
 
     @Test
-    void eachLinkIsClaimedByOneThreadAndReadWithoutALockWhileTheTablesGrow() {
+    void eachLinkIsAddedByOneThreadAndReadWithoutALockWhileTheTableGrows() {
         int linkCount = 100_000;
         AnswerCache cache = new AnswerCache(null);
-        AtomicIntegerArray claimCounts = new AtomicIntegerArray(linkCount + 1);
+        AtomicIntegerArray addCounts = new AtomicIntegerArray(linkCount + 1);
 
-        IntStream.rangeClosed(1, 4).parallel().forEach(owner -> {
-            LinkState claimed = new LinkState();
+        IntStream.range(0, 4).parallel().forEach(unused -> {
             long[] words = new long[2];
             for (int asn = 1; asn <= linkCount; asn++) {
-                claimed.reset(LinkState.getKey(asn, HUB), 0, asn);
-                claimed.owner = owner;
-                claimCounts.addAndGet(asn, cache.claimLink(claimed) ? 1 : 0);
+                try (CacheLock lock = new CacheLock()) {
+                    lock.lockCache(cache);
+                    if (cache.findEnd(asn, HUB) == AnswerCache.NO_END) {
+                        addLink(cache, asn);
+                        addCounts.incrementAndGet(asn);
+                    }
+                }
                 cache.loadWords(new int[] {asn, HUB}, 1, words);
                 assertThat(LinkEnd.getIndex(words[0])).isEqualTo(asn);
             }
         });
 
-        assertThat(IntStream.rangeClosed(1, linkCount).map(claimCounts::get)).containsOnly(1);
+        assertThat(IntStream.rangeClosed(1, linkCount).map(addCounts::get)).containsOnly(1);
     }
 
-    private void addLink(AnswerCache cache, int asn, int owner) {
-        link.reset(LinkState.getKey(asn, HUB), 0, asn);
-        link.owner = owner;
-        link.setAnswerToken(1, asn);
-        assertThat(cache.claimLink(link)).isTrue();
+    private static int addLink(AnswerCache cache, int asn) {
+        int end = cache.addLink(asn, asn, HUB, 0);
+        cache.setAnswerToken(end, asn);
+        return end;
     }
 }

@@ -1,0 +1,134 @@
+package org.hopproof.verifier.cache;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.Objects;
+
+/**
+ * The tokens and the waiters of each end in an {@link AnswerCache}. They are in pages, in order of insertion, so that a
+ * new link costs no further cache miss and growth copies nothing. The ends of a link have consecutive ids. Not thread-safe.
+ */
+final class LinkDetails {
+    private static final int TOKEN = 0;
+
+    /** The hash of the latest lookup (upper half) and that of the last live question's tokens. */
+    private static final int HASHES = 1;
+
+    /** The first node of the list of waiters, or 0. A node is a waiter and, below it, the index of the next node. */
+    private static final int WAITERS = 2;
+
+    private static final int STRIDE = 3;
+    static final int BYTES_PER_LINK = 2 * STRIDE * Long.BYTES;
+
+    private static final int PAGE_SHIFT = 6;
+    private static final int NEXT_BITS = 25;
+    private static final int NEXT_MASK = (1 << NEXT_BITS) - 1;
+
+    /** Read without the lock, as a hint. It is here to keep writes off the cache line of the table's reference. */
+    int outcomeCount;
+
+    private long[][] pages = new long[1][];
+    private int endCount;
+
+    /** The nodes after the first. Index 0 ends a list. */
+    private long[] nodes = new long[2];
+
+    private int nodeCount = 1;
+    private int firstFreeNode;
+
+    int getLinkCount() {
+        return endCount / 2;
+    }
+
+    /** Returns the id of the new link's first end. */
+    int addLink() {
+        int page = endCount >> PAGE_SHIFT;
+        if (page == pages.length) {
+            pages = Arrays.copyOf(pages, 2 * page);
+        }
+        if (pages[page] == null) {
+            pages[page] = new long[STRIDE << PAGE_SHIFT];
+        }
+        endCount += 2;
+        return endCount - 2;
+    }
+
+    /** Keeps only the links whose first ends are {@code ids}, and numbers their ends from 0 in that order. */
+    void retainLinks(IntArrayList ids) {
+        long[][] oldPages = pages;
+        pages = new long[1][];
+        endCount = 0;
+        for (int index = 0; index < ids.size(); index++) {
+            int oldId = ids.getInt(index);
+            int id = addLink();
+            System.arraycopy(oldPages[oldId >> PAGE_SHIFT], getOffset(oldId), getPage(id), getOffset(id), 2 * STRIDE);
+        }
+    }
+
+    long getToken(int id) {
+        return getPage(id)[getOffset(id) + TOKEN];
+    }
+
+    void setToken(int id, long token) {
+        getPage(id)[getOffset(id) + TOKEN] = token;
+    }
+
+    int getTokenHash(int id) {
+        return (int) getPage(id)[getOffset(id) + HASHES];
+    }
+
+    int getLookupHash(int id) {
+        return (int) (getPage(id)[getOffset(id) + HASHES] >> 32);
+    }
+
+    void setHashes(int id, int tokenHash, int lookupHash) {
+        getPage(id)[getOffset(id) + HASHES] = (long) lookupHash << 32 | Integer.toUnsignedLong(tokenHash);
+    }
+
+    void addWaiter(int id, long waiter) {
+        long[] page = getPage(id);
+        long first = page[getOffset(id) + WAITERS];
+        page[getOffset(id) + WAITERS] = waiter << NEXT_BITS | (first == 0 ? 0 : storeNode(first));
+    }
+
+    void removeWaiters(int id, LongArrayList target) {
+        long[] page = getPage(id);
+        long node = page[getOffset(id) + WAITERS];
+        page[getOffset(id) + WAITERS] = 0;
+        while (node != 0) {
+            target.add(node >>> NEXT_BITS);
+            int next = (int) node & NEXT_MASK;
+            node = next == 0 ? 0 : removeNode(next);
+        }
+    }
+
+    private long[] getPage(int id) {
+        return pages[id >> PAGE_SHIFT];
+    }
+
+    private static int getOffset(int id) {
+        return (id & (1 << PAGE_SHIFT) - 1) * STRIDE;
+    }
+
+    private int storeNode(long node) {
+        int index = firstFreeNode;
+        if (index != 0) {
+            firstFreeNode = (int) nodes[index];
+        } else {
+            if (Objects.checkIndex(nodeCount, NEXT_MASK) == nodes.length) {
+                nodes = Arrays.copyOf(nodes, 2 * nodeCount);
+            }
+            index = nodeCount++;
+        }
+        nodes[index] = node;
+        return index;
+    }
+
+    private long removeNode(int index) {
+        long node = nodes[index];
+        nodes[index] = firstFreeNode;
+        firstFreeNode = index;
+        return node;
+    }
+}

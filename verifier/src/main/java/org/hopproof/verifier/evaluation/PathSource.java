@@ -1,0 +1,46 @@
+package org.hopproof.verifier.evaluation;
+
+import org.hopproof.core.policy.Policy;
+import org.hopproof.core.verdict.Result;
+import org.hopproof.verifier.fetch.Querier;
+import org.hopproof.verifier.path.PathStore;
+import org.jspecify.annotations.Nullable;
+
+/** Stores paths, has them evaluated on behalf of one network, and receives their results. Confined to one event loop. */
+public abstract class PathSource {
+    /** Counts the evaluations that wait for their result. The sources of one client share it. */
+    public static final class Backlog {
+        int size;
+    }
+
+    protected final OwnPolicy ownPolicy;
+    protected final Querier querier;
+    protected final PathStore store;
+    final Backlog backlog;
+
+    protected PathSource(OwnPolicy ownPolicy, Querier querier, PathStore store, Backlog backlog) {
+        this.ownPolicy = ownPolicy;
+        this.querier = querier;
+        this.store = store;
+        this.backlog = backlog;
+    }
+
+    /** Receives the result of a submitted path. Both arguments are reused after the call. */
+    protected abstract void completePath(Evaluation evaluation, Result result);
+
+    /** Reports that the pipeline no longer needs the record of {@code pathId}. It must call no listener. */
+    protected abstract void releasePath(int pathId);
+
+    /** Returns whether a path that has had its result gets another when a missing answer arrives. */
+    protected boolean acceptsLateResult(int pathId) {
+        return false;
+    }
+
+    /** Returns the policy that replaces the verifier's own in a dry run. */
+    protected @Nullable Policy getProposedPolicy() {
+        return null;
+    }
+
+    /** Reports that {@code prover} refuses the answer about {@code subject} that could prove a leak. */
+    protected void reportBlockedHop(int prover, int subject) {}
+}

@@ -1,0 +1,264 @@
+package org.hopproof.verifier.evaluation;
+
+import java.util.function.Supplier;
+import org.hopproof.core.path.NormalizedPath;
+import org.hopproof.core.policy.AspaRecords;
+import org.hopproof.core.verdict.Reason;
+import org.hopproof.core.verdict.Result;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.verifier.cache.CacheLock;
+import org.hopproof.verifier.fetch.AnswerSources;
+import org.hopproof.verifier.fetch.FetchCounters;
+import org.hopproof.verifier.fetch.LogReader;
+import org.hopproof.verifier.fetch.QuestionDispatcher;
+import org.hopproof.verifier.fetch.Waiters;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/*
+ * New paths, and those that an outcome or a timer has woken, pass these stages in batches:
+ *
+ *   prefetch  loads their links and their origins' rows of the directory, so that the cache misses overlap
+ *   read      decides each path that the cache decides, or that is refused; it takes no lock
+ *   plan      under the cache's lock, chooses the questions of the others and enters them as waiters of those links
+ *   request   derives the ids of the lookups and sends them
+ *
+ * OutcomeBatch opens and checks the answers, and wakes the waiters. A waiter of another event loop is sent to that loop.
+ * Results are delivered under no lock.
+ */
+/** Takes the paths of one event loop to their results. Confined to that loop. */
+public final class Pipeline implements Waiters {
+    /** Leaves 15 ms of the 200 ms for the way from the router and back. */
+    public static final int TIME_LIMIT_MILLIS = 185;
+
+    /** A waiter has 8 bits for the index of its event loop. */
+    public static final int MAX_LOOP_COUNT = 256;
+
+    /** The state of this many paths stays in a core's first cache from one stage to the next. */
+    static final int BATCH_SIZE = 32;
+
+    private static final int OUTCOME_BITS = 2;
+    private static final Logger LOG = LoggerFactory.getLogger(Pipeline.class);
+
+    /** Takes a message for {@link #receiveMessages} to the event loop with {@code loopIndex}. */
+    @FunctionalInterface
+    public interface Forwarder {
+        void forwardMessage(int loopIndex, long message);
+    }
+
+    private final int loopIndex;
+    private final LogReader log;
+    private final Forwarder forwarder;
+    private final Evaluation evaluation;
+    private final QuestionDispatcher dispatcher;
+    private final StepScheduler scheduler;
+    private final PathEvaluator evaluator;
+    private final QuestionPlanner planner;
+    private final int[] batch = new int[BATCH_SIZE];
+    private boolean isRunning;
+
+    @SuppressWarnings("unused") // Written so that the compiler keeps the loads.
+    private long prefetchSink;
+
+    /** {@code maxWaitingBytes} is the memory of this loop's waiting paths, past which new ones are refused. */
+    public Pipeline(
+            int loopIndex,
+            LogReader log,
+            AnswerSources sources,
+            Supplier<AspaRecords> aspaSupplier,
+            Forwarder forwarder,
+            long maxWaitingBytes) {
+        this.loopIndex = loopIndex;
+        this.log = log;
+        this.forwarder = forwarder;
+        evaluation = new Evaluation(loopIndex);
+        dispatcher = new QuestionDispatcher(log, sources, this);
+        scheduler =
+                new StepScheduler(sources.eventLoop(), log, evaluation, dispatcher, this::runStages, maxWaitingBytes);
+        evaluator = new PathEvaluator(log, evaluation, aspaSupplier);
+        planner =
+                new QuestionPlanner(evaluation, evaluator, new AnswerFetcher(log, evaluation, dispatcher), dispatcher);
+    }
+
+    public FetchCounters getCounters() {
+        return dispatcher.counters;
+    }
+
+    public StepScheduler getScheduler() {
+        return scheduler;
+    }
+
+    /** Returns the path that a caller may fill and use until the stages run again. */
+    public NormalizedPath getScratchPath() {
+        return evaluation.path;
+    }
+
+    /** Returns the reused result of the scratch path if the cache decides it, and otherwise null. */
+    public @Nullable Result readScratchPath(PathSource source) {
+        prefetchSink = source.querier.cache().prefetchLinks(evaluation.path.asns, evaluation.path.getHopCount());
+        return evaluator.readPath(source) ? evaluator.result : null;
+    }
+
+    /**
+     * Queues a path that has no result due. The source gets one by the deadline, and during {@link #runStages} if the cache
+     * decides the path. That call must follow in the same task. The log must have been refreshed since {@code arrivalMillis}.
+     *
+     * @param mode one of the public flags of {@link Evaluation}
+     */
+    public void submitPath(PathSource source, int pathId, long arrivalMillis, int mode) {
+        evaluation.start(source, pathId, arrivalMillis, mode);
+        scheduler.markReady();
+        if (scheduler.getReadyCount() >= BATCH_SIZE) {
+            runStages();
+        }
+    }
+
+    @Override
+    public void wakeWaiter(long waiter, int outcome) {
+        if (Evaluation.getLoopIndex(waiter) == loopIndex) {
+            evaluation.recordOutcome(waiter, outcome);
+            scheduler.handleOutcome(outcome != PROVIDER);
+        } else {
+            forwarder.forwardMessage(Evaluation.getLoopIndex(waiter), waiter << OUTCOME_BITS | outcome);
+        }
+    }
+
+    public void receiveMessages(long[] messages) {
+        log.refresh();
+        for (long message : messages) {
+            wakeWaiter(message >>> OUTCOME_BITS, (int) message & (1 << OUTCOME_BITS) - 1);
+        }
+        runStages();
+    }
+
+    @Override
+    public void runStages() {
+        if (isRunning) {
+            return;
+        }
+        isRunning = true;
+        try {
+            for (int count = scheduler.pollBatch(batch); count > 0; count = scheduler.pollBatch(batch)) {
+                prefetchPaths(count);
+                planPaths(readPaths(count));
+                dispatcher.sendLookups();
+            }
+        } finally {
+            isRunning = false;
+        }
+    }
+
+    private void prefetchPaths(int count) {
+        Directory directory = log.getDirectory();
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            evaluation.selectSlot(batch[index]);
+            evaluation.loadPath();
+            int[] asns = evaluation.path.asns;
+            sum += evaluation.getOwner().querier.cache().prefetchLinks(asns, evaluation.path.getHopCount());
+            origins[index] = evaluation.hasFlag(Evaluation.SENT) ? 0 : asns[0];
+        }
+        for (int index = 0; index < count; index++) {
+            origins[index] = directory.findIndex(origins[index]);
+        }
+        for (int index = 0; index < count; index++) {
+            sum += origins[index] < 0 ? 0 : directory.getEpoch(origins[index]) + directory.getLeafCount(origins[index]);
+        }
+        prefetchSink = sum;
+    }
+
+    private final int[] origins = new int[BATCH_SIZE];
+
+    /** Moves the paths that need questions to the start of the batch, and returns their number. */
+    private int readPaths(int count) {
+        int undecidedCount = 0;
+        for (int index = 0; index < count; index++) {
+            evaluation.selectSlot(batch[index]);
+            if (readPath()) {
+                deliverResult();
+            } else if (scheduler.refuseEvaluation()) {
+                decideRefusal();
+                deliverResult();
+            } else {
+                batch[undecidedCount++] = batch[index];
+            }
+        }
+        return undecidedCount;
+    }
+
+    private void planPaths(int count) {
+        try (CacheLock lock = new CacheLock()) {
+            for (int index = 0; index < count; index++) {
+                evaluation.selectSlot(batch[index]);
+                if (!scheduler.deferEvaluation() && planPath(lock)) {
+                    lock.close();
+                    deliverResult();
+                }
+            }
+        }
+    }
+
+    /** Returns whether the evaluator has the path's result. */
+    private boolean readPath() {
+        try {
+            evaluation.loadPath();
+            return evaluator.readPath(evaluation.getOwner());
+        } catch (RuntimeException | OutOfMemoryError e) {
+            return decideFailure(e);
+        }
+    }
+
+    /** Returns true when the evaluator has the path's result, and false when the path waits. */
+    private boolean planPath(CacheLock lock) {
+        PathSource source = evaluation.getOwner();
+        lock.lockCache(source.querier.cache());
+        if (readPath()) {
+            return true;
+        }
+        try {
+            // A path that has had its result goes on asking, and has another result after each outcome.
+            boolean isLate = evaluation.hasFlag(Evaluation.COMPLETE);
+            boolean isInTime = isLate || log.getNowMillis() < evaluation.getDeadlineMillis();
+            Reason missingCause = planner.fetchGap(isInTime && !evaluation.hasFlag(Evaluation.CACHE_ONLY));
+            if (evaluation.awaitedCount > 0 || evaluation.isBlocked) {
+                if (!isLate) {
+                    scheduler.awaitOutcomes();
+                    return false;
+                }
+                missingCause = planner.fetchGap(false);
+            }
+            lock.close();
+            evaluator.decidePath(source, missingCause);
+            planner.reportRefusals();
+            return true;
+        } catch (RuntimeException | OutOfMemoryError e) {
+            return decideFailure(e);
+        }
+    }
+
+    /** A refusal must cost far less than a verdict, so it does not find out why each answer is missing. */
+    private void decideRefusal() {
+        evaluation.isRetryable = true;
+        evaluator.decidePath(evaluation.getOwner(), Reason.OVERLOADED);
+        if (!evaluator.result.leakProven) {
+            evaluator.result.setRefused(Reason.OVERLOADED, null);
+        }
+    }
+
+    private boolean decideFailure(Throwable cause) {
+        LOG.error("the evaluation of a path failed", cause);
+        evaluator.result.setRefused(Reason.OVERLOADED, "the node failed to evaluate the path; see its log");
+        evaluation.isRetryable = true;
+        return true;
+    }
+
+    private void deliverResult() {
+        try {
+            evaluation.getOwner().completePath(evaluation, evaluator.result);
+        } catch (RuntimeException | OutOfMemoryError e) {
+            LOG.error("the delivery of a result failed", e);
+        }
+        scheduler.completeEvaluation();
+    }
+}

@@ -1,0 +1,319 @@
+package org.hopproof.verifier.evaluation;
+
+import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.hopproof.verifier.fetch.LogReader;
+import org.hopproof.verifier.fetch.QuestionDispatcher;
+
+/**
+ * Decides when each evaluation of a {@link Pipeline} has its next step: after an outcome, when the window of the {@link
+ * AdmissionController} has opened, or when its timer expires. One that waits for its result always has a timer, so none
+ * is lost. A method without a slot is about the selected evaluation. Confined to one event loop.
+ */
+public final class StepScheduler {
+    /** The time that a second round gets besides its round trip, when a guessed end stays silent. */
+    private static final int HEDGE_MARGIN_MILLIS = 60;
+
+    /** A source with fewer waiting paths is not deferred, even while others fill the window. */
+    private static final int GUARANTEED_PATH_COUNT = 16;
+
+    /** After this many steps, outcomes share a step, so that a long path cannot cause one for each of its ends. */
+    private static final int MAX_IMMEDIATE_STEP_COUNT = 8;
+
+    private static final int MAX_BACKGROUND_COUNT = 4_096;
+    private static final int BYTES_PER_PATH = 96;
+    private static final int BYTES_PER_HOP = 32;
+    private static final int EVIDENCE_BYTES_PER_HOP = 4_096;
+    private static final long MAX_WAITING_BYTES = 1L << 26;
+    private static final long NEVER = Long.MAX_VALUE;
+
+    private final ScheduledExecutorService eventLoop;
+    private final LogReader log;
+    private final Evaluation evaluation;
+    private final QuestionDispatcher dispatcher;
+    private final Runnable stages;
+    private final long maxWaitingBytes;
+    private final AdmissionController admission = new AdmissionController();
+    private final TimerWheel timers = new TimerWheel();
+    private final IntArrayFIFOQueue readySlots = new IntArrayFIFOQueue();
+
+    /** In order of arrival. An entry counts only while its slot has {@link Evaluation#DEFERRED}. */
+    private final IntArrayFIFOQueue deferredSlots = new IntArrayFIFOQueue();
+
+    private long wakeUpMillis = NEVER;
+    private long progressMillis = Long.MIN_VALUE;
+    private long oldestDeferredMillis;
+    private long waitingBytes;
+    private int backgroundCount;
+    private int retryCount;
+
+    StepScheduler(
+            ScheduledExecutorService eventLoop,
+            LogReader log,
+            Evaluation evaluation,
+            QuestionDispatcher dispatcher,
+            Runnable stages,
+            long maxWaitingBytes) {
+        this.eventLoop = eventLoop;
+        this.log = log;
+        this.evaluation = evaluation;
+        this.dispatcher = dispatcher;
+        this.stages = stages;
+        this.maxWaitingBytes = Math.min(MAX_WAITING_BYTES, maxWaitingBytes);
+    }
+
+    public boolean acceptsBackgroundPath() {
+        return backgroundCount < MAX_BACKGROUND_COUNT;
+    }
+
+    public boolean acceptsRetry() {
+        return retryCount < MAX_BACKGROUND_COUNT;
+    }
+
+    /** Returns whether new paths have lately waited neither for this event loop nor for the window. */
+    public boolean hasSpareCapacity() {
+        recordProgress();
+        return getFreeWindowSize() > 0 && !admission.hasBacklog(log.getNowMillis());
+    }
+
+    int getReadyCount() {
+        return readySlots.size();
+    }
+
+    void markReady() {
+        if (!evaluation.hasFlag(Evaluation.READY)) {
+            evaluation.setFlags(Evaluation.READY, true);
+            readySlots.enqueue(evaluation.getSlot());
+        }
+    }
+
+    /**
+     * Fills {@code batch} with the slots whose step is due, and returns their number. Deferred paths come first, as far as
+     * the window has room or they are to be refused.
+     */
+    int pollBatch(int[] batch) {
+        recordProgress();
+        int count = 0;
+        for (long room = getFreeWindowSize();
+                count < batch.length && !deferredSlots.isEmpty();
+                deferredSlots.dequeueInt()) {
+            evaluation.selectSlot(deferredSlots.firstInt());
+            if (evaluation.hasFlag(Evaluation.DEFERRED)) {
+                oldestDeferredMillis = evaluation.getArrivalMillis();
+                if (!refuseEvaluation() && room-- <= 0) {
+                    break;
+                }
+                evaluation.setFlags(Evaluation.DEFERRED, false);
+                evaluation.setFlags(Evaluation.RESUMED, true);
+                if (!evaluation.hasFlag(Evaluation.READY)) {
+                    batch[count++] = evaluation.getSlot();
+                }
+            }
+        }
+        for (; count < batch.length && !readySlots.isEmpty(); count++) {
+            batch[count] = readySlots.dequeueInt();
+            evaluation.selectSlot(batch[count]);
+            evaluation.setFlags(Evaluation.READY | Evaluation.THROTTLED, false);
+            evaluation.addInt(Evaluation.STEP_COUNT, 1);
+        }
+        return count;
+    }
+
+    /** Returns whether a path that the cache does not decide is refused. */
+    boolean refuseEvaluation() {
+        if (evaluation.hasFlag(Evaluation.ADMITTED)) {
+            return false;
+        }
+        long nowMillis = log.getNowMillis();
+        long expectedWaitMillis = 0;
+        if (!evaluation.hasFlag(Evaluation.SUSPENDED)) {
+            admission.recordArrival(evaluation.getArrivalMillis(), nowMillis);
+            if (waitingBytes >= maxWaitingBytes) {
+                return true;
+            }
+            expectedWaitMillis = !deferredSlots.isEmpty() && !isGuaranteed() ? nowMillis - oldestDeferredMillis : 0;
+        }
+        return admission.refuseRequest(
+                evaluation.getArrivalMillis(), evaluation.getDeadlineMillis(), expectedWaitMillis, nowMillis);
+    }
+
+    /** Returns whether the path must wait for the window, and makes it wait if so. */
+    boolean deferEvaluation() {
+        if (evaluation.hasFlag(Evaluation.ADMITTED | Evaluation.RESUMED) || isGuaranteed() || getFreeWindowSize() > 0) {
+            evaluation.setFlags(Evaluation.RESUMED | Evaluation.DEFERRED, false);
+            return false;
+        }
+        if (!evaluation.hasFlag(Evaluation.DEFERRED)) {
+            oldestDeferredMillis = deferredSlots.isEmpty() ? evaluation.getArrivalMillis() : oldestDeferredMillis;
+            evaluation.setFlags(Evaluation.DEFERRED, true);
+            deferredSlots.enqueue(evaluation.getSlot());
+        }
+        suspendEvaluation(NEVER);
+        scheduleWakeUp(log.getNowMillis() + 1);
+        return true;
+    }
+
+    /** Suspends a path whose step waits for an end or is blocked. */
+    void awaitOutcomes() {
+        if (evaluation.awaitedCount > 0 && !evaluation.hasFlag(Evaluation.ADMITTED)) {
+            evaluation.setFlags(Evaluation.ADMITTED, true);
+            admission.recordRoundTrip(evaluation.getInt(Evaluation.ROUND_TRIP_MILLIS));
+        }
+        if (evaluation.awaitedCount < evaluation.getInt(Evaluation.WAIT_COUNT)) {
+            evaluation.setFlags(Evaluation.EAGER, true);
+        }
+        if (evaluation.isBlocked) {
+            // Only one prover is congested, so the path must not delay the deferred ones.
+            suspendEvaluation(getBackOffMillis());
+            return;
+        }
+        if (!evaluation.hasFlag(Evaluation.SENT)) {
+            evaluation.setFlags(Evaluation.SENT, true);
+            evaluation.setInt(Evaluation.SEND_DELAY_MILLIS, (int) (log.getNowMillis() - evaluation.getArrivalMillis()));
+        }
+        suspendEvaluation(getHedgeMillis());
+    }
+
+    /** Follows the end of one wait. {@code mayNeedQuestion} says that the outcome may be the cause of a further question. */
+    void handleOutcome(boolean mayNeedQuestion) {
+        boolean isLate = evaluation.hasFlag(Evaluation.COMPLETE);
+        if (isLate && !evaluation.getOwner().acceptsLateResult(evaluation.getPathId())) {
+            closeIfUnused();
+        } else if (evaluation.getInt(Evaluation.WAIT_COUNT) == 0) {
+            markReady();
+        } else if (mayNeedQuestion || isLate || evaluation.hasFlag(Evaluation.EAGER)) {
+            if (evaluation.getInt(Evaluation.STEP_COUNT) < MAX_IMMEDIATE_STEP_COUNT) {
+                markReady();
+            } else if (!evaluation.hasFlag(Evaluation.THROTTLED)) {
+                evaluation.setFlags(Evaluation.THROTTLED, true);
+                setTimer(log.getNowMillis() + evaluation.getInt(Evaluation.STEP_COUNT) / 4);
+            }
+        }
+    }
+
+    /** Follows the delivery of a result. */
+    void completeEvaluation() {
+        if (evaluation.hasFlag(Evaluation.SUSPENDED)) {
+            countSuspended(-1);
+        }
+        timers.cancelTimer(evaluation.getSlot());
+        evaluation.setFlags(Evaluation.SUSPENDED | Evaluation.DEFERRED, false);
+        evaluation.setFlags(Evaluation.COMPLETE | Evaluation.ADMITTED, true);
+        closeIfUnused();
+    }
+
+    private void closeIfUnused() {
+        if (evaluation.getInt(Evaluation.WAIT_COUNT) == 0 && !evaluation.hasFlag(Evaluation.READY)) {
+            timers.cancelTimer(evaluation.getSlot());
+            waitingBytes -= evaluation.getInt(Evaluation.CHARGED_BYTES);
+            evaluation.close();
+        }
+    }
+
+    private boolean isGuaranteed() {
+        return evaluation.getOwner().backlog.size < GUARANTEED_PATH_COUNT;
+    }
+
+    private long getBackOffMillis() {
+        return log.getNowMillis() + 2 + (log.getNowMillis() - evaluation.getArrivalMillis()) / 4;
+    }
+
+    /** Returns when the path stops trusting the guesses of its first round. */
+    private long getHedgeMillis() {
+        if (evaluation.hasFlag(Evaluation.HEDGED) || !evaluation.hasFlag(Evaluation.SENT)) {
+            return NEVER;
+        }
+        long sentMillis = evaluation.getArrivalMillis() + evaluation.getInt(Evaluation.SEND_DELAY_MILLIS);
+        int roundTripMillis = evaluation.getInt(Evaluation.ROUND_TRIP_MILLIS);
+        long deadlineMillis = evaluation.getDeadlineMillis();
+        long dueMillis = Math.max(
+                (sentMillis + roundTripMillis + deadlineMillis) / 2,
+                deadlineMillis - roundTripMillis - HEDGE_MARGIN_MILLIS);
+        // More questions would not help a path whose replies are only as slow as all others.
+        dueMillis = Math.max(dueMillis, sentMillis + admission.getOverdueMillis(roundTripMillis));
+        return dueMillis > log.getNowMillis() || evaluation.awaitsFirstRound() ? dueMillis : NEVER;
+    }
+
+    private void suspendEvaluation(long dueMillis) {
+        if (!evaluation.hasFlag(Evaluation.SUSPENDED)) {
+            evaluation.setFlags(Evaluation.SUSPENDED, true);
+            countSuspended(1);
+        }
+        if (evaluation.getInt(Evaluation.CHARGED_BYTES) == 0) {
+            PathSource source = evaluation.getOwner();
+            int pathId = evaluation.getPathId();
+            int bytesPerHop = source.querier.evidence() == null ? BYTES_PER_HOP : EVIDENCE_BYTES_PER_HOP;
+            int recordBytes = Integer.BYTES * (source.store.getNextId(pathId) - pathId);
+            waitingBytes += evaluation.addInt(
+                    Evaluation.CHARGED_BYTES,
+                    BYTES_PER_PATH + recordBytes + bytesPerHop * source.store.getLength(pathId));
+        }
+        setTimer(dueMillis);
+    }
+
+    private void countSuspended(int difference) {
+        evaluation.getOwner().backlog.size += difference;
+        if (evaluation.hasFlag(Evaluation.RETRY)) {
+            retryCount += difference;
+        } else if (evaluation.isBackground()) {
+            backgroundCount += difference;
+        }
+    }
+
+    private void setTimer(long dueMillis) {
+        long deadlineMillis = evaluation.hasFlag(Evaluation.COMPLETE) ? NEVER : evaluation.getDeadlineMillis();
+        scheduleWakeUp(timers.setTimer(evaluation.getSlot(), Math.min(dueMillis, deadlineMillis), log.getNowMillis()));
+    }
+
+    private void recordProgress() {
+        if (log.getNowMillis() != progressMillis) {
+            progressMillis = log.getNowMillis();
+            admission.recordProgress(
+                    dispatcher.getQueueDelayMillis(), dispatcher.counters.endedQuestionCount, progressMillis);
+        }
+    }
+
+    private long getFreeWindowSize() {
+        return Math.min(
+                admission.getWindowSize() - dispatcher.counters.openQuestionCount, dispatcher.getFreeLookupCount());
+    }
+
+    private void scheduleWakeUp(long dueMillis) {
+        if (dueMillis < wakeUpMillis) {
+            wakeUpMillis = dueMillis;
+            eventLoop.schedule(
+                    () -> handleWakeUp(dueMillis), Math.max(1, dueMillis - log.getNowMillis()), TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private void handleWakeUp(long dueMillis) {
+        if (dueMillis != wakeUpMillis) {
+            return;
+        }
+        // Stays below every time until the end, so that the steps schedule no task of their own.
+        wakeUpMillis = Long.MIN_VALUE;
+        try {
+            log.refresh();
+            recordProgress();
+            long nowMillis = log.getNowMillis();
+            for (int slot = timers.pollExpired(nowMillis);
+                    slot != TimerWheel.NONE;
+                    slot = timers.pollExpired(nowMillis)) {
+                evaluation.selectSlot(slot);
+                if (nowMillis < evaluation.getDeadlineMillis() && nowMillis >= getHedgeMillis()) {
+                    evaluation.setFlags(Evaluation.HEDGED | Evaluation.EAGER, true);
+                }
+                markReady();
+            }
+            stages.run();
+        } finally {
+            wakeUpMillis = NEVER;
+            if (!deferredSlots.isEmpty()) {
+                scheduleWakeUp(log.getNowMillis() + 1);
+            } else if (!timers.isEmpty()) {
+                scheduleWakeUp(timers.getNextDueMillis());
+            }
+        }
+    }
+}

@@ -1,0 +1,199 @@
+package org.hopproof.verifier.fetch;
+
+import org.hopproof.core.commitment.OpeningBatch;
+import org.hopproof.core.commitment.OpeningVerifier;
+import org.hopproof.core.commitment.PeerClaims;
+import org.hopproof.core.crypto.Sha256;
+import org.hopproof.core.sealed.SealedAnswerCipher;
+import org.hopproof.core.verdict.Reason;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.transport.AnswerListener;
+import org.hopproof.transport.SealedAnswerSource;
+import org.hopproof.verifier.cache.CacheLock;
+
+/**
+ * The open and check stages: collects the sealed and live answers of one read, checks them together against the log's
+ * roots, and passes them to the {@link OutcomeWriter}. A sealed answer that fails the check is a miss, because a relay
+ * may have altered it. Confined to one event loop.
+ */
+final class OutcomeBatch implements AnswerListener, SealedAnswerSource.Listener {
+    private static final int MAX_OPENING_LENGTH = OpeningVerifier.getOpeningLength(Directory.MAX_SIZE);
+
+    /** An answer's bytes are the peer fields of a live one, the opening, and the peer key of a sealed one. */
+    private static final int ANSWER_LENGTH = PEER_FIELDS_LENGTH + MAX_OPENING_LENGTH + PeerClaims.KEY_LENGTH;
+
+    // In place of an opening's length.
+    private static final int MALFORMED = 0;
+    private static final int MISSED = -1;
+    private static final int AWAITED = -2;
+
+    private final LogReader log;
+    private final OpenQuestions questions;
+    private final OutcomeWriter writer;
+    private final Waiters waiters;
+    private final QuestionDispatcher dispatcher;
+    private final SealedAnswerCipher cipher = new SealedAnswerCipher();
+    private final byte[] key = new byte[SealedAnswerCipher.KEY_LENGTH];
+    private final OpeningBatch openings = new OpeningBatch();
+    private final byte[] answers = new byte[OpeningBatch.CAPACITY * ANSWER_LENGTH];
+    private final int[] tags = new int[OpeningBatch.CAPACITY];
+    private final int[] openingLengths = new int[OpeningBatch.CAPACITY];
+    private final long[] answerTokens = new long[OpeningBatch.CAPACITY];
+    private int size;
+
+    @SuppressWarnings("unused") // Written so that the compiler keeps the loads.
+    private long prefetchSink;
+
+    OutcomeBatch(
+            LogReader log,
+            OpenQuestions questions,
+            OutcomeWriter writer,
+            Waiters waiters,
+            QuestionDispatcher dispatcher) {
+        this.log = log;
+        this.questions = questions;
+        this.writer = writer;
+        this.waiters = waiters;
+        this.dispatcher = dispatcher;
+    }
+
+    @Override
+    public void onSealedAnswer(int tag, byte[] bytes, int offset, int length) {
+        questions.selectSlot(tag);
+        if (length != SealedAnswerCipher.getSealedLength(questions.getInt(OpenQuestions.LEAF_COUNT))) {
+            addOutcome(tag, MALFORMED);
+            return;
+        }
+        Sha256.LONG.set(key, 0, questions.getLong(OpenQuestions.KEY_HIGH));
+        Sha256.LONG.set(key, Long.BYTES, questions.getLong(OpenQuestions.KEY_LOW));
+        cipher.applyKeyStream(key, 0, bytes, offset, length, answers, getOpeningOffset(size));
+        addOutcome(tag, length - PeerClaims.KEY_LENGTH);
+    }
+
+    @Override
+    public void onSealedMiss(int tag, boolean isAwaited) {
+        addOutcome(tag, isAwaited ? AWAITED : MISSED);
+    }
+
+    @Override
+    public void onAnswer(int tag, long answerToken, byte[] bytes, int offset, int openingLength) {
+        if (TokenSearcher.isSearchTag(tag)) {
+            dispatcher.searcher.handleOutcome(tag, Reason.NONE);
+        } else if (openingLength > MAX_OPENING_LENGTH) {
+            addOutcome(tag, MALFORMED);
+        } else {
+            System.arraycopy(bytes, offset, answers, size * ANSWER_LENGTH, PEER_FIELDS_LENGTH + openingLength);
+            answerTokens[size] = answerToken;
+            addOutcome(tag, openingLength);
+        }
+    }
+
+    @Override
+    public void onFailure(int tag, Reason reason) {
+        if (TokenSearcher.isSearchTag(tag)) {
+            dispatcher.searcher.handleOutcome(tag, reason);
+            return;
+        }
+        log.refresh();
+        questions.selectSlot(tag);
+        try (CacheLock lock = new CacheLock()) {
+            lock.lockCache(questions.getOwner().cache());
+            writer.writeFailure(reason);
+        }
+        waiters.runStages();
+    }
+
+    @Override
+    public void onSealedBatchEnd() {
+        completeBatch();
+    }
+
+    @Override
+    public void onAnswerBatchEnd() {
+        completeBatch();
+    }
+
+    private static int getOpeningOffset(int index) {
+        return index * ANSWER_LENGTH + PEER_FIELDS_LENGTH;
+    }
+
+    private void addOutcome(int tag, int openingLength) {
+        tags[size] = tag;
+        openingLengths[size] = openingLength;
+        if (++size == OpeningBatch.CAPACITY) {
+            completeBatch();
+        }
+    }
+
+    private void completeBatch() {
+        int count = size;
+        if (count == 0) {
+            return;
+        }
+        size = 0;
+        log.refresh();
+        Directory directory = log.getDirectory();
+        prefetchState(count, directory);
+        long validMask = checkOpenings(count, directory);
+        try (CacheLock lock = new CacheLock()) {
+            for (int index = 0; index < count; index++) {
+                questions.selectSlot(tags[index]);
+                lock.lockCache(questions.getOwner().cache());
+                writeOutcome(index, (validMask >>> index & 1) != 0);
+            }
+        }
+        waiters.runStages();
+    }
+
+    /** Loads each root and each link in a loop of its own, so that the cache misses overlap. */
+    private void prefetchState(int count, Directory directory) {
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            questions.selectSlot(tags[index]);
+            sum += directory.getRoot(questions.getInt(OpenQuestions.PROVER_INDEX)).length;
+            sum += questions
+                    .getOwner()
+                    .cache()
+                    .prefetchLink(questions.getInt(OpenQuestions.PROVER), questions.getInt(OpenQuestions.SUBJECT));
+        }
+        prefetchSink = sum;
+    }
+
+    /** Returns a bit for each answer that matches the root of its prover's current epoch. */
+    private long checkOpenings(int count, Directory directory) {
+        for (int index = 0; index < count; index++) {
+            questions.selectSlot(tags[index]);
+            if (openingLengths[index] <= MALFORMED || !questions.isCurrent(directory)) {
+                openings.addRejectedOpening();
+            } else {
+                openings.addOpening(
+                        questions.getInt(OpenQuestions.PROVER),
+                        questions.getInt(OpenQuestions.EPOCH),
+                        questions.getInt(OpenQuestions.SUBJECT),
+                        questions.getInt(OpenQuestions.SUBJECT_INDEX),
+                        questions.getInt(OpenQuestions.LEAF_COUNT),
+                        directory.getRoot(questions.getInt(OpenQuestions.PROVER_INDEX)),
+                        answers,
+                        getOpeningOffset(index),
+                        openingLengths[index]);
+            }
+        }
+        return openings.verifyOpenings();
+    }
+
+    private void writeOutcome(int index, boolean isValid) {
+        int openingLength = openingLengths[index];
+        if (isValid && questions.isLookup()) {
+            writer.writeSealedAnswer(answers, getOpeningOffset(index), openingLength);
+        } else if (isValid) {
+            writer.writeLiveAnswer(answerTokens[index], answers, getOpeningOffset(index), openingLength);
+        } else if (questions.isLookup()) {
+            if (openingLength >= MALFORMED && questions.isCurrent(log.getDirectory())) {
+                dispatcher.reportInvalidAnswer();
+            }
+            writer.writeMiss(openingLength == AWAITED);
+        } else {
+            writer.writeFailure(Reason.BAD_PROOF);
+        }
+    }
+}

@@ -1,0 +1,211 @@
+package org.hopproof.verifier.fetch;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.function.IntPredicate;
+import org.hopproof.core.commitment.OpeningVerifier;
+import org.hopproof.core.commitment.PeerClaimOpener;
+import org.hopproof.core.commitment.PeerClaims;
+import org.hopproof.core.verdict.Answer;
+import org.hopproof.core.verdict.Evidence;
+import org.hopproof.core.verdict.Reason;
+import org.hopproof.transport.AnswerListener;
+import org.hopproof.verifier.cache.AnswerCache;
+import org.hopproof.verifier.cache.LinkEnd;
+import org.hopproof.verifier.cache.UnpairedClaims;
+
+/**
+ * Ends the selected question of {@link OpenQuestions}: writes its outcome to the querier's cache, and wakes the paths
+ * that wait for its end. Nothing else writes an answer. The outcome of a superseded epoch only wakes them, and they ask
+ * again. The caller holds the cache's lock. Confined to one event loop.
+ */
+final class OutcomeWriter {
+    private final LogReader log;
+    private final OpenQuestions questions;
+    private final FetchCounters counters;
+    private final Waiters waiters;
+    private final IntPredicate repeater;
+    private final OpeningVerifier openingVerifier = new OpeningVerifier();
+    private final PeerClaimOpener claimOpener = new PeerClaimOpener();
+    private final LongArrayList removedWaiters = new LongArrayList();
+
+    /** {@code repeater} sends the selected question to an end again, without link tokens, and returns whether it could. */
+    OutcomeWriter(
+            LogReader log, OpenQuestions questions, FetchCounters counters, Waiters waiters, IntPredicate repeater) {
+        this.log = log;
+        this.questions = questions;
+        this.counters = counters;
+        this.waiters = waiters;
+        this.repeater = repeater;
+    }
+
+    /** The opening at {@code offset} is verified. The peer key after it counts only if it opens the leaf's lock. */
+    void writeSealedAnswer(byte[] bytes, int offset, int openingLength) {
+        AnswerCache cache = questions.getOwner().cache();
+        int end = closeQuestion(cache);
+        Answer answer = OpeningVerifier.isProvider(bytes, offset) ? Answer.PROVIDER : Answer.NOT_PROVIDER;
+        if (end != AnswerCache.NO_END && getAnswer(cache, end) == Answer.NONE) {
+            int keyOffset = offset + openingLength;
+            if (answer == Answer.NOT_PROVIDER
+                    && openingVerifier.verifyPeerKey(
+                            bytes, OpeningVerifier.getPeerLockOffset(offset), bytes, keyOffset)) {
+                answer = Answer.PEER;
+            }
+            storeAnswer(cache, end, answer, bytes, offset, openingLength);
+            EvidenceCollector evidence = questions.getOwner().evidence();
+            if (evidence != null && answer == Answer.PEER) {
+                evidence.addPeerKey(
+                        cache.getAsn(end),
+                        cache.getAsn(end ^ 1),
+                        Arrays.copyOfRange(bytes, keyOffset, keyOffset + PeerClaims.KEY_LENGTH));
+            }
+            if (cache.getAnswerToken(end) == 0) {
+                cache.setLinkToken(end, questions.getLong(OpenQuestions.FIRST_HALF));
+            }
+        }
+        wakeWaiters(cache, end, answer == Answer.PROVIDER ? Waiters.PROVIDER : Waiters.CHANGED);
+    }
+
+    /** The opening at {@code offset} is verified, and the peer fields precede it. */
+    void writeLiveAnswer(long answerToken, byte[] bytes, int offset, int openingLength) {
+        AnswerCache cache = questions.getOwner().cache();
+        int end = closeQuestion(cache);
+        boolean isProvider = OpeningVerifier.isProvider(bytes, offset);
+        // A claim that was opened stays open for its epoch.
+        Answer answer =
+                isProvider ? Answer.PROVIDER : getAnswer(cache, end) == Answer.PEER ? Answer.PEER : Answer.NOT_PROVIDER;
+        storeAnswer(cache, end, answer, bytes, offset, openingLength);
+        cache.setAnswerToken(end, answerToken);
+        cache.setTokenHash(end, questions.getInt(OpenQuestions.TOKEN_HASH));
+        if (!isProvider && !questions.isAboutOwnLeaf() && getAnswer(cache, end ^ 1) != Answer.PROVIDER) {
+            addClaim(cache, end, bytes, offset - AnswerListener.PEER_FIELDS_LENGTH);
+        }
+        wakeWaiters(cache, end, isProvider && !questions.isAboutOwnLeaf() ? Waiters.PROVIDER : Waiters.CHANGED);
+    }
+
+    void writeMiss(boolean isAwaited) {
+        AnswerCache cache = questions.getOwner().cache();
+        int outcome = isAwaited ? Waiters.AWAITED : Waiters.MISSED;
+        wakeWaiters(cache, closeQuestion(cache), questions.isCurrent(log.getDirectory()) ? outcome : Waiters.CHANGED);
+    }
+
+    /** A question whose link tokens were refused is repeated without them, and its paths go on waiting. */
+    void writeFailure(Reason reason) {
+        AnswerCache cache = questions.getOwner().cache();
+        int end = closeQuestion(cache);
+        boolean isCurrent = questions.isCurrent(log.getDirectory());
+        boolean isRefused = reason == Reason.BUDGET_EXCEEDED;
+        if (isRefused && questions.getInt(OpenQuestions.TOKEN_COUNT) > 0) {
+            questions.setInt(OpenQuestions.TOKEN_COUNT, 0);
+            // A remembered link token that was refused is forgotten.
+            cache.setAnswerToken(end, cache.getAnswerToken(end));
+            if (isCurrent && repeater.test(end)) {
+                questions.freeSlot();
+                return;
+            }
+        }
+        // The failure of an old epoch is stored too, so that a silent prover cannot hide it with new epochs.
+        if (isCurrent || reason != Reason.BAD_PROOF) {
+            storeFailure(cache, end, isRefused && questions.isAboutOwnLeaf() ? Reason.NO_COMMITMENT : reason);
+        }
+        wakeWaiters(cache, end, Waiters.CHANGED);
+    }
+
+    void storeFailure(AnswerCache cache, int end, Reason reason) {
+        counters.failedQuestionCounts[reason.ordinal()]++;
+        int epoch = questions.getInt(OpenQuestions.EPOCH);
+        // A lookup may have got the answer of a later epoch meanwhile.
+        if (epoch < LinkEnd.getEpoch(cache.getWord(end))) {
+            return;
+        }
+        long word = LinkEnd.addFailure(cache.getWord(end), epoch, reason);
+        word |= questions.getInt(OpenQuestions.TOKEN_COUNT) == 0 ? LinkEnd.FAILED_WITHOUT_TOKEN : 0;
+        cache.setWord(end, word);
+        if (LinkEnd.hasFailedForLackOfToken(word)) {
+            cache.setTokenHash(end, questions.getInt(OpenQuestions.TOKEN_HASH));
+        }
+        cache.setFailureMillis(end, (int) log.getNowMillis());
+    }
+
+    /** Returns the question's end. A lookup that another has superseded may find its link evicted. */
+    private int closeQuestion(AnswerCache cache) {
+        int end = cache.findEnd(questions.getInt(OpenQuestions.PROVER), questions.getInt(OpenQuestions.SUBJECT));
+        if (!questions.isLookup()) {
+            counters.openQuestionCount--;
+            counters.endedQuestionCount++;
+            cache.setFlags(end, AnswerCache.ASKING, false);
+            return end;
+        }
+        counters.openLookupCount--;
+        if (end != AnswerCache.NO_END && cache.getLookupHash(end) == questions.getInt(OpenQuestions.TOKEN_HASH)) {
+            cache.setFlags(end, AnswerCache.LOOKING_UP, false);
+        }
+        return end;
+    }
+
+    private void wakeWaiters(AnswerCache cache, int end, int outcome) {
+        questions.freeSlot();
+        if (end != AnswerCache.NO_END) {
+            cache.removeWaiters(end, removedWaiters);
+        }
+        while (!removedWaiters.isEmpty()) {
+            waiters.wakeWaiter(removedWaiters.popLong(), outcome);
+        }
+    }
+
+    private Answer getAnswer(AnswerCache cache, int end) {
+        return LinkEnd.getCurrentAnswer(cache.getWord(end), log.getDirectory());
+    }
+
+    private void storeAnswer(AnswerCache cache, int end, Answer answer, byte[] bytes, int offset, int openingLength) {
+        int prover = questions.getInt(OpenQuestions.PROVER);
+        int subject = questions.getInt(OpenQuestions.SUBJECT);
+        int epoch = questions.getInt(OpenQuestions.EPOCH);
+        cache.setWord(end, LinkEnd.create(questions.getInt(OpenQuestions.PROVER_INDEX), epoch, answer));
+        counters.verifiedAnswerCount++;
+        if (answer == Answer.PROVIDER) {
+            cache.getClaims().removeClaim(cache.getAsn(end ^ 1), cache.getAsn(end));
+        }
+        EvidenceCollector evidence = questions.getOwner().evidence();
+        if (evidence != null) {
+            byte[] opening = Arrays.copyOfRange(bytes, offset, offset + openingLength);
+            evidence.addProof(new Evidence(prover, epoch, subject, opening, null));
+        }
+    }
+
+    private void addClaim(AnswerCache cache, int end, byte[] bytes, int offset) {
+        int asn = cache.getAsn(end);
+        int otherAsn = cache.getAsn(end ^ 1);
+        int ownEpoch = questions.getInt(OpenQuestions.EPOCH);
+        int otherEpoch = questions.getInt(OpenQuestions.SUBJECT_EPOCH);
+        UnpairedClaims.Claim claim = new UnpairedClaims.Claim(ownEpoch, otherEpoch);
+        PeerClaimOpener.copyClaim(bytes, offset, claim.bytes);
+        UnpairedClaims.Claim otherClaim = cache.getClaims().findClaim(otherAsn, otherEpoch, asn, ownEpoch);
+        // Another event loop may have written the other end from another view of the log.
+        if (otherClaim == null || LinkEnd.getEpoch(cache.getWord(end ^ 1)) != otherEpoch) {
+            cache.getClaims().putClaim(asn, otherAsn, claim);
+            return;
+        }
+        cache.getClaims().removeClaim(otherAsn, asn);
+        boolean isFirst = (end & 1) == 0;
+        openClaims(cache, end & ~1, (isFirst ? claim : otherClaim).bytes, (isFirst ? otherClaim : claim).bytes);
+    }
+
+    private void openClaims(AnswerCache cache, int firstEnd, byte[] firstClaim, byte[] secondClaim) {
+        int opened =
+                claimOpener.openClaims(cache.getAsn(firstEnd), firstClaim, cache.getAsn(firstEnd + 1), secondClaim);
+        int flags = LinkEnd.PAIRED | (opened == PeerClaimOpener.WITHHELD ? LinkEnd.WITHHELD : 0);
+        EvidenceCollector evidence = questions.getOwner().evidence();
+        for (int side = 0; side < 2; side++) {
+            int end = firstEnd + side;
+            long word = cache.getWord(end) & ~LinkEnd.WITHHELD;
+            if ((opened & PeerClaimOpener.FIRST_IS_PEER << side) != 0) {
+                word = LinkEnd.create(LinkEnd.getIndex(word), LinkEnd.getEpoch(word), Answer.PEER);
+                if (evidence != null) {
+                    evidence.addPeerKey(cache.getAsn(end), cache.getAsn(end ^ 1), claimOpener.copyPeerKey(side));
+                }
+            }
+            cache.setWord(end, word | flags);
+        }
+    }
+}

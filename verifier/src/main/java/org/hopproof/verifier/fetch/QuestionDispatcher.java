@@ -1,0 +1,183 @@
+package org.hopproof.verifier.fetch;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import org.hopproof.core.crypto.Sha256;
+import org.hopproof.core.sealed.SealedAnswerCipher;
+import org.hopproof.core.verdict.Reason;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.transport.Question;
+import org.hopproof.transport.QuestionSender;
+import org.hopproof.transport.SealedAnswerSource;
+import org.hopproof.verifier.cache.AnswerCache;
+import org.hopproof.verifier.cache.CacheLock;
+import org.hopproof.verifier.cache.LinkEnd;
+
+/**
+ * The request stage: sends one event loop's lookups and live questions. Their outcomes pass an {@link OutcomeBatch}. The
+ * caller holds the lock of the querier's cache, except in {@link #sendLookups}. Confined to that event loop.
+ */
+public final class QuestionDispatcher {
+    /** Bounds the memory of the questions in flight, whatever the transport accepts. */
+    private static final int MAX_QUESTION_COUNT = 1 << 16;
+
+    private static final long[] NO_TOKENS = {};
+
+    public final FetchCounters counters = new FetchCounters();
+    public final TokenSearcher searcher;
+    private final LogReader log;
+    private final OpenQuestions questions = new OpenQuestions();
+    private final OutcomeWriter writer;
+    private final OutcomeBatch outcomes;
+    private final QuestionSender sender;
+    private final SealedAnswerSource source;
+    private final Question question = new Question();
+    private final IntArrayList unsentLookups = new IntArrayList();
+    private final SealedAnswerCipher cipher = new SealedAnswerCipher();
+    private final byte[] idAndKey = new byte[SealedAnswerCipher.ID_LENGTH + SealedAnswerCipher.KEY_LENGTH];
+
+    @SuppressWarnings("unused") // Written so that the compiler keeps the loads.
+    private int prefetchSink;
+
+    public QuestionDispatcher(LogReader log, AnswerSources sources, Waiters waiters) {
+        this.log = log;
+        writer = new OutcomeWriter(log, questions, counters, waiters, this::repeatWithoutTokens);
+        outcomes = new OutcomeBatch(log, questions, writer, waiters, this);
+        sender = sources.senderFactory().createSender(sources.eventLoop(), outcomes);
+        source = sources.sealedFactory().createSource(sources.eventLoop(), outcomes);
+        searcher = new TokenSearcher(log, sender, waiters, counters);
+    }
+
+    /** Sets the fields of {@code question} that do not depend on tokens. */
+    static void describeQuestion(Question question, Querier querier, int end, Directory directory) {
+        AnswerCache cache = querier.cache();
+        question.querier = querier.asn();
+        question.prover = cache.getAsn(end);
+        question.subject = cache.getAsn(end ^ 1);
+        question.proverEpoch = directory.getEpoch(LinkEnd.getIndex(cache.getWord(end)));
+        question.subjectEpoch = directory.getEpoch(LinkEnd.getIndex(cache.getWord(end ^ 1)));
+    }
+
+    public boolean isFull() {
+        return questions.getUsedCount() >= MAX_QUESTION_COUNT;
+    }
+
+    public int getQueueDelayMillis() {
+        return sender.getQueueDelayMillis();
+    }
+
+    /** Returns how many more lookups the relays can answer soon. */
+    public int getFreeLookupCount() {
+        return source.getWindowSize() - counters.openLookupCount;
+    }
+
+    /** Returns the round trip to the network at {@code index}, or 0 if it cannot be asked. */
+    public int getRoundTripMillis(int index) {
+        Directory directory = log.getDirectory();
+        return index < directory.getSize() ? sender.getRoundTripMillis(directory, index) : 0;
+    }
+
+    /** Queues the lookup of the sealed answer of {@code end} for {@link #sendLookups}. */
+    public void addLookup(Querier querier, int end, long firstHalf, long secondHalf, int halvesHash) {
+        questions.addQuestion(querier, end, AnswerCache.LOOKING_UP, halvesHash, log.getDirectory());
+        questions.setLong(OpenQuestions.FIRST_HALF, firstHalf);
+        questions.setLong(OpenQuestions.SECOND_HALF, secondHalf);
+        unsentLookups.add(questions.getSlot());
+        querier.cache().setFlags(end, AnswerCache.LOOKING_UP, true);
+        querier.cache().setLookupHash(end, halvesHash);
+        counters.openLookupCount++;
+    }
+
+    /** Sends the queued lookups. One that no relay takes is a miss at once. The log must not have been refreshed since. */
+    public void sendLookups() {
+        Directory directory = log.getDirectory();
+        int count = unsentLookups.size();
+        int sum = 0;
+        for (int index = 0; index < count; index++) {
+            questions.selectSlot(unsentLookups.getInt(index));
+            sum += directory.getRoot(questions.getInt(OpenQuestions.PROVER_INDEX))[Sha256.LENGTH - 1];
+        }
+        prefetchSink = sum;
+        for (int index = 0; index < count; index++) {
+            questions.selectSlot(unsentLookups.getInt(index));
+            if (sendLookup(directory)) {
+                counters.sentQuestionCount++;
+            } else {
+                try (CacheLock lock = new CacheLock()) {
+                    lock.lockCache(questions.getOwner().cache());
+                    writer.writeMiss(false);
+                }
+            }
+        }
+        unsentLookups.clear();
+    }
+
+    /**
+     * Asks {@code end} with the first {@code tokenCount} of {@code tokens}, and returns why that failed or {@link
+     * Reason#NONE}. With any, the prover must refuse unless one is valid, so that a forged token spends no budget.
+     */
+    public Reason sendQuestion(Querier querier, int end, long[] tokens, int tokenCount, int tokenHash) {
+        Directory directory = log.getDirectory();
+        AnswerCache cache = querier.cache();
+        describeQuestion(question, querier, end, directory);
+        question.answerToken = cache.getAnswerToken(end);
+        // Release 0.2.0 would charge a question about its own leaf, and refuses it for free with this flag.
+        question.requiresToken = tokenCount > 0 || question.prover == question.subject;
+        for (int index = 0; index < Question.LINK_TOKEN_COUNT; index++) {
+            question.linkTokens[index] = index < tokenCount ? tokens[index] : 0;
+        }
+        questions.addQuestion(querier, end, AnswerCache.ASKING, tokenHash, directory);
+        questions.setInt(OpenQuestions.SUBJECT_EPOCH, question.subjectEpoch);
+        questions.setInt(OpenQuestions.TOKEN_COUNT, tokenCount);
+        Reason failure = sender.sendQuestion(
+                directory, questions.getInt(OpenQuestions.PROVER_INDEX), question, questions.getSlot());
+        if (failure == Reason.NONE) {
+            cache.setFlags(end, AnswerCache.ASKING, true);
+            cache.getClaims().removeClaim(question.prover, question.subject);
+            counters.sentQuestionCount++;
+            counters.openQuestionCount++;
+            return failure;
+        }
+        if (failure == Reason.UNREACHABLE) {
+            writer.storeFailure(cache, end, failure);
+        }
+        questions.freeSlot();
+        return failure;
+    }
+
+    void reportInvalidAnswer() {
+        source.reportInvalidAnswer();
+    }
+
+    private boolean sendLookup(Directory directory) {
+        int prover = questions.getInt(OpenQuestions.PROVER);
+        cipher.deriveIdAndKey(
+                questions.getLong(OpenQuestions.FIRST_HALF),
+                questions.getLong(OpenQuestions.SECOND_HALF),
+                prover,
+                questions.getInt(OpenQuestions.SUBJECT),
+                directory.getRoot(questions.getInt(OpenQuestions.PROVER_INDEX)),
+                idAndKey,
+                0);
+        questions.setLong(OpenQuestions.KEY_HIGH, getDerivedLong(2));
+        questions.setLong(OpenQuestions.KEY_LOW, getDerivedLong(3));
+        return source.requestSealedAnswer(
+                prover,
+                questions.getInt(OpenQuestions.EPOCH),
+                getDerivedLong(0),
+                getDerivedLong(1),
+                questions.getSlot());
+    }
+
+    private long getDerivedLong(int index) {
+        return (long) Sha256.LONG.get(idAndKey, index * Long.BYTES);
+    }
+
+    /** Repeats the selected question, which stays selected. Returns whether it was sent. */
+    private boolean repeatWithoutTokens(int end) {
+        int slot = questions.getSlot();
+        Reason failure =
+                sendQuestion(questions.getOwner(), end, NO_TOKENS, 0, questions.getInt(OpenQuestions.TOKEN_HASH));
+        questions.selectSlot(slot);
+        return failure == Reason.NONE;
+    }
+}

@@ -1,0 +1,79 @@
+package org.hopproof.verifier.fetch;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records of a fixed number of ints in one array, each with a reference to its owner. A subclass is a flyweight over the
+ * selected record. Slots are numbered from 1, and the one that was freed last is used first. Not thread-safe.
+ */
+public abstract class SlotTable<T> {
+    /** A reset that had to grow the arrays would pause for their collection too. */
+    private static final int INITIAL_CAPACITY = 4_096;
+
+    private final int strideShift;
+    private final IntArrayList freeSlots = new IntArrayList(INITIAL_CAPACITY);
+    private @Nullable Object[] owners = new Object[INITIAL_CAPACITY];
+    private int[] fields;
+    private int endSlot = 1;
+    private int slot;
+    private int offset;
+
+    /** A record has {@code 1 << strideShift} ints. */
+    protected SlotTable(int strideShift) {
+        this.strideShift = strideShift;
+        fields = new int[INITIAL_CAPACITY << strideShift];
+    }
+
+    public final void selectSlot(int newSlot) {
+        slot = newSlot;
+        offset = newSlot << strideShift;
+    }
+
+    public final int getSlot() {
+        return slot;
+    }
+
+    public final int getUsedCount() {
+        return endSlot - 1 - freeSlots.size();
+    }
+
+    /** Selects a new record, whose fields are undefined. */
+    protected final void allocateSlot(T owner) {
+        if (freeSlots.isEmpty() && endSlot == owners.length) {
+            fields = Arrays.copyOf(fields, (2 * endSlot) << strideShift);
+            owners = Arrays.copyOf(owners, 2 * endSlot);
+        }
+        selectSlot(freeSlots.isEmpty() ? endSlot++ : freeSlots.popInt());
+        owners[slot] = owner;
+    }
+
+    public final void freeSlot() {
+        owners[slot] = null;
+        freeSlots.add(slot);
+    }
+
+    @SuppressWarnings("unchecked")
+    public final T getOwner() {
+        return (T) Objects.requireNonNull(owners[slot]);
+    }
+
+    public final int getInt(int field) {
+        return fields[offset + field];
+    }
+
+    public final void setInt(int field, int value) {
+        fields[offset + field] = value;
+    }
+
+    public final long getLong(int field) {
+        return (long) getInt(field) << 32 | Integer.toUnsignedLong(getInt(field + 1));
+    }
+
+    public final void setLong(int field, long value) {
+        setInt(field, (int) (value >> 32));
+        setInt(field + 1, (int) value);
+    }
+}
