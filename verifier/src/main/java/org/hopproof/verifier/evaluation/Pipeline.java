@@ -56,6 +56,7 @@ public final class Pipeline implements Waiters {
     private final PathEvaluator evaluator;
     private final QuestionPlanner planner;
     private final int[] batch = new int[BATCH_SIZE];
+    private final int[] origins = new int[BATCH_SIZE];
     private boolean isRunning;
 
     @SuppressWarnings("unused") // Written so that the compiler keeps the loads.
@@ -167,8 +168,6 @@ public final class Pipeline implements Waiters {
         }
         prefetchSink = sum;
     }
-
-    private final int[] origins = new int[BATCH_SIZE];
 
     /** Moves the paths that need questions to the start of the batch, and returns their number. */
     private int readPaths(int count) {

@@ -1,5 +1,9 @@
 package org.hopproof.verifier.fetch;
 
+import io.netty.channel.EventLoop;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
 import org.hopproof.core.commitment.OpeningBatch;
 import org.hopproof.core.commitment.OpeningVerifier;
 import org.hopproof.core.commitment.PeerClaims;
@@ -27,6 +31,7 @@ final class OutcomeBatch implements AnswerListener, SealedAnswerSource.Listener 
     private static final int MISSED = -1;
     private static final int AWAITED = -2;
 
+    private final EventLoop eventLoop;
     private final LogReader log;
     private final OpenQuestions questions;
     private final OutcomeWriter writer;
@@ -39,17 +44,21 @@ final class OutcomeBatch implements AnswerListener, SealedAnswerSource.Listener 
     private final int[] tags = new int[OpeningBatch.CAPACITY];
     private final int[] openingLengths = new int[OpeningBatch.CAPACITY];
     private final long[] answerTokens = new long[OpeningBatch.CAPACITY];
+    private final IntArrayList failedTags = new IntArrayList();
+    private final List<Reason> failureReasons = new ArrayList<>();
     private int size;
 
     @SuppressWarnings("unused") // Written so that the compiler keeps the loads.
     private long prefetchSink;
 
     OutcomeBatch(
+            EventLoop eventLoop,
             LogReader log,
             OpenQuestions questions,
             OutcomeWriter writer,
             Waiters waiters,
             QuestionDispatcher dispatcher) {
+        this.eventLoop = eventLoop;
         this.log = log;
         this.questions = questions;
         this.writer = writer;
@@ -79,6 +88,7 @@ final class OutcomeBatch implements AnswerListener, SealedAnswerSource.Listener 
     public void onAnswer(int tag, long answerToken, byte[] bytes, int offset, int openingLength) {
         if (TokenSearcher.isSearchTag(tag)) {
             dispatcher.searcher.handleOutcome(tag, Reason.NONE);
+            waiters.runStages();
         } else if (openingLength > MAX_OPENING_LENGTH) {
             addOutcome(tag, MALFORMED);
         } else {
@@ -88,19 +98,14 @@ final class OutcomeBatch implements AnswerListener, SealedAnswerSource.Listener 
         }
     }
 
+    /** The transport may fail one question while a stage sends another, so failures are written in a task of their own. */
     @Override
     public void onFailure(int tag, Reason reason) {
-        if (TokenSearcher.isSearchTag(tag)) {
-            dispatcher.searcher.handleOutcome(tag, reason);
-            return;
+        failedTags.add(tag);
+        failureReasons.add(reason);
+        if (failedTags.size() == 1 && !eventLoop.isShuttingDown()) {
+            eventLoop.execute(this::writeFailures);
         }
-        log.refresh();
-        questions.selectSlot(tag);
-        try (CacheLock lock = new CacheLock()) {
-            lock.lockCache(questions.getOwner().cache());
-            writer.writeFailure(reason);
-        }
-        waiters.runStages();
     }
 
     @Override
@@ -123,6 +128,26 @@ final class OutcomeBatch implements AnswerListener, SealedAnswerSource.Listener 
         if (++size == OpeningBatch.CAPACITY) {
             completeBatch();
         }
+    }
+
+    private void writeFailures() {
+        log.refresh();
+        try (CacheLock lock = new CacheLock()) {
+            for (int index = 0; index < failedTags.size(); index++) {
+                int tag = failedTags.getInt(index);
+                if (TokenSearcher.isSearchTag(tag)) {
+                    dispatcher.searcher.handleOutcome(tag, failureReasons.get(index));
+                } else {
+                    questions.selectSlot(tag);
+                    lock.lockCache(questions.getOwner().cache());
+                    writer.writeFailure(failureReasons.get(index));
+                }
+            }
+        } finally {
+            failedTags.clear();
+            failureReasons.clear();
+        }
+        waiters.runStages();
     }
 
     private void completeBatch() {

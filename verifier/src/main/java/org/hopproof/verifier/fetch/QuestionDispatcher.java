@@ -41,7 +41,7 @@ public final class QuestionDispatcher {
     public QuestionDispatcher(LogReader log, AnswerSources sources, Waiters waiters) {
         this.log = log;
         writer = new OutcomeWriter(log, questions, counters, waiters, this::repeatWithoutTokens);
-        outcomes = new OutcomeBatch(log, questions, writer, waiters, this);
+        outcomes = new OutcomeBatch(sources.eventLoop(), log, questions, writer, waiters, this);
         sender = sources.senderFactory().createSender(sources.eventLoop(), outcomes);
         source = sources.sealedFactory().createSource(sources.eventLoop(), outcomes);
         searcher = new TokenSearcher(log, sender, waiters, counters);

@@ -139,7 +139,6 @@ public final class TokenSearcher {
             search.waiters.forEach(waiter -> waiters.wakeWaiter(waiter, Waiters.CHANGED));
             search.waiters.clear();
             search.waiters.trim();
-            waiters.runStages();
         }
     }
 
