@@ -113,6 +113,10 @@ public final class DirectoryEditor {
         return head;
     }
 
+    public boolean hasChangedReplicas() {
+        return replicaRevision != base.replicaRevision;
+    }
+
     /** Returns the index of {@code asn}, or -1 if it is not listed. */
     public int findIndex(int asn) {
         return indexByAsn.findIndex(asn);

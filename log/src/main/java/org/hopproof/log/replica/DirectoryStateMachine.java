@@ -67,7 +67,8 @@ final class DirectoryStateMachine implements StateMachine {
         try {
             boolean isPublishScheduled = !unpublishedBlocks.isEmpty();
             List<Outcome> outcomes = executeEntry((byte[]) operation);
-            if (commitIndex >= lastStoredIndex) {
+            // With a replica list that is older than Raft's voters, a leader would undo a replacement.
+            if (commitIndex >= lastStoredIndex || editor.hasChangedReplicas()) {
                 publishBlocks();
             } else if (!isPublishScheduled) {
                 // The commit index stays below lastStoredIndex if the leader has truncated this replica's log.

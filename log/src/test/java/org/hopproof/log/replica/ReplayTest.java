@@ -13,10 +13,13 @@ import org.hopproof.log.directory.Commands;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.DirectoryEditor;
 import org.hopproof.log.directory.Federation;
+import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.directory.SigningKey;
 import org.hopproof.log.directory.StateHasher;
 import org.hopproof.log.storage.HistoryFile;
 import org.hopproof.log.wire.SyncResponse;
+import org.hopproof.net.Address;
+import org.hopproof.net.Identity;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -124,6 +127,16 @@ class ReplayTest {
             assertThat(feed.getDirectory().getHeight()).isEqualTo(lastIndex);
             assertThat(queuedTasks).isEmpty();
         }
+    }
+
+    @Test
+    void changedReplicaListIsPublishedAtOnce() {
+        List<HostRecord> replicas = List.of(
+                new HostRecord(new Address("127.0.0.1", 1), Identity.generate().getFingerprint()));
+        stateMachine.runOperation(
+                1, DirectoryStateMachine.encodeEntry(List.of(Commands.setReplicas(empty, federationKey, replicas))));
+
+        assertThat(feed.getDirectory().getFederation().replicas()).isEqualTo(replicas);
     }
 
     @Test
