@@ -42,7 +42,7 @@ import org.openjdk.jmh.annotations.Warmup;
 import org.slf4j.helpers.NOPLogger;
 
 /**
- * The router loop's time for 1,160,000 shuffled routes with 141,000 paths on one connection, each in its own UPDATE with 6 ASNs and 10
+ * The time for 1,160,000 shuffled routes with 141,000 paths on one connection, each in its own UPDATE with 6 ASNs and 10
  * communities. No question is asked and no verdict is checked; {@code hopproof bench interfaces} does both.
  */
 @State(Scope.Benchmark)
@@ -102,6 +102,7 @@ public class RouterTableBenchmark {
         RouterContext context = new RouterContext(
                 Objects.requireNonNull(getHost().findNode(ASN)).getVerifier(),
                 transport.getNextEventLoop(),
+                RouterContext.createCodecExecutor(),
                 RouterMemory.createForHeap(),
                 NOPLogger.NOP_LOGGER);
         if (protocol.equals("bgp")) {

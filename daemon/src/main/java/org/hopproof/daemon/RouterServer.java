@@ -3,6 +3,7 @@ package org.hopproof.daemon;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
@@ -20,12 +21,13 @@ import org.hopproof.router.session.RouterMemory;
 import org.hopproof.router.session.RouterStatus;
 import org.slf4j.Logger;
 
-/** A host's BGP and BMP listeners, with the event loops that parse their sessions. Thread-safe. */
+/** A host's BGP and BMP listeners, with the threads that run their sessions. Thread-safe. */
 final class RouterServer implements AutoCloseable {
     /** Listeners take the loops in turn. A loop's thread starts only when it gets one. */
     private static final int THREAD_COUNT = 4;
 
     private final Transport transport = new Transport("router", THREAD_COUNT, Transport.Interceptor.NONE);
+    private final Executor codecExecutor = RouterContext.createCodecExecutor();
     private final RouterMemory memory = RouterMemory.createForHeap();
     private final List<RouterListener> listeners = new CopyOnWriteArrayList<>();
     private final Host host;
@@ -59,7 +61,7 @@ final class RouterServer implements AutoCloseable {
     }
 
     private RouterContext createContext(Node node) {
-        return new RouterContext(node.getVerifier(), transport.getNextEventLoop(), memory, log);
+        return new RouterContext(node.getVerifier(), transport.getNextEventLoop(), codecExecutor, memory, log);
     }
 
     Transport getTransport() {

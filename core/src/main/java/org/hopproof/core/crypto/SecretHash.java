@@ -69,16 +69,21 @@ public final class SecretHash {
     }
 
     public static long hashBytes(byte[] bytes) {
-        long hash = addWord(0, bytes.length);
-        int offset = 0;
-        for (; offset + Long.BYTES <= bytes.length; offset += Long.BYTES) {
-            hash = addWord(hash, (long) Sha256.LONG.get(bytes, offset));
+        return finishHash(addBytes(0, bytes, 0, bytes.length));
+    }
+
+    /** Adds the length and the contents of {@code bytes} from {@code start} to {@code end}, exclusive. */
+    public static long addBytes(long hash, byte[] bytes, int start, int end) {
+        long state = addWord(hash, end - start);
+        int offset = start;
+        for (; offset + Long.BYTES <= end; offset += Long.BYTES) {
+            state = addWord(state, (long) Sha256.LONG.get(bytes, offset));
         }
         long lastWord = 0;
-        for (; offset < bytes.length; offset++) {
+        for (; offset < end; offset++) {
             lastWord = lastWord << Byte.SIZE | Byte.toUnsignedLong(bytes[offset]);
         }
-        return finishHash(addWord(hash, lastWord));
+        return addWord(state, lastWord);
     }
 
     private static long foldProduct(long first, long second) {

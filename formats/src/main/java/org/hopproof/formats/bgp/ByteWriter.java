@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import java.util.Arrays;
+import org.hopproof.core.crypto.SecretHash;
 import org.hopproof.core.crypto.Sha256;
 
 /**
@@ -56,7 +57,7 @@ public final class ByteWriter {
         return writeBytes(source.bytes, 0, source.length);
     }
 
-    ByteWriter writeBytes(byte[] source, int sourceOffset, int count) {
+    public ByteWriter writeBytes(byte[] source, int sourceOffset, int count) {
         int offset = advance(count);
         System.arraycopy(source, sourceOffset, bytes, offset, count);
         return this;
@@ -71,8 +72,14 @@ public final class ByteWriter {
         bytes[offset + 1] = (byte) value;
     }
 
-    public boolean hasContent(byte[] other) {
-        return Arrays.equals(bytes, 0, length, other, 0, other.length);
+    /** Returns whether the bytes from {@code start} to {@code end}, exclusive, equal {@code other}. */
+    public boolean hasBytes(int start, int end, byte[] other) {
+        return Arrays.equals(bytes, start, end, other, 0, other.length);
+    }
+
+    /** Continues the {@link SecretHash} chain {@code hash} with the bytes from {@code start} to {@code end}, exclusive. */
+    public long addToHash(long hash, int start, int end) {
+        return SecretHash.addBytes(hash, bytes, start, end);
     }
 
     public boolean hasContent(ByteWriter other) {
@@ -81,6 +88,10 @@ public final class ByteWriter {
 
     public byte[] copyBytes() {
         return Arrays.copyOf(bytes, length);
+    }
+
+    public byte[] copyBytes(int start, int end) {
+        return Arrays.copyOfRange(bytes, start, end);
     }
 
     public ByteBuf copyToBuffer() {

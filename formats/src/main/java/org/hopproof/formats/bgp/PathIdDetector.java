@@ -22,6 +22,17 @@ public final class PathIdDetector {
     private int confirmedPathIdFamilies;
     private int prefixCount;
 
+    /** Returns what earlier lists have confirmed. It is 0 for a new session. */
+    public int getState() {
+        return confirmedPathIdFamilies << Byte.SIZE | confirmedFamilies;
+    }
+
+    /** Continues the session for which {@link #getState} returned {@code state}. */
+    public void setState(int state) {
+        confirmedPathIdFamilies = state >> Byte.SIZE;
+        confirmedFamilies = state & 0xFF;
+    }
+
     /** @throws MalformedMessageException if {@code list} fits neither reading, or both equally */
     boolean detectPathIds(ByteReader list, Family family, boolean isDeclared) {
         boolean isConfirmed = family.isIn(confirmedFamilies);

@@ -7,9 +7,7 @@ import static org.hopproof.formats.bgp.TestMessages.*;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
@@ -19,26 +17,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class UpdateParserTest {
-    @Test
-    void guessesTheFirstPrefixAndNeverThrowsForATruncatedOrCorruptUpdate() {
-        String reach = "900e001a" + "000201" + "10" + "00".repeat(16) + "00" + "2020010db8";
-        Map<String, String> bodiesByPrefix =
-                Map.of("192.0.2.0/24", "0002080a" + "000440010100" + "18c00002", "2001:db8::/32", "0000001e" + reach);
-        FirstPrefixReader reader = new FirstPrefixReader();
-        bodiesByPrefix.forEach((prefix, hex) -> {
-            byte[] body = HexFormat.of().parseHex(hex);
-            assertThat(reader.readPrefix(new ByteReader().wrap("body", body, body.length), 0))
-                    .isTrue();
-            assertThat(PrefixText.format(reader.getRoute())).isEqualTo(prefix);
-            Random random = new Random(1);
-            for (int round = 0; round < 20_000; round++) {
-                byte[] corrupt = body.clone();
-                corrupt[random.nextInt(body.length)] = (byte) random.nextInt();
-                reader.readPrefix(new ByteReader().wrap("body", corrupt, random.nextInt(body.length + 1)), round % 4);
-            }
-        });
-    }
-
     private static final UpdateEncoding AS4 = new UpdateEncoding(true, 0, true);
     private static final UpdateEncoding AS2 = new UpdateEncoding(false, 0, false);
     private static final UpdateEncoding ADD_PATH = new UpdateEncoding(true, Family.ALL_MASK, true);

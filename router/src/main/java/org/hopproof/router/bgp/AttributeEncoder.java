@@ -27,21 +27,23 @@ final class AttributeEncoder {
             | 1L << AttributeType.LARGE_COMMUNITY.code;
 
     private final int asn;
-    private final int routerId;
     private final int clusterId;
     private final UpdateParser parser = new UpdateParser();
     private final ByteReader value = new ByteReader();
     private final ByteReader clusterList = new ByteReader();
     private final ByteReader communities = new ByteReader();
     private final ByteWriter output = new ByteWriter();
-    private @Nullable ReceivedAttributes parsed;
-    private int routerClusterId;
+    private byte @Nullable [] parsed;
 
     /** The cluster id differs for each router, so that a route that one router relays to another is verified. */
     AttributeEncoder(int asn, int routerId) {
         this.asn = asn;
-        this.routerId = routerId;
         clusterId = ~routerId;
+    }
+
+    /** Returns an instance for another thread. Thread-safe. */
+    AttributeEncoder copy() {
+        return new AttributeEncoder(asn, ~clusterId);
     }
 
     /** Returns whether a node returned this route to the router, which is now sending it back. */
@@ -55,9 +57,11 @@ final class AttributeEncoder {
         return false;
     }
 
-    /** Returns the cluster id with which the router last reflected a route to the node, or 0 if that is its router id. */
-    int getConfiguredClusterId() {
-        return routerClusterId == routerId ? 0 : routerClusterId;
+    /** Returns the cluster id with which the router reflected a route, or 0 if it did not. */
+    int readRouterClusterId(PathAttributes attributes) {
+        return attributes.contains(AttributeType.CLUSTER_LIST)
+                ? attributes.getValue(AttributeType.CLUSTER_LIST, clusterList).readInt()
+                : 0;
     }
 
     /** Returns a hash of the AS path that is the same on every node and in every version. */
@@ -92,7 +96,7 @@ final class AttributeEncoder {
         long alias = isReflected(attributes)
                 ? RouterCommunities.NO_VALUE
                 : RouterCommunities.findValue(route, asn, RouterCommunities.ALIAS_FUNCTION);
-        byte[] nextHop = nextHops.findForwardingNextHop(received.nextHop, alias);
+        byte[] nextHop = nextHops.findForwardingNextHop(received.copyNextHop(), alias);
         if (nextHop == null) {
             return null;
         }
@@ -110,37 +114,38 @@ final class AttributeEncoder {
     }
 
     /**
-     * Returns the form in which an UPDATE's attributes are stored: that of a returned copy, so that returning one takes
+     * Appends the form in which an UPDATE's attributes are stored: that of a returned copy, so that returning one takes
      * no parsing. It has the node in CLUSTER_LIST, no next hop, and ends with a verdict community of code 0.
+     *
+     * @return the offset in {@code target} of the large communities
      */
-    byte[] encodeStoredForm(PathAttributes attributes, Update route) {
-        attributes.copyAttributes(output.clear(), REPLACED_CODES);
+    int writeStoredForm(PathAttributes attributes, Update route, ByteWriter target) {
+        attributes.copyAttributes(target, REPLACED_CODES);
         attributes.getValue(AttributeType.CLUSTER_LIST, clusterList);
         if (clusterList.hasRemaining()) {
             // The router put its own cluster id first, and would drop a route that has it.
-            routerClusterId = clusterList.readInt();
+            clusterList.skip(Integer.BYTES);
         }
         UpdateWriter.writeAttributeHeader(
-                output, AttributeType.CLUSTER_LIST, Integer.BYTES + clusterList.getRemaining());
-        clusterList.readRemaining(output.writeInt(clusterId));
+                target, AttributeType.CLUSTER_LIST, Integer.BYTES + clusterList.getRemaining());
+        clusterList.readRemaining(target.writeInt(clusterId));
         int keptCount = 0;
         for (int offset = 0; offset < 3 * route.communityCount; offset += 3) {
             keptCount += isVerdict(route, offset) ? 0 : 1;
         }
-        UpdateWriter.writeAttributeHeader(output, AttributeType.LARGE_COMMUNITY, 12 * (keptCount + 1));
+        UpdateWriter.writeAttributeHeader(target, AttributeType.LARGE_COMMUNITY, 12 * (keptCount + 1));
+        int communityOffset = target.getLength();
         if (keptCount == route.communityCount) {
-            attributes.getValue(AttributeType.LARGE_COMMUNITY, communities).readRemaining(output);
+            attributes.getValue(AttributeType.LARGE_COMMUNITY, communities).readRemaining(target);
         } else {
             for (int offset = 0; offset < 3 * route.communityCount; offset++) {
                 if (!isVerdict(route, offset - offset % 3)) {
-                    output.writeInt(route.communities[offset]);
+                    target.writeInt(route.communities[offset]);
                 }
             }
         }
-        return output.writeInt(asn)
-                .writeInt(RouterCommunities.VERDICT_FUNCTION)
-                .writeInt(0)
-                .copyBytes();
+        target.writeInt(asn).writeInt(RouterCommunities.VERDICT_FUNCTION).writeInt(0);
+        return communityOffset;
     }
 
     /**
@@ -153,7 +158,7 @@ final class AttributeEncoder {
         if (rank > 0) {
             writeIntAttribute(AttributeType.ORIGINATOR_ID, FIRST_ORIGINATOR_ID + rank);
         }
-        output.writeBytes(received.encoded).setByte(output.getLength() - 1, code);
+        output.writeBytes(received.entry, 0, received.getLength()).setByte(output.getLength() - 1, code);
         return output;
     }
 
@@ -175,9 +180,9 @@ final class AttributeEncoder {
 
     @SuppressWarnings("ReferenceEquality")
     private PathAttributes parseAttributes(ReceivedAttributes received) {
-        if (received != parsed) {
-            parser.parseTableEntry(value.wrap("path attributes", received.encoded, received.encoded.length), true);
-            parsed = received;
+        if (received.entry != parsed) {
+            parser.parseTableEntry(value.wrap("path attributes", received.entry, received.getLength()), true);
+            parsed = received.entry;
         }
         return parser.getAttributes();
     }

@@ -9,17 +9,15 @@ import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import org.hopproof.core.path.Asn;
-import org.hopproof.formats.bgp.AttributeType;
 import org.hopproof.formats.bgp.ByteReader;
 import org.hopproof.formats.bgp.ByteWriter;
 import org.hopproof.formats.bgp.Family;
-import org.hopproof.formats.bgp.FirstPrefixReader;
 import org.hopproof.formats.bgp.MalformedMessageException;
 import org.hopproof.formats.bgp.MessageHeader;
 import org.hopproof.formats.bgp.OpenMessage;
 import org.hopproof.formats.bgp.UpdateEncoding;
-import org.hopproof.formats.bgp.UpdateParser;
 import org.hopproof.router.session.ConfiguredRouter;
+import org.hopproof.router.session.MessageBatch;
 import org.hopproof.router.session.RouterConnection;
 import org.jspecify.annotations.Nullable;
 
@@ -35,9 +33,6 @@ final class BgpSession extends RouterConnection {
 
     /** The shortest body of each message type, from OPEN to ROUTE-REFRESH. */
     private static final int[] MIN_BODY_LENGTHS = {10, 4, 2, 0, 4};
-
-    /** MP_UNREACH_NLRI with a family and no prefix. */
-    private static final int END_OF_RIB_ATTRIBUTE_LENGTH = 3;
 
     /** The subtypes of ROUTE-REFRESH (RFC 7313). */
     private static final int REFRESH_REQUEST = 0;
@@ -63,14 +58,10 @@ final class BgpSession extends RouterConnection {
     private final InetAddress address;
     private final RouterState router;
     private final OpenMessage ownOpen = new OpenMessage();
-    private final UpdateParser parser = new UpdateParser();
-    private final FirstPrefixReader firstPrefix = new FirstPrefixReader();
-    private final ByteReader body = new ByteReader();
-    private final ByteReader withdrawals = new ByteReader();
     private State state = State.OPEN_SENT;
     private OpenMessage routerOpen = new OpenMessage();
     private UpdateEncoding encoding = new UpdateEncoding(true, 0, true);
-    private @Nullable CandidateRoutes routes;
+    private volatile BgpBatch.@Nullable SessionState decodingState;
 
     /** Whether the end of the router's first table must be found with a route refresh that has not been requested yet. */
     private boolean needsRefresh;
@@ -103,7 +94,13 @@ final class BgpSession extends RouterConnection {
     }
 
     @Override
-    protected int readMessageLength(ByteReader header) {
+    protected int getMessageLength(byte[] bytes, int offset) {
+        int lengthOffset = offset + MessageHeader.MARKER_LENGTH;
+        return Byte.toUnsignedInt(bytes[lengthOffset]) << Byte.SIZE | Byte.toUnsignedInt(bytes[lengthOffset + 1]);
+    }
+
+    @Override
+    protected void checkHeader(ByteReader header) {
         long marker = header.readLong();
         marker &= header.readLong();
         int length = header.readUnsignedShort();
@@ -124,27 +121,22 @@ final class BgpSession extends RouterConnection {
                     new ByteWriter().writeShort(length),
                     "length " + length + " is outside the range of message type " + type);
         }
-        return length;
     }
 
     @Override
-    protected void prefetchSlots(ByteReader messages) {
-        if (routes == null) {
-            return;
-        }
-        while (messages.getRemaining() >= MessageHeader.LENGTH) {
-            messages.skip(MessageHeader.MARKER_LENGTH);
-            int bodyLength = messages.readUnsignedShort() - MessageHeader.LENGTH;
-            messages.skip(1);
-            if (bodyLength < 0 || bodyLength > messages.getRemaining()) {
-                break;
-            }
-            if (firstPrefix.readPrefix(
-                    messages.readField("BGP message", bodyLength, body), encoding.addPathFamilies())) {
-                routes.prefixes.queuePrefetch(firstPrefix.getRoute());
-            }
-        }
-        routes.prefixes.prefetchQueuedSlots();
+    protected MessageBatch createBatch() {
+        return new BgpBatch(this, asn);
+    }
+
+    /** Returns null unless the session is established and sends candidate routes. Thread-safe. */
+    BgpBatch.@Nullable SessionState getDecodingState() {
+        return decodingState;
+    }
+
+    /** Returns null until the session is established. */
+    @Nullable
+    UpdateEncoding getEstablishedEncoding() {
+        return state == State.ESTABLISHED ? encoding : null;
     }
 
     private int getMaxLength(int type) {
@@ -162,19 +154,16 @@ final class BgpSession extends RouterConnection {
         return new MalformedMessageException(cause);
     }
 
-    @Override
-    protected void onMessage(ByteReader message) {
-        int type = MessageHeader.readMessage(message, body);
-        if (type == MessageHeader.UPDATE && state == State.ESTABLISHED) {
-            handleUpdate();
-        } else if (type == MessageHeader.KEEPALIVE && state != State.OPEN_SENT) {
+    /** Handles any message but an UPDATE of an established session. */
+    void handleControlMessage(int type, ByteReader body) {
+        if (type == MessageHeader.KEEPALIVE && state != State.OPEN_SENT) {
             if (state == State.OPEN_CONFIRM) {
                 establishSession();
             }
         } else if (type == MessageHeader.OPEN && state == State.OPEN_SENT) {
-            handleOpen();
+            handleOpen(body);
         } else if (type == MessageHeader.ROUTE_REFRESH && state == State.ESTABLISHED) {
-            handleRouteRefresh();
+            handleRouteRefresh(body);
         } else if (type == MessageHeader.NOTIFICATION) {
             endSession(
                     "the router sent error code " + body.readUnsignedByte() + ", subcode " + body.readUnsignedByte(),
@@ -187,7 +176,7 @@ final class BgpSession extends RouterConnection {
         }
     }
 
-    private void handleOpen() {
+    private void handleOpen(ByteReader body) {
         int version = new ByteReader().copyRange("OPEN", body).readUnsignedByte();
         if (version != OpenMessage.VERSION) {
             failSession(
@@ -250,7 +239,8 @@ final class BgpSession extends RouterConnection {
         if (sendsCandidates()) {
             needsRefresh = !routerOpen.sendsEndOfRib && routerOpen.hasEnhancedRouteRefresh && receivesVerdicts();
             int awaitedFamilies = routerOpen.sendsEndOfRib || needsRefresh ? routerOpen.families : 0;
-            routes = new CandidateRoutes(asn, routerOpen.routerId, awaitedFamilies, this, router);
+            CandidateRoutes routes = new CandidateRoutes(asn, routerOpen.routerId, awaitedFamilies, this, router);
+            decodingState = new BgpBatch.SessionState(routes, encoding, getMaxLength(MessageHeader.UPDATE));
             router.setCandidateSession(this, routes);
         }
         if (receivesVerdicts()) {
@@ -264,23 +254,7 @@ final class BgpSession extends RouterConnection {
         }
     }
 
-    private void handleUpdate() {
-        int bodyLength = body.getRemaining();
-        parser.parseUpdate(body, encoding);
-        if (parser.getAttributeError() != null) {
-            logWarning("treating the routes of an UPDATE as withdrawn: " + parser.getAttributeError());
-        }
-        if (routes == null) {
-            if (parser.nextAnnouncement()) {
-                logWarning("ignoring routes from a session that did not negotiate ADD-PATH send");
-            }
-            return;
-        }
-        Family completeFamily = findEndOfRib(bodyLength);
-        if (completeFamily != null) {
-            routes.returnedRoutes.onEndOfRib(completeFamily);
-        }
-        routes.applyUpdate(parser);
+    void onUpdateApplied() {
         if (needsRefresh) {
             requestRefresh();
         }
@@ -303,26 +277,15 @@ final class BgpSession extends RouterConnection {
         getChannel().writeAndFlush(message.copyToBuffer());
     }
 
-    private void handleRouteRefresh() {
+    private void handleRouteRefresh(ByteReader body) {
         int afi = body.readUnsignedShort();
         int subtype = body.readUnsignedByte();
         Family family = Family.find(afi, body.readUnsignedByte());
         if (subtype == REFRESH_REQUEST) {
             router.resendRoutes();
-        } else if (subtype == END_OF_REFRESH && family != null && routes != null) {
-            routes.returnedRoutes.onEndOfRib(family);
+        } else if (subtype == END_OF_REFRESH && family != null && decodingState != null) {
+            decodingState.candidates().returnedRoutes.onEndOfRib(family);
         }
-    }
-
-    /** Returns the family whose End-of-RIB marker (RFC 4724) the parsed UPDATE is, or null. */
-    private @Nullable Family findEndOfRib(int bodyLength) {
-        if (bodyLength == 2 * Short.BYTES) {
-            return Family.IPV4;
-        }
-        parser.getAttributes().getValue(AttributeType.MP_UNREACH_NLRI, withdrawals);
-        return withdrawals.getRemaining() == END_OF_RIB_ATTRIBUTE_LENGTH
-                ? Family.find(withdrawals.readUnsignedShort(), withdrawals.readUnsignedByte())
-                : null;
     }
 
     private void sendKeepalive() {

@@ -1,22 +1,18 @@
 package org.hopproof.router.bgp;
 
 import io.netty.util.NetUtil;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntPredicate;
-import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
-import org.hopproof.formats.bgp.ByteReader;
-import org.hopproof.formats.bgp.ByteWriter;
-import org.hopproof.formats.bgp.UpdateParser;
 import org.hopproof.router.enforcement.Exemption;
 import org.hopproof.router.enforcement.Mode;
 import org.hopproof.router.enforcement.RejectedRoute;
 import org.hopproof.router.enforcement.RouterEnforcement;
-import org.hopproof.router.session.PagedArray;
+import org.hopproof.router.session.DecodedRoutes;
+import org.hopproof.router.session.HashSlots;
 import org.hopproof.router.session.PrefixIndex;
 import org.hopproof.router.session.RouteStore;
 import org.hopproof.router.session.RouteVerdict;
@@ -39,9 +35,6 @@ final class CandidateRoutes {
     /** Added to the code of a rejected route that an exemption keeps in use. */
     private static final byte EXEMPT = 8;
 
-    private static final byte[] NO_BYTES = {};
-    private static final int INTERN_BATCH_SIZE = 64;
-
     /** The arrays of this class and of {@link ReturnedRoutes}, and the latter's queue. */
     private static final int BYTES_PER_ROUTE = 28;
 
@@ -50,21 +43,12 @@ final class CandidateRoutes {
     final PrefixIndex prefixes;
     final AttributeEncoder encoder;
     final ReturnedRoutes returnedRoutes;
-    private final int asn;
+    final AttributeTable attributeTable;
+    private final int routerId;
     private final RouterConnection connection;
-    private final ByteReader field = new ByteReader();
-    private final ByteWriter buffer = new ByteWriter();
 
-    /** The last next hop in NEXT_HOP and in MP_REACH_NLRI, which the following routes usually share. */
-    private final byte[][] lastNextHops = {{}, {}};
-
-    /** Null for a withdrawn route, which keeps its index until the router has been told. */
-    private final PagedArray<ReceivedAttributes> attributes = new PagedArray<>();
-
-    private final AttributeSet distinctAttributes = new AttributeSet();
-
-    /** The latest routes, whose attributes are interned together. */
-    private final IntArrayList uninternedIndices = new IntArrayList();
+    /** The id in {@link #attributeTable} plus 1; 0 for a withdrawn route, which keeps its index until the router has been told. */
+    private int[] attributeNumbers = {};
 
     private byte[] verdictCodes = {};
 
@@ -74,7 +58,8 @@ final class CandidateRoutes {
     /** The routes with each of the codes that {@link RouteVerdict#isRejected} accepts, with and without {@link #EXEMPT}. */
     private final int[] rejectedCounts = new int[2 * EXEMPT];
 
-    private int missingTokenCount;
+    /** The cluster id with which the router last reflected a route to the node, or 0. */
+    private int clusterId;
 
     /** Keeps the compiler from dropping the loads. */
     @SuppressWarnings("UnusedVariable")
@@ -83,7 +68,8 @@ final class CandidateRoutes {
     /** {@code awaitedFamilies} is the set of families for which the router will mark the end of its table. */
     CandidateRoutes(int asn, int routerId, int awaitedFamilies, RouterConnection connection, RouterState router) {
         this.router = router;
-        this.asn = asn;
+        this.routerId = routerId;
+        attributeTable = new AttributeTable(connection);
         this.connection = connection;
         encoder = new AttributeEncoder(asn, routerId);
         store = new RouteStore(connection, this::handleVerdict);
@@ -95,9 +81,12 @@ final class CandidateRoutes {
         return verdictCodes.length;
     }
 
-    @Nullable
+    boolean hasAttributes(int index) {
+        return attributeNumbers[index] != 0;
+    }
+
     ReceivedAttributes getAttributes(int index) {
-        return attributes.get(index);
+        return new ReceivedAttributes(Objects.requireNonNull(attributeTable.findEntry(attributeNumbers[index] - 1)));
     }
 
     byte getVerdictCode(int index) {
@@ -111,7 +100,7 @@ final class CandidateRoutes {
 
     /** Returns whether {@code index} has a route that is neither withdrawn nor rejected. */
     boolean isAccepted(int index) {
-        return attributes.get(index) != null && !isRelayedRejection(index) && !isRejected(index);
+        return hasAttributes(index) && !isRelayedRejection(index) && !isRejected(index);
     }
 
     boolean isRelayedRejection(int index) {
@@ -120,9 +109,7 @@ final class CandidateRoutes {
 
     /** Returns the hash of a route's AS path, or of the path that a relayed rejection is about. */
     int getPathHash(int index) {
-        return isRelayedRejection(index)
-                ? details[index]
-                : encoder.hashPath(Objects.requireNonNull(attributes.get(index)));
+        return isRelayedRejection(index) ? details[index] : encoder.hashPath(getAttributes(index));
     }
 
     /** Returns whether {@code prefix} has an accepted eBGP route with a verdict, whose path hash passes the filter. */
@@ -131,7 +118,7 @@ final class CandidateRoutes {
         for (int index = firstIndex; index != PrefixIndex.ABSENT; ) {
             if (isAccepted(index)
                     && !store.isPending(index)
-                    && encoder.isExternalRoute(Objects.requireNonNull(attributes.get(index)))
+                    && encoder.isExternalRoute(getAttributes(index))
                     && pathHashFilter.test(getPathHash(index))) {
                 return true;
             }
@@ -140,99 +127,44 @@ final class CandidateRoutes {
         return false;
     }
 
-    /**
-     * Applies a parsed UPDATE. A route with malformed attributes, or a copy that a node returned,
-     * replaces a route as a withdrawal does.
-     */
-    void applyUpdate(UpdateParser parser) {
-        Update route = parser.getRoute();
-        while (parser.nextWithdrawal()) {
-            withdrawRoute(route, parser.getPathId());
-        }
-        boolean isCandidate = parser.getAttributeError() == null && !encoder.isReturnedRoute(parser.getAttributes());
-        boolean lacksImportToken = !RouterCommunities.readNeighbor(route, asn)
-                && route.pathLength > 0
-                && route.role != Role.ROUTE_SERVER
-                && !AttributeEncoder.isReflected(parser.getAttributes());
-        ReceivedAttributes shared = null;
-        boolean isSharedMultiprotocol = false;
-        while (parser.nextAnnouncement()) {
-            if (!isCandidate) {
-                applyUnverifiedRoute(parser);
-                continue;
-            }
-            if (shared == null || isSharedMultiprotocol != parser.isMultiprotocol()) {
-                shared = new ReceivedAttributes(
-                        copyNextHop(parser),
-                        shared == null ? encoder.encodeStoredForm(parser.getAttributes(), route) : shared.encoded,
-                        lacksImportToken);
-                isSharedMultiprotocol = parser.isMultiprotocol();
-            }
-            announceRoute(route, parser.getPathId(), shared);
+    /** {@code reflectingClusterId} is 0 for a route that the router did not reflect. */
+    void recordClusterId(int reflectingClusterId) {
+        if (reflectingClusterId != 0) {
+            clusterId = reflectingClusterId;
         }
     }
 
-    private void applyUnverifiedRoute(UpdateParser parser) {
-        Update route = parser.getRoute();
-        long pathHash = RouterCommunities.findValue(route, asn, RouterCommunities.REJECTED_PATH_FUNCTION);
-        if (parser.getAttributeError() != null || route.pathLength > 0 || pathHash == RouterCommunities.NO_VALUE) {
-            withdrawRoute(route, parser.getPathId());
-            return;
-        }
-        int index = addRoute(route, parser.getPathId(), new ReceivedAttributes(NO_BYTES, NO_BYTES, false));
+    void addRelayedRejection(DecodedRoutes routes, int row, int pathHash) {
+        int index =
+                addRoute(routes, row, attributeTable.addReference(ReceivedAttributes.EMPTY_ENTRY, 0, HashSlots.ABSENT));
         store.unwatchRoute(index);
         setVerdictCode(index, RELAYED_REJECTION);
-        details[index] = (int) pathHash;
+        details[index] = pathHash;
         returnedRoutes.onRouteChange(index);
     }
 
-    private byte[] copyNextHop(UpdateParser parser) {
-        parser.getNextHop(field).readRemaining(buffer.clear());
-        int slot = parser.isMultiprotocol() ? 1 : 0;
-        if (!buffer.hasContent(lastNextHops[slot])) {
-            lastNextHops[slot] = buffer.copyBytes();
-        }
-        return lastNextHops[slot];
-    }
-
-    private int addRoute(Update route, int pathId, ReceivedAttributes received) {
-        int index = store.addRoute(route, pathId);
+    private int addRoute(DecodedRoutes routes, int row, int attributeId) {
+        int index = store.addRoute(routes, row);
         if (index == verdictCodes.length) {
             int capacity = prefixes.getCapacity();
             connection.addMemoryUsage((long) (capacity - index) * BYTES_PER_ROUTE);
             verdictCodes = Arrays.copyOf(verdictCodes, capacity);
+            attributeNumbers = Arrays.copyOf(attributeNumbers, capacity);
             details = Arrays.copyOf(details, capacity);
             returnedRoutes.setCapacity(capacity);
         }
-        setAttributes(index, received);
-        uninternedIndices.add(index);
-        if (uninternedIndices.size() == INTERN_BATCH_SIZE) {
-            internAttributes();
-        }
+        setAttributes(index, attributeId);
         return index;
     }
 
-    private void internAttributes() {
-        @Nullable ReceivedAttributes[] batch = new ReceivedAttributes[INTERN_BATCH_SIZE];
-        Arrays.setAll(batch, position -> attributes.get(uninternedIndices.getInt(position)));
-        distinctAttributes.prefetchEntries(batch);
-        for (int position = 0; position < batch.length; position++) {
-            if (batch[position] != null) {
-                ReceivedAttributes interned = distinctAttributes.addOrGet(batch[position]);
-                interned.isInterned = true;
-                setAttributes(uninternedIndices.getInt(position), interned);
-            }
-        }
-        uninternedIndices.clear();
-    }
-
-    private void announceRoute(Update route, int pathId, ReceivedAttributes received) {
-        int index = addRoute(route, pathId, received);
-        if (route.pathLength == 0 || isRelayedRejection(index)) {
+    /** Takes over the caller's reference to {@code attributeId}. {@code hasPath} is false for an internal route. */
+    void announceRoute(DecodedRoutes routes, int row, int attributeId, boolean hasPath) {
+        int index = addRoute(routes, row, attributeId);
+        if (!hasPath || isRelayedRejection(index)) {
             setVerdictCode(index, NO_VERDICT);
         }
-        if (route.pathLength > 0) {
-            store.watchRoute(index, route);
+        if (hasPath) {
+            store.watchRoute(index, routes, row);
         } else {
             // An internal route has no hop to verify, but may be the alternative to a leak.
             store.unwatchRoute(index);
@@ -240,10 +172,10 @@ final class CandidateRoutes {
         returnedRoutes.onRouteChange(index);
     }
 
-    private void withdrawRoute(Update route, int pathId) {
-        int index = prefixes.findRoute(route, pathId);
-        if (index != PrefixIndex.ABSENT && attributes.get(index) != null) {
-            setAttributes(index, null);
+    void withdrawRoute(DecodedRoutes routes, int row) {
+        int index = store.findRoute(routes, row);
+        if (index != PrefixIndex.ABSENT && hasAttributes(index)) {
+            setAttributes(index, HashSlots.ABSENT);
             setVerdictCode(index, NO_VERDICT);
             store.unwatchRoute(index);
             if (!returnedRoutes.onRouteChange(index)) {
@@ -252,26 +184,16 @@ final class CandidateRoutes {
         }
     }
 
-    private void setAttributes(int index, @Nullable ReceivedAttributes received) {
-        if (received != null && received.routeCount++ == 0) {
-            connection.addMemoryUsage(received.getByteCount());
+    private void setAttributes(int index, int attributeId) {
+        if (hasAttributes(index)) {
+            attributeTable.removeReference(attributeNumbers[index] - 1);
         }
-        ReceivedAttributes replaced = attributes.get(index);
-        if (replaced != null && --replaced.routeCount == 0) {
-            if (replaced.isInterned) {
-                distinctAttributes.remove(replaced);
-            }
-            connection.addMemoryUsage(-replaced.getByteCount());
-        }
-        missingTokenCount += (received != null && received.lacksImportToken ? 1 : 0)
-                - (replaced != null && replaced.lacksImportToken ? 1 : 0);
-        attributes.set(index, received);
+        attributeNumbers[index] = attributeId + 1;
     }
 
     /** Brings a route into the CPU cache. Called for a burst of verdicts before any is sent, so that the misses overlap. */
     void prefetchRoute(int index) {
-        ReceivedAttributes received = attributes.get(index);
-        prefetchedSum = prefixes.getPathId(index) + (received == null ? 0 : received.prefetchBytes());
+        prefetchedSum = prefixes.getPathId(index) + getAttributes(index).prefetchBytes();
     }
 
     private void handleVerdict(int index, byte code, int leaker) {
@@ -302,7 +224,7 @@ final class CandidateRoutes {
     }
 
     private Update readVerifiedRoute(int index) {
-        Update route = encoder.readVerifiedRoute(Objects.requireNonNull(attributes.get(index)));
+        Update route = encoder.readVerifiedRoute(getAttributes(index));
         prefixes.readPrefix(index, route);
         return route;
     }
@@ -338,7 +260,6 @@ final class CandidateRoutes {
     }
 
     RouterEnforcement createStatus(String address, Mode mode) {
-        int clusterId = encoder.getConfiguredClusterId();
         return new RouterEnforcement(
                 address,
                 mode,
@@ -347,7 +268,7 @@ final class CandidateRoutes {
                 rejectedCounts[RouteVerdict.LEAK | EXEMPT] + rejectedCounts[RouteVerdict.MALFORMED | EXEMPT],
                 returnedRoutes.limit.getPrefixCount(),
                 returnedRoutes.limit.isExceeded(),
-                missingTokenCount,
-                clusterId == 0 ? null : NetUtil.intToIpAddress(clusterId));
+                attributeTable.getMissingTokenCount(),
+                clusterId == 0 || clusterId == routerId ? null : NetUtil.intToIpAddress(clusterId));
     }
 }

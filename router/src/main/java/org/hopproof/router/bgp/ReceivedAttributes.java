@@ -1,59 +1,49 @@
 package org.hopproof.router.bgp;
 
 import java.util.Arrays;
-import org.hopproof.core.crypto.SecretHash;
+import org.hopproof.formats.bgp.ByteReader;
+import org.hopproof.formats.bgp.ByteWriter;
 
 /**
- * A next hop, and attributes from {@link AttributeEncoder#encodeStoredForm}. A router's routes with equal ones share one
- * object. Not thread-safe.
+ * A view of an entry of the {@link AttributeTable}. The entry has the attributes from {@link
+ * AttributeEncoder#writeStoredForm}, the next hop, its length, and 1 if the import token is missing. It never changes.
  */
 final class ReceivedAttributes {
-    /** The headers of this object and of its array, and its slots in a hash set. */
-    private static final int OVERHEAD_BYTES = 64;
+    private static final int TRAILER_LENGTH = 2;
 
-    final byte[] nextHop;
-    final byte[] encoded;
+    /** The entry of a relayed rejection. */
+    static final byte[] EMPTY_ENTRY = new byte[TRAILER_LENGTH];
 
-    /** Whether the routes came from a neighbor of this router, and lack the link token of the router's import policy. */
-    final boolean lacksImportToken;
+    final byte[] entry;
 
-    private final int hash;
-
-    /** The routes that refer to this object. */
-    int routeCount;
-
-    /** Whether this object is in its router's {@link AttributeSet}. */
-    boolean isInterned;
-
-    ReceivedAttributes(byte[] nextHop, byte[] encoded, boolean lacksImportToken) {
-        this.lacksImportToken = lacksImportToken;
-        this.nextHop = nextHop;
-        this.encoded = encoded;
-        hash = (int)
-                SecretHash.finishHash(SecretHash.addWord(SecretHash.hashBytes(nextHop), SecretHash.hashBytes(encoded)));
+    ReceivedAttributes(byte[] entry) {
+        this.entry = entry;
     }
 
-    /** Reads each cache line of usual attributes. The caller must keep the result. */
+    /** Completes an entry whose attributes {@code output} ends with. */
+    static void finishEntry(ByteWriter output, ByteReader nextHop, boolean lacksImportToken) {
+        int nextHopLength = nextHop.getRemaining();
+        nextHop.readRemaining(output);
+        output.writeByte(nextHopLength).writeByte(lacksImportToken ? 1 : 0);
+    }
+
+    /** Returns the length of the attributes at the start of {@link #entry}. */
+    int getLength() {
+        return entry.length - TRAILER_LENGTH - entry[entry.length - TRAILER_LENGTH];
+    }
+
+    /** Reads each cache line of a usual entry. The caller must keep the result, or the compiler drops the loads. */
     int prefetchBytes() {
-        int last = encoded.length - 1;
-        return last < 0 ? 0 : encoded[last / 4] + encoded[last / 2] + encoded[3 * last / 4] + encoded[last];
+        int last = entry.length - 1;
+        return entry[last / 4] + entry[last / 2] + entry[3 * last / 4] + entry[last];
     }
 
-    int getByteCount() {
-        return OVERHEAD_BYTES + nextHop.length + encoded.length;
+    byte[] copyNextHop() {
+        return Arrays.copyOfRange(entry, getLength(), entry.length - TRAILER_LENGTH);
     }
 
-    @Override
-    public boolean equals(Object other) {
-        return other instanceof ReceivedAttributes that
-                && hash == that.hash
-                && lacksImportToken == that.lacksImportToken
-                && Arrays.equals(encoded, that.encoded)
-                && Arrays.equals(nextHop, that.nextHop);
-    }
-
-    @Override
-    public int hashCode() {
-        return hash;
+    /** Returns whether the route came from a neighbor of this router, and lacks the link token of its import policy. */
+    boolean lacksImportToken() {
+        return entry[entry.length - 1] != 0;
     }
 }

@@ -7,7 +7,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.IntPredicate;
 import org.hopproof.core.path.Update;
 import org.hopproof.formats.bgp.ByteWriter;
@@ -178,7 +177,7 @@ final class ReturnedRoutes {
     }
 
     private boolean hasVerdict(int index) {
-        return routes.getAttributes(index) != null && !routes.store.isPending(index);
+        return routes.hasAttributes(index) && !routes.store.isPending(index);
     }
 
     private boolean hasRejectedSibling(int firstIndex) {
@@ -216,7 +215,7 @@ final class ReturnedRoutes {
     /** A withdrawn route keeps its index while the router holds a returned route with its path identifier. */
     private void releaseRoute(int index) {
         flags[index] &= UNROUTED;
-        if (routes.getAttributes(index) == null && returnedStates[index] == NOT_RETURNED) {
+        if (!routes.hasAttributes(index) && returnedStates[index] == NOT_RETURNED) {
             deferredPrefixes.removeRoute(index);
             routes.store.removeRoute(index);
         }
@@ -290,7 +289,7 @@ final class ReturnedRoutes {
             sendRejection(index, target);
         } else {
             int state = RouteVerdict.isRejected(code) ? RouteVerdict.UNKNOWN : code;
-            sendCopy(index, getAttributes(index).nextHop, state, target);
+            sendCopy(index, routes.getAttributes(index).copyNextHop(), state, target);
         }
     }
 
@@ -381,7 +380,7 @@ final class ReturnedRoutes {
             if (routes.isAccepted(index)
                     && (foreignPathHashes.isEmpty() || !foreignPathHashes.contains(routes.getPathHash(index)))) {
                 Alternative alternative =
-                        routes.encoder.createAlternative(index, getAttributes(index), target.nextHops);
+                        routes.encoder.createAlternative(index, routes.getAttributes(index), target.nextHops);
                 if (alternative != null) {
                     alternatives.add(alternative);
                 } else {
@@ -448,17 +447,13 @@ final class ReturnedRoutes {
         }
     }
 
-    private ReceivedAttributes getAttributes(int index) {
-        return Objects.requireNonNull(routes.getAttributes(index));
-    }
-
     private void sendCopy(int index, byte[] nextHop, int state, VerdictSender target) {
         if (returnedStates[index] == state) {
             return;
         }
         int code = (byte) state;
         int rank = code == RouterCommunities.EXTERNAL_ALTERNATIVE ? state >> Byte.SIZE : 0;
-        ByteWriter attributes = routes.encoder.encodeCopy(getAttributes(index), code, rank);
+        ByteWriter attributes = routes.encoder.encodeCopy(routes.getAttributes(index), code, rank);
         if (target.writeAnnouncement(prefix, routes.prefixes.getPathId(index), nextHop, attributes)) {
             returnedStates[index] = state;
         } else {
@@ -476,7 +471,8 @@ final class ReturnedRoutes {
                     prefix,
                     routes.prefixes.getPathId(index),
                     target.nextHops.getRejectionNextHop(
-                            Family.ofIpVersion(prefix.ipVersion), getAttributes(index).nextHop),
+                            Family.ofIpVersion(prefix.ipVersion),
+                            routes.getAttributes(index).copyNextHop()),
                     routes.encoder.encodeRejection(code, routes.getPathHash(index)));
         }
     }

@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
@@ -25,11 +26,11 @@ final class PartitionSession {
     /** The id's owner, its index there, its flag and its entry in the free list. */
     private static final int BYTES_PER_ID = 16;
 
-    /** A larger batch is not kept for reuse, so that an idle connection holds little. */
-    private static final int MAX_REUSED_BYTES = 1 << 17;
-
     /** An element of {@link #indicesById} has the route's index in these bits, and the ordinal of its role above. */
     private static final int INDEX_MASK = PrefixIndex.MAX_CAPACITY - 1;
+
+    /** In place of a content offset. */
+    private static final int WITHDRAWAL = -1;
 
     private static final Role[] ROLES = Role.values();
 
@@ -37,8 +38,9 @@ final class PartitionSession {
     private final EventLoop eventLoop;
     private final Worker worker;
     private final IntArrayList freeIds = new IntArrayList();
-    private RouteBatch batch = new RouteBatch(0);
-    private @Nullable RouteBatch spareBatch;
+
+    /** A route id and a content offset for each announcement and withdrawal since the last {@link #sendChanges}. */
+    private final IntArrayList changes = new IntArrayList();
 
     /** The worker reads an id's entries in these two. They change only while the id is free. */
     private final PagedArray<RouteStore> storesById = new PagedArray<>();
@@ -57,7 +59,6 @@ final class PartitionSession {
     /** The part that runs on the verifier's event loop. */
     private final class Worker implements VerdictListener, PrefixSource {
         private final VerifierClient client;
-        private final Update route = new Update();
 
         /** An id and a {@link RouteVerdict} code for each route, followed by the leaker if the code is that of a leak. */
         private final IntArrayList verdicts = new IntArrayList();
@@ -69,7 +70,7 @@ final class PartitionSession {
             this.client = client;
         }
 
-        void applyBatch(RouteBatch routes, long arrivalNanos) {
+        void applyChanges(int[] words, MessageBatch batch, long arrivalNanos) {
             try {
                 if (session == null) {
                     session = client.openSession(eventLoop, this);
@@ -77,12 +78,25 @@ final class PartitionSession {
                 isInBatch = true;
                 session.beginBatch(arrivalNanos);
                 try {
-                    routes.applyTo(session, route);
+                    // A new object is in the young generation, where storing its role needs no memory fence.
+                    Update route = new Update();
+                    int loadedOffset = WITHDRAWAL;
+                    for (int offset = 0; offset < words.length; offset += 2) {
+                        if (words[offset + 1] == WITHDRAWAL) {
+                            session.withdraw(words[offset]);
+                            continue;
+                        }
+                        if (words[offset + 1] != loadedOffset) {
+                            loadedOffset = words[offset + 1];
+                            batch.routes.readContent(loadedOffset, route);
+                        }
+                        session.announce(words[offset], route);
+                    }
                 } finally {
                     session.endBatch();
                     isInBatch = false;
                 }
-                returnVerdicts(routes);
+                returnVerdicts(() -> finishChanges(words, batch));
             } catch (RuntimeException e) {
                 connection.getChannel().pipeline().fireExceptionCaught(e);
             }
@@ -105,7 +119,7 @@ final class PartitionSession {
         @Override
         public void onFlush() {
             if (!isInBatch && !verdicts.isEmpty()) {
-                returnVerdicts(null);
+                returnVerdicts(() -> {});
             }
         }
 
@@ -119,10 +133,10 @@ final class PartitionSession {
             getStore((int) routeId).getPrefixes().readPrefix(getIndex((int) routeId), target);
         }
 
-        private void returnVerdicts(@Nullable RouteBatch appliedBatch) {
+        private void returnVerdicts(Runnable completion) {
             int[] words = verdicts.toIntArray();
             verdicts.clear();
-            executeTask(connection.getContext().eventLoop(), () -> handleVerdicts(words, appliedBatch));
+            executeTask(connection.getContext().eventLoop(), () -> handleVerdicts(words, completion));
         }
 
         void close() {
@@ -133,7 +147,7 @@ final class PartitionSession {
     }
 
     /** Returns the id under which the route at {@code index} of {@code store} is watched. */
-    int announceRoute(RouteStore store, int index, Update route, long contentHash) {
+    int announceRoute(RouteStore store, int index, DecodedRoutes routes, int row) {
         int routeId = freeIds.isEmpty() ? idLimit++ : freeIds.popInt();
         if (routeId == indicesById.length) {
             int capacity = routeId + Math.max(16, routeId / 2);
@@ -142,15 +156,17 @@ final class PartitionSession {
             isWatchedById = Arrays.copyOf(isWatchedById, capacity);
         }
         storesById.set(routeId, store);
-        indicesById[routeId] = route.role.ordinal() * PrefixIndex.MAX_CAPACITY + index;
+        indicesById[routeId] = routes.getRole(row).ordinal() * PrefixIndex.MAX_CAPACITY + index;
         isWatchedById[routeId] = true;
-        batch.addAnnouncement(routeId, route, contentHash);
+        changes.add(routeId);
+        changes.add(routes.getContentOffset(row));
         return routeId;
     }
 
     void withdrawRoute(int routeId) {
         isWatchedById[routeId] = false;
-        batch.addWithdrawal(routeId);
+        changes.add(routeId);
+        changes.add(WITHDRAWAL);
     }
 
     private RouteStore getStore(int routeId) {
@@ -171,19 +187,27 @@ final class PartitionSession {
         freeIds.add(routeId);
     }
 
-    /** Hands the collected routes to the verifier's event loop. */
-    void sendBatch() {
-        RouteBatch routes = batch;
-        if (routes.getByteCount() > 0) {
-            batch = spareBatch == null ? new RouteBatch(Math.min(routes.getByteCount(), MAX_REUSED_BYTES)) : spareBatch;
-            spareBatch = null;
-            connection.queuedBytes += routes.getByteCount();
+    /** Hands the changes that {@code batch} has caused to the verifier's event loop. */
+    void sendChanges(MessageBatch batch) {
+        if (!changes.isEmpty()) {
+            int[] words = changes.toIntArray();
+            changes.clear();
+            batch.referenceCount++;
             long arrivalNanos = System.nanoTime();
-            executeTask(eventLoop, () -> worker.applyBatch(routes, arrivalNanos));
+            executeTask(eventLoop, () -> worker.applyChanges(words, batch, arrivalNanos));
         }
     }
 
-    private void handleVerdicts(int[] words, @Nullable RouteBatch appliedBatch) {
+    private void finishChanges(int[] words, MessageBatch batch) {
+        for (int offset = 0; offset < words.length; offset += 2) {
+            if (words[offset + 1] == WITHDRAWAL) {
+                freeId(words[offset]);
+            }
+        }
+        connection.releaseBatch(batch);
+    }
+
+    private void handleVerdicts(int[] words, Runnable completion) {
         if (isClosed) {
             return;
         }
@@ -195,14 +219,7 @@ final class PartitionSession {
                 getStore(routeId).handleVerdict(getIndex(routeId), code, leaker);
             }
         }
-        if (appliedBatch != null) {
-            connection.queuedBytes -= appliedBatch.getByteCount();
-            appliedBatch.forEachWithdrawal(this::freeId);
-            if (appliedBatch.getByteCount() <= MAX_REUSED_BYTES) {
-                appliedBatch.clear();
-                spareBatch = appliedBatch;
-            }
-        }
+        completion.run();
         connection.scheduleBurstEnd();
     }
 
@@ -211,7 +228,7 @@ final class PartitionSession {
         executeTask(eventLoop, worker::close);
     }
 
-    static void executeTask(EventLoop target, Runnable task) {
+    static void executeTask(Executor target, Runnable task) {
         try {
             target.execute(task);
         } catch (RejectedExecutionException hostIsClosing) {

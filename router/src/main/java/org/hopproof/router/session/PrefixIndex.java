@@ -10,14 +10,13 @@ import org.hopproof.core.path.Update;
  * <p>One thread changes it. Another may call {@link #readPrefix} for an index that was handed to it and is not yet freed.
  */
 public final class PrefixIndex {
-    public static final int ABSENT = -1;
+    public static final int ABSENT = HashSlots.ABSENT;
     public static final int MAX_CAPACITY = 1 << 27;
 
     /*
      * An entry has four words: the address, the IP version with the prefix length, and the path identifier above the
      * next index. The routes of one prefix form a circular list, and the free entries a linear one.
-     * The slots are a linear-probing table, at most three quarters full, of a prefix's hash above the index plus 1 of one of its
-     * routes. A lookup of a new prefix thus reads one cache line, and growth reads no entry.
+     * A prefix's slot has the index of one of its routes.
      */
     private static final int ENTRY_LENGTH = 4;
     private static final int PREFIX_LOW = 1;
@@ -29,9 +28,7 @@ public final class PrefixIndex {
     static final int BYTES_PER_ROUTE = (ENTRY_LENGTH + 2) * Long.BYTES;
 
     private final PagedLongArray entries = new PagedLongArray();
-    private long[] slots = new long[2 * INITIAL_CAPACITY];
-    private final int[] queuedPositions = new int[32];
-    private int queuedCount;
+    private final HashSlots slots = new HashSlots();
 
     /** Keeps the compiler from dropping the loads. */
     @SuppressWarnings("UnusedVariable")
@@ -61,26 +58,16 @@ public final class PrefixIndex {
 
     /** Returns the index of any route of {@code route}'s prefix, or {@link #ABSENT}. */
     public int findPrefix(Update route) {
-        return getIndex(slots[findPosition(route, hashPrefix(route))]);
+        return slots.getIndex(findPosition(route, hashPrefix(route)));
     }
 
-    /** Queues the slot of {@code route}'s prefix for the next {@link #prefetchQueuedSlots}, and returns whether it is the first. */
-    public boolean queuePrefetch(Update route) {
-        if (queuedCount == queuedPositions.length) {
-            prefetchQueuedSlots();
-        }
-        queuedPositions[queuedCount++] = wrapPosition(hashPrefix(route));
-        return queuedCount == 1;
-    }
-
-    /** Brings the noted slots into the CPU cache. In so short a loop their misses overlap. */
-    public void prefetchQueuedSlots() {
+    /** Brings the slots of the rows from {@code startRow} to {@code endRow}, exclusive, into the CPU cache. */
+    public void prefetchSlots(DecodedRoutes routes, int startRow, int endRow) {
         long sum = 0;
-        for (int index = 0; index < queuedCount; index++) {
-            sum += slots[queuedPositions[index]];
+        for (int row = startRow; row < endRow; row++) {
+            sum += slots.prefetchSlot(routes.getPrefixHash(row));
         }
         loadedSlotSum = sum;
-        queuedCount = 0;
     }
 
     /** Returns the index of the route, which is added if it is new. */
@@ -90,7 +77,7 @@ public final class PrefixIndex {
         }
         int hash = hashPrefix(route);
         int position = findPosition(route, hash);
-        int sibling = getIndex(slots[position]);
+        int sibling = slots.getIndex(position);
         int index = sibling == ABSENT ? ABSENT : findPathId(sibling, pathId);
         if (index != ABSENT) {
             return index;
@@ -106,7 +93,7 @@ public final class PrefixIndex {
         entries.set(ENTRY_LENGTH * index + QUALIFIER, packQualifier(route));
         entries.set(ENTRY_LENGTH * index + LINK, (long) pathId << 32 | index);
         if (sibling == ABSENT) {
-            slots[position] = packSlot(hash, index);
+            slots.setSlot(position, hash, index);
         } else {
             setNextIndex(index, getNextIndex(sibling));
             setNextIndex(sibling, index);
@@ -126,10 +113,10 @@ public final class PrefixIndex {
             previous = getNextIndex(previous);
         }
         if (previous == index) {
-            clearSlot(position);
+            slots.clearSlot(position);
         } else {
             setNextIndex(previous, getNextIndex(index));
-            slots[position] = packSlot(hash, previous);
+            slots.setSlot(position, hash, previous);
         }
         size--;
     }
@@ -185,29 +172,15 @@ public final class PrefixIndex {
 
     /** Returns the position of the prefix's slot, or of the empty slot that ends its probe sequence. */
     private int findPosition(long prefixHigh, long prefixLow, long qualifier, int hash) {
-        int position = wrapPosition(hash);
-        for (; slots[position] != 0; position = wrapPosition(position + 1)) {
-            int offset = ENTRY_LENGTH * getIndex(slots[position]);
-            if (getHash(slots[position]) == hash
-                    && entries.get(offset) == prefixHigh
-                    && entries.get(offset + PREFIX_LOW) == prefixLow
-                    && entries.get(offset + QUALIFIER) == qualifier) {
-                break;
+        for (int position = slots.findPosition(hash, hash); ; position = slots.findPosition(hash, position + 1)) {
+            int offset = ENTRY_LENGTH * slots.getIndex(position);
+            if (offset < 0
+                    || (entries.get(offset) == prefixHigh
+                            && entries.get(offset + PREFIX_LOW) == prefixLow
+                            && entries.get(offset + QUALIFIER) == qualifier)) {
+                return position;
             }
         }
-        return position;
-    }
-
-    /** Closes the gap by moving back each later slot whose probe sequence crosses it. */
-    private void clearSlot(int clearedPosition) {
-        int gap = clearedPosition;
-        for (int position = wrapPosition(gap + 1); slots[position] != 0; position = wrapPosition(position + 1)) {
-            if (wrapPosition(position - getHash(slots[position])) >= wrapPosition(position - gap)) {
-                slots[gap] = slots[position];
-                gap = position;
-            }
-        }
-        slots[gap] = 0;
     }
 
     private void setNextIndex(int index, int nextIndex) {
@@ -218,51 +191,18 @@ public final class PrefixIndex {
         return (long) route.ipVersion << 8 | route.prefixLength;
     }
 
-    private int hashPrefix(Update route) {
+    static int hashPrefix(Update route) {
         return hashKey(route.prefixHigh, route.prefixLow, packQualifier(route));
     }
 
-    private int hashKey(long prefixHigh, long prefixLow, long qualifier) {
+    private static int hashKey(long prefixHigh, long prefixLow, long qualifier) {
         long hash = SecretHash.addWord(SecretHash.addWord(0, prefixHigh), prefixLow);
         return (int) SecretHash.finishHash(SecretHash.addWord(hash, qualifier));
-    }
-
-    private static long packSlot(int hash, int index) {
-        return (long) hash << 32 | (index + 1);
-    }
-
-    private static int getHash(long slot) {
-        return (int) (slot >>> 32);
-    }
-
-    /** Returns {@link #ABSENT} for an empty slot. */
-    private static int getIndex(long slot) {
-        return (int) slot - 1;
-    }
-
-    private int wrapPosition(int position) {
-        return position & (slots.length - 1);
     }
 
     private void growCapacity() {
         capacity += Math.max(INITIAL_CAPACITY, capacity / 4);
         entries.growTo(ENTRY_LENGTH * capacity);
-        if (capacity > slots.length / 4 * 3) {
-            growSlots();
-        }
-    }
-
-    private void growSlots() {
-        long[] oldSlots = slots;
-        slots = new long[2 * oldSlots.length];
-        for (long slot : oldSlots) {
-            if (slot != 0) {
-                int position = wrapPosition(getHash(slot));
-                while (slots[position] != 0) {
-                    position = wrapPosition(position + 1);
-                }
-                slots[position] = slot;
-            }
-        }
+        slots.ensureCapacity(capacity);
     }
 }

@@ -37,6 +37,7 @@ public final class RouteStore {
     private final PrefixIndex prefixes = new PrefixIndex();
     private final RouterConnection connection;
     private final Listener listener;
+    private final Update prefix = new Update();
     private final PagedLongArray entries = new PagedLongArray();
 
     /** 0 for a route that has its first verdict. */
@@ -57,10 +58,15 @@ public final class RouteStore {
         return prefixes;
     }
 
-    /** Returns the index of the route, which is added if it is new. */
-    public int addRoute(Update route, int pathId) {
+    /** Returns the index of the route of {@code row}, or {@link PrefixIndex#ABSENT}. */
+    public int findRoute(DecodedRoutes routes, int row) {
+        return prefixes.findRoute(routes.readPrefix(row, prefix), routes.getPathId(row));
+    }
+
+    /** Returns the index of the route of {@code row}, which is added if it is new. */
+    public int addRoute(DecodedRoutes routes, int row) {
         int oldSize = prefixes.getSize();
-        int index = prefixes.addRoute(route, pathId);
+        int index = prefixes.addRoute(routes.readPrefix(row, prefix), routes.getPathId(row));
         if (index == pendingWeights.length) {
             int capacity = prefixes.getCapacity();
             connection.addMemoryUsage((long) (capacity - index) * BYTES_PER_ROUTE);
@@ -76,22 +82,21 @@ public final class RouteStore {
     }
 
     /**
-     * Verifies and watches {@code route}, replacing the path at {@code index}. Routers report unchanged routes again,
+     * Verifies and watches the route of {@code row}, replacing the path at {@code index}. Routers report unchanged routes again,
      * which get no second verdict and thus no second leak event.
      */
-    public void watchRoute(int index, Update route) {
-        long contentHash = prefixes.hashContent(route);
+    public void watchRoute(int index, DecodedRoutes routes, int row) {
+        long contentHash = routes.getContentHash(row);
         int offset = ENTRY_LENGTH * index;
         if (contentHash == entries.get(offset + CONTENT_HASH)) {
             return;
         }
         unwatchRoute(index);
         entries.set(offset + CONTENT_HASH, contentHash);
-        int neighborAsn = route.neighborAsn == 0 ? route.path[0] : route.neighborAsn;
-        connection.neighbors.addRoute(neighborAsn, route.role);
+        int neighborAsn = routes.getNeighborAsn(row);
+        connection.neighbors.addRoute(neighborAsn, routes.getRole(row));
         PartitionSession partition = connection.getPartition(contentHash);
-        entries.set(
-                offset + ROUTE_ID, (long) neighborAsn << 32 | partition.announceRoute(this, index, route, contentHash));
+        entries.set(offset + ROUTE_ID, (long) neighborAsn << 32 | partition.announceRoute(this, index, routes, row));
         referenceCounts[index]++;
         setPendingWeight(index, contentHash == lastContentHash ? 1 : RouterConnection.NEW_PATH_WEIGHT);
         lastContentHash = contentHash;

@@ -9,7 +9,8 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
 import java.io.IOException;
-import java.util.Arrays;
+import java.lang.ref.WeakReference;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import org.hopproof.formats.bgp.ByteReader;
@@ -18,7 +19,8 @@ import org.hopproof.verifier.VerifierClient;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A router's BGP or BMP connection. It stops reading while too many routes await their first verdict, so that TCP
+ * A router's BGP or BMP connection. Each read becomes a {@link MessageBatch}, and the batches are applied in order.
+ * It stops reading while too many routes await their first verdict, so that TCP
  * slows a fast router and the verifier never has to refuse its routes, and it ends a session that exceeds a limit.
  *
  * <p>Runs on the {@link RouterContext#eventLoop} only.
@@ -30,8 +32,8 @@ public abstract class RouterConnection extends ChannelInboundHandlerAdapter {
     /** A route whose path differs from its predecessor's may need questions, and counts as this many routes. */
     public static final byte NEW_PATH_WEIGHT = 32;
 
-    /** Reading also stops at this many bytes a partition that the verifier's event loops have not taken yet. */
-    private static final int MAX_QUEUED_BYTES = 1 << 19;
+    /** Reading also stops at this many batches that are being decoded, or that the verifier has not taken yet. */
+    private static final int MAX_BATCH_COUNT = 16;
 
     /** One loop feeds all partitions of a connection, so more of them would mainly make the batches smaller. */
     private static final int MAX_PARTITION_COUNT = 8;
@@ -46,15 +48,21 @@ public abstract class RouterConnection extends ChannelInboundHandlerAdapter {
 
     private final ConfiguredRouter router;
     private final PartitionSession[] partitions;
-    private final int headerLength;
     private final int maxRouteCount;
-    private final ByteReader message = new ByteReader();
-    private final ByteReader unread = new ByteReader();
+    private final ArrayDeque<MessageBatch> unappliedBatches = new ArrayDeque<>();
 
-    /** Small enough for the CPU cache, unless a message is longer. */
-    private byte[] input = new byte[1 << 15];
+    /** Weak, so that an idle connection holds no buffers. */
+    private final ArrayDeque<WeakReference<MessageBatch>> spareBatches = new ArrayDeque<>();
 
-    private int inputLength;
+    /** Takes the next read. It has no whole message. */
+    private @Nullable MessageBatch openBatch;
+
+    private int batchCount;
+
+    /** Why the input has ended. The session ends once the batches before that point are applied. */
+    private @Nullable String inputEndCause;
+
+    private boolean isApplying;
     private @Nullable Channel channel;
     private boolean isEstablished;
     private boolean isClosed;
@@ -65,8 +73,8 @@ public abstract class RouterConnection extends ChannelInboundHandlerAdapter {
     /** Maintained by this connection's stores and partitions. */
     final NeighborCounts neighbors = new NeighborCounts();
 
+    final int headerLength;
     int pendingWeight;
-    long queuedBytes;
     int routeCount;
 
     protected RouterConnection(ConfiguredRouter router, int headerLength) {
@@ -83,17 +91,13 @@ public abstract class RouterConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
-    /** Returns the length of the message, header included, that starts with {@code header}. */
-    protected abstract int readMessageLength(ByteReader header);
+    /** Returns the unchecked length, header included, that the header at {@code offset} states. */
+    protected abstract int getMessageLength(byte[] bytes, int offset);
 
-    /**
-     * Loads the table slots of the coming {@code messages} into the CPU cache, since a miss for each route would take a
-     * fifth of the loop. The bytes are unchecked and may end inside a message. Must have no other effect.
-     */
-    protected abstract void prefetchSlots(ByteReader messages);
+    /** Throws {@link MalformedMessageException} unless a message with {@code header} may follow those applied so far. */
+    protected abstract void checkHeader(ByteReader header);
 
-    /** Handles one whole message. A {@link MalformedMessageException} goes to {@link #onMalformedStream}. */
-    protected abstract void onMessage(ByteReader message);
+    protected abstract MessageBatch createBatch();
 
     /** Follows each burst of messages or of verdicts. */
     protected void onBurstEnd() {}
@@ -120,7 +124,7 @@ public abstract class RouterConnection extends ChannelInboundHandlerAdapter {
         return Objects.requireNonNull(channel, "the connection is not in a pipeline");
     }
 
-    final RouterContext getContext() {
+    public final RouterContext getContext() {
         return router.context;
     }
 
@@ -128,11 +132,15 @@ public abstract class RouterConnection extends ChannelInboundHandlerAdapter {
         return partitions[(int) (((contentHash >>> 32) * partitions.length) >>> 32)];
     }
 
+    final boolean isClosed() {
+        return isClosed;
+    }
+
     public final boolean hasPendingVerdicts() {
         return pendingWeight > 0;
     }
 
-    /** Counts memory against the {@link RouterMemory} bound, which is checked after each read. */
+    /** Counts memory against the {@link RouterMemory} bound, which is checked after each batch. */
     public final void addMemoryUsage(long byteCount) {
         usedBytes += byteCount;
     }
@@ -158,6 +166,7 @@ public abstract class RouterConnection extends ChannelInboundHandlerAdapter {
             return;
         }
         isClosed = true;
+        unappliedBatches.clear();
         getContext().log().info("{}: closed: {}", router.describeSession(), cause);
         router.removeConnection(this, isEstablished);
         getContext().memory().addUsage(-reportedBytes);
@@ -183,58 +192,92 @@ public abstract class RouterConnection extends ChannelInboundHandlerAdapter {
     public final void channelRead(ChannelHandlerContext context, Object received) {
         ByteBuf bytes = (ByteBuf) received;
         try {
-            while (bytes.isReadable() && !isClosed) {
-                int count = Math.min(bytes.readableBytes(), input.length - inputLength);
-                bytes.readBytes(input, inputLength, count);
-                inputLength += count;
-                handleMessages();
+            if (!isClosed) {
+                MessageBatch batch = openBatch == null ? createBatch() : openBatch;
+                openBatch = batch;
+                batch.appendBytes(bytes, this);
+                if (batch.getMessageCount() > 0) {
+                    submitBatch(batch);
+                }
+                scheduleBurstEnd();
             }
-        } catch (MalformedMessageException e) {
-            onMalformedStream("malformed message: " + e.getMessage());
         } finally {
             bytes.release();
         }
     }
 
-    /**
-     * Handles the whole messages of {@link #input} in place, and keeps the rest. Netty's frame decoder would take a
-     * tenth of the loop for its buffer slices; see journal/routers-throughput.md.
-     */
-    private void handleMessages() {
-        unread.wrap("input", input, inputLength);
-        prefetchSlots(message.copyRange("message", unread));
-        int length = 0;
-        while (unread.getRemaining() >= headerLength && !isClosed) {
-            length = readMessageLength(message.copyRange("message", unread));
-            if (length > unread.getRemaining()) {
-                break;
-            }
-            onMessage(unread.readField("message", length, message));
-            if (routeCount > maxRouteCount) {
-                onRouteLimit("the router sent more than max_routes = " + maxRouteCount + " routes");
+    private void submitBatch(MessageBatch batch) {
+        openBatch = takeSpareBatch();
+        openBatch.continueFrom(batch);
+        batchCount++;
+        batch.referenceCount = 1;
+        unappliedBatches.add(batch);
+        getContext().runCodecTask(batch.getLength(), batch::decodeMessages, this::handleFailure, () -> {
+            batch.isDecoded = true;
+            batch.countedBytes = batch.getByteCount();
+            usedBytes += batch.countedBytes;
+            scheduleBurstEnd();
+        });
+    }
+
+    private MessageBatch takeSpareBatch() {
+        while (!spareBatches.isEmpty()) {
+            MessageBatch batch = spareBatches.pop().get();
+            if (batch != null) {
+                return batch;
             }
         }
-        System.arraycopy(input, inputLength - unread.getRemaining(), input, 0, unread.getRemaining());
-        inputLength = unread.getRemaining();
-        if (length > input.length) {
-            input = Arrays.copyOf(input, length);
+        return createBatch();
+    }
+
+    final void releaseBatch(MessageBatch batch) {
+        if (--batch.referenceCount == 0) {
+            batchCount--;
+            usedBytes -= batch.countedBytes;
+            spareBatches.push(new WeakReference<>(batch));
         }
     }
 
-    @Override
-    public final void channelReadComplete(ChannelHandlerContext context) {
-        if (isClosed) {
-            return;
+    private void applyDecodedBatches() {
+        while (!unappliedBatches.isEmpty()
+                && unappliedBatches.element().isDecoded
+                && (isWindowOpen() || inputEndCause != null)) {
+            MessageBatch batch = unappliedBatches.remove();
+            batch.applyMessages(this);
+            if (isClosed) {
+                return;
+            }
+            for (PartitionSession partition : partitions) {
+                partition.sendChanges(batch);
+            }
+            releaseBatch(batch);
+            checkMemoryLimit();
         }
-        for (PartitionSession partition : partitions) {
-            partition.sendBatch();
+        if (unappliedBatches.isEmpty() && !isClosed) {
+            if (openBatch != null && openBatch.getLength() >= headerLength) {
+                checkHeader(openBatch.getIncompleteMessage());
+            }
+            if (inputEndCause != null) {
+                endSession(inputEndCause, Unpooled.EMPTY_BUFFER);
+            }
         }
-        long growthBytes = usedBytes + queuedBytes + input.length + neighbors.getByteCount() - reportedBytes;
+    }
+
+    private boolean isWindowOpen() {
+        return pendingWeight < MAX_PENDING_ROUTES * partitions.length;
+    }
+
+    final void checkRouteLimit() {
+        if (routeCount > maxRouteCount) {
+            onRouteLimit("the router sent more than max_routes = " + maxRouteCount + " routes");
+        }
+    }
+
+    private void checkMemoryLimit() {
+        long growthBytes = usedBytes + neighbors.getByteCount() - reportedBytes;
         reportedBytes += growthBytes;
         RouterMemory memory = getContext().memory();
-        if (memory.addUsage(growthBytes)) {
-            finishBurst();
-        } else {
+        if (!memory.addUsage(growthBytes)) {
             String cause = "the routers of this host exceed their memory limit of " + (memory.getLimitBytes() >> 20)
                     + " MiB; give the node a larger heap";
             logWarning(cause);
@@ -248,7 +291,7 @@ public abstract class RouterConnection extends ChannelInboundHandlerAdapter {
             isBurstEndScheduled = true;
             PartitionSession.executeTask(getContext().eventLoop(), () -> {
                 isBurstEndScheduled = false;
-                if (!isClosed) {
+                if (!isClosed && !isApplying) {
                     finishBurst();
                 }
             });
@@ -256,23 +299,57 @@ public abstract class RouterConnection extends ChannelInboundHandlerAdapter {
     }
 
     private void finishBurst() {
-        getChannel()
-                .config()
-                .setAutoRead(pendingWeight < MAX_PENDING_ROUTES * partitions.length
-                        && queuedBytes < (long) MAX_QUEUED_BYTES * partitions.length);
-        onBurstEnd();
+        isApplying = true;
+        try {
+            applyDecodedBatches();
+            if (!isClosed) {
+                getChannel()
+                        .config()
+                        .setAutoRead(isWindowOpen() && batchCount < MAX_BATCH_COUNT && !isHeaderUnchecked());
+                onBurstEnd();
+            }
+        } catch (MalformedMessageException e) {
+            onMalformedStream("malformed message: " + e.getMessage());
+        } catch (RuntimeException e) {
+            handleFailure(e);
+        } finally {
+            isApplying = false;
+        }
+    }
+
+    /** Returns whether a long incomplete message awaits the check of its header, which bounds its length. */
+    private boolean isHeaderUnchecked() {
+        return !unappliedBatches.isEmpty() && openBatch != null && openBatch.getLength() > READ_SIZE;
     }
 
     @Override
     public final void channelInactive(ChannelHandlerContext context) {
-        endSession("the connection ended", Unpooled.EMPTY_BUFFER);
+        endInput("the connection ended");
     }
 
     @Override
     public final void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
-        if (!(failure instanceof IOException)) {
-            getContext().log().error("{}: unexpected failure", router.describeSession(), failure);
+        if (failure instanceof IOException) {
+            endInput(String.valueOf(failure.getMessage()));
+            context.close();
+        } else {
+            handleFailure(failure);
         }
+    }
+
+    private void endInput(String cause) {
+        if (inputEndCause == null) {
+            inputEndCause = cause;
+        }
+        if (unappliedBatches.isEmpty()) {
+            endSession(inputEndCause, Unpooled.EMPTY_BUFFER);
+        } else {
+            scheduleBurstEnd();
+        }
+    }
+
+    private void handleFailure(Throwable failure) {
+        getContext().log().error("{}: unexpected failure", router.describeSession(), failure);
         endSession(String.valueOf(failure.getMessage()), Unpooled.EMPTY_BUFFER);
     }
 }

@@ -6,6 +6,7 @@ import static org.hopproof.formats.bgp.TestMessages.*;
 import io.netty.buffer.ByteBufUtil;
 import java.net.InetAddress;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -350,6 +351,50 @@ class BgpSessionTest {
     }
 
     @Test
+    void returnsTheLatestRouteOfEachPrefixWhenBatchesFinishOutOfOrder() {
+        TestRouter candidates = establish(ALL, 0);
+        TestRouter verdicts = establish(0, ALL);
+        Random random = new Random(1);
+        Map<String, String> expectedRoutes = new HashMap<>();
+        Map<String, String> returnedRoutes = new HashMap<>();
+        for (int round = 0; round < 30; round++) {
+            StringBuilder stream = new StringBuilder();
+            for (int count = 0; count < 1000; count++) {
+                int pathId = random.nextInt(3);
+                int thirdOctet = random.nextInt(200);
+                String key = pathId + " 10.0." + thirdOctet + ".0/24";
+                String prefix = encodeInts(pathId) + "180a00%02x".formatted(thirdOctet);
+                int origin = 1 + random.nextInt(20);
+                int community = random.nextInt(20);
+                if (random.nextInt(4) == 0) {
+                    stream.append(encodeUpdate(prefix, "", ""));
+                    expectedRoutes.remove(key);
+                } else {
+                    String path = encodePath(origin == 1 ? LEAKER : 7, origin);
+                    stream.append(encodeUpdate("", path + encodeCommunities(1, 2, community), prefix));
+                    expectedRoutes.put(
+                            key,
+                            origin == 1
+                                    ? "[64510, 7908, 2]"
+                                    : "7 %d [1, 2, %d, 64510, 7908, 1]".formatted(origin, community));
+                }
+            }
+            verifier.sendInRandomReads(candidates.channel, decodeHex(stream.toString()), random);
+            reportVerdicts();
+            if (round % 3 == 2) {
+                verifier.runCodecTasks(random, 0);
+                for (String line : verdicts.receiveMessages()) {
+                    String[] fields = line.substring(1).split(" ", 3);
+                    returnedRoutes.compute(
+                            fields[0] + " " + fields[1], (key, old) -> line.startsWith("+") ? fields[2] : null);
+                }
+                assertThat(returnedRoutes).isEqualTo(expectedRoutes);
+                assertThat(state.getStatus().missingTokenCount()).isEqualTo(expectedRoutes.size());
+            }
+        }
+    }
+
+    @Test
     void endsTheSessionPastTheRouteLimit() {
         settings = new BgpSettings(ASN, null, List.of("127.0.0.1"), 1, null);
         configuredRouter = verifier.createRouter(settings, memory);
@@ -385,8 +430,7 @@ class BgpSessionTest {
                             encodeUpdate("", encodePath(7, 100) + attribute, "00000001 20" + encodeInts(index)))
                     .collect(Collectors.joining());
             assertThat(exchange(router, table)).isEmpty();
-            // Up to 63 routes await their batch.
-            assertThat(memory.getUsedBytes() - emptyBytes).isLessThan(80 * 4000);
+            assertThat(memory.getUsedBytes() - emptyBytes).isLessThan(10 * 4000);
         }
     }
 

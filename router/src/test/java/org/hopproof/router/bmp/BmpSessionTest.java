@@ -13,12 +13,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.hopproof.core.path.NormalizedPath;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
-import org.hopproof.formats.bgp.ByteReader;
 import org.hopproof.formats.bgp.Family;
-import org.hopproof.formats.bgp.MalformedMessageException;
 import org.hopproof.formats.bgp.OpenMessage;
 import org.hopproof.formats.bgp.TestMessages;
 import org.hopproof.router.session.ConfiguredRouter;
@@ -241,20 +240,77 @@ class BmpSessionTest {
                 decodeHex(encodePeerUp(64501, Role.PEER, Role.PEER, Family.IPV6.getMask())),
                 decodeHex(encodePeerMessage(0, 0, 64501, ROUTE)),
                 decodeHex(encodePeerMessage(2, 0, 64501, "04")));
-        EmbeddedChannel target = channel;
         Random random = new Random(1);
         for (int iteration = 0; iteration < 20_000; iteration++) {
             byte[] mutant = mutateBytes(messages.get(iteration % messages.size()), random);
-            target = target.isOpen() ? target : new EmbeddedChannel(createSession());
-            try {
-                ((BmpSession) target.pipeline().last())
-                        .onMessage(new ByteReader().wrap("message", mutant, mutant.length));
-                target.pipeline().fireChannelReadComplete();
-            } catch (MalformedMessageException e) {
-                assertThat(mutant.length).isLessThan(BmpFormat.HEADER_LENGTH);
+            if (mutant.length >= BmpFormat.HEADER_LENGTH
+                    && mutant[BmpFormat.HEADER_LENGTH - 1] != BmpFormat.TERMINATION) {
+                channel.writeInbound(Unpooled.wrappedBuffer(mutant)
+                        .setByte(0, BmpFormat.VERSION)
+                        .setInt(1, mutant.length));
+                assertThat(channel.isOpen())
+                        .as("an unexpected exception ends the session")
+                        .isTrue();
             }
         }
         assertThat(verifier.announcements).hasSizeGreaterThan(1000);
+    }
+
+    private static String encodeRandomMessage(Random random) {
+        int peerAsn = CUSTOMER - random.nextInt(3);
+        String prefix = (peerAsn == CUSTOMER == (random.nextInt(30) > 0) ? "00000001" : "")
+                + (random.nextInt(5) == 0 ? OTHER_PREFIX : "")
+                + "180a00%02x".formatted(random.nextInt(20));
+        int flags = random.nextInt(4) == 0 ? POST_POLICY : 0;
+        int choice = random.nextInt(100);
+        if (choice == 0) {
+            return encodePeerMessage(2, 0, peerAsn, "04");
+        }
+        if (choice < 3) {
+            Role role = random.nextBoolean() ? Role.PEER : Role.PROVIDER;
+            return encodePeerUp(peerAsn, role, Role.UNSPECIFIED, random.nextInt(2));
+        }
+        String path = encodePath(choice % 10 == 0 ? 9 : peerAsn, 1 + random.nextInt(5));
+        return encodePeerMessage(
+                0, flags, peerAsn, choice < 30 ? encodeUpdate(prefix, "", "") : encodeUpdate("", path, prefix));
+    }
+
+    private List<String> describeAnnouncements() {
+        return verifier.announcements.stream()
+                .map(route -> TestMessages.describeRoute(route) + " " + route.role + " " + route.neighborAsn)
+                .toList();
+    }
+
+    @Test
+    void decodingAheadAndOutOfOrderEqualsDecodingOneMessageAtATime() {
+        Random random = new Random(1);
+        BmpSessionTest sequential = new BmpSessionTest();
+        for (int round = 0; round < 20; round++) {
+            List<String> messages = Stream.generate(() -> encodeRandomMessage(random))
+                    .limit(600)
+                    .toList();
+            messages.forEach(sequential::send);
+            verifier.sendInRandomReads(channel, decodeHex(String.join("", messages)), random);
+            assertThat(verifier.getWatchedRoutes()).isNotEmpty().isEqualTo(sequential.verifier.getWatchedRoutes());
+            assertThat(describeAnnouncements()).containsExactlyInAnyOrderElementsOf(sequential.describeAnnouncements());
+            verifier.announcements.clear();
+            sequential.verifier.announcements.clear();
+        }
+        assertThat(router.getStatus().firstAsMismatchCount())
+                .isPositive()
+                .isEqualTo(sequential.router.getStatus().firstAsMismatchCount());
+    }
+
+    @Test
+    void appliesTheMessagesThatAreStillBeingDecodedWhenTheConnectionEnds() {
+        verifier.codecTasks = new ArrayList<>();
+        send(encodePeerMessage(0, 0, 64501, ROUTE).repeat(100));
+        channel.close();
+        assertThat(verifier.announcements).isEmpty();
+        verifier.runCodecTasks(new Random(1), 0);
+        assertThat(verifier.announcements).hasSize(1);
+        assertThat(verifier.getWatchedRoutes()).isEmpty();
+        assertThat(router.getStatus().isEstablished()).isFalse();
     }
 
     /** The capture also holds labeled and VPN routes, two internal routes, statistics and three peer-down messages. */

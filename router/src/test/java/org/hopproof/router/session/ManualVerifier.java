@@ -1,12 +1,15 @@
 package org.hopproof.router.session;
 
+import io.netty.buffer.Unpooled;
 import io.netty.channel.DefaultEventLoop;
 import io.netty.channel.EventLoop;
+import io.netty.channel.embedded.EmbeddedChannel;
 import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
@@ -32,6 +35,9 @@ public final class ManualVerifier implements Verifier {
     /** While set, tasks of the event loops are collected here and not run. */
     public @Nullable List<Runnable> deferredTasks;
 
+    /** While set, the tasks of the codec threads are collected here and not run. */
+    public @Nullable List<Runnable> codecTasks;
+
     /** Runs each task in the calling thread. */
     private final class InlineEventLoop extends DefaultEventLoop {
         @Override
@@ -49,7 +55,34 @@ public final class ManualVerifier implements Verifier {
                 "BGP",
                 InetAddress.getLoopbackAddress(),
                 settings,
-                new RouterContext(this, getEventLoop(), memory, NOPLogger.NOP_LOGGER));
+                new RouterContext(this, getEventLoop(), this::executeCodecTask, memory, NOPLogger.NOP_LOGGER));
+    }
+
+    private void executeCodecTask(Runnable task) {
+        if (codecTasks == null) {
+            task.run();
+        } else {
+            codecTasks.add(task);
+        }
+    }
+
+    /** Runs the collected {@link #codecTasks} in a random order, until {@code remainingCount} are left. */
+    public void runCodecTasks(Random random, int remainingCount) {
+        while (codecTasks.size() > remainingCount) {
+            codecTasks.remove(random.nextInt(codecTasks.size())).run();
+        }
+    }
+
+    /** Sends {@code stream} in reads of random lengths, which are decoded late and out of order. */
+    public void sendInRandomReads(EmbeddedChannel channel, byte[] stream, Random random) {
+        codecTasks = codecTasks == null ? new ArrayList<>() : codecTasks;
+        for (int offset = 0; offset < stream.length; ) {
+            int length = Math.min(stream.length - offset, 1 + random.nextInt(3 * RouterContext.MIN_OFFLOADED_BYTES));
+            channel.writeInbound(Unpooled.wrappedBuffer(stream, offset, length));
+            offset += length;
+            runCodecTasks(random, random.nextInt(8));
+        }
+        runCodecTasks(random, 0);
     }
 
     @Override

@@ -24,6 +24,7 @@ class RouterListenerTest {
                         new RouterContext(
                                 new ManualVerifier(),
                                 transport.getNextEventLoop(),
+                                Runnable::run,
                                 RouterMemory.createForHeap(),
                                 NOPLogger.NOP_LOGGER));
                 Socket socket = new Socket()) {

@@ -1,0 +1,198 @@
+package org.hopproof.router.bgp;
+
+import java.util.Objects;
+import org.hopproof.core.path.Role;
+import org.hopproof.core.path.Update;
+import org.hopproof.formats.bgp.AttributeType;
+import org.hopproof.formats.bgp.ByteReader;
+import org.hopproof.formats.bgp.ByteWriter;
+import org.hopproof.formats.bgp.Family;
+import org.hopproof.formats.bgp.MessageHeader;
+import org.hopproof.formats.bgp.UpdateEncoding;
+import org.hopproof.formats.bgp.UpdateParser;
+import org.hopproof.router.session.MessageBatch;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes the UPDATE messages of a BGP session, and applies them to its {@link CandidateRoutes}. */
+final class BgpBatch extends MessageBatch {
+    /** What decoding depends on. It is fixed once a session that sends candidate routes is established. */
+    record SessionState(CandidateRoutes candidates, UpdateEncoding encoding, int maxMessageLength) {}
+
+    /** The kinds of rows. The detail of the two announcements is their position in {@link #attributes}. */
+    private static final int WITHDRAWAL = 0;
+
+    private static final int EXTERNAL_ROUTE = 1;
+    private static final int INTERNAL_ROUTE = 2;
+
+    /** Its detail is the hash of the rejected path. */
+    private static final int RELAYED_REJECTION = 3;
+
+    /** So many entries and their counterparts in the table fit in the first-level cache. */
+    private static final int LOOKUP_GROUP_SIZE = 48;
+
+    /** MP_UNREACH_NLRI with a family and no prefix. */
+    private static final int END_OF_RIB_ATTRIBUTE_LENGTH = 3;
+
+    private final BgpSession session;
+    private final int asn;
+    private final UpdateParser parser = new UpdateParser();
+    private final DecodedAttributes attributes = new DecodedAttributes();
+    private final ByteReader body = new ByteReader();
+    private final ByteReader withdrawals = new ByteReader();
+    private final ByteReader nextHop = new ByteReader();
+    private @Nullable AttributeEncoder encoder;
+
+    /** A copy, since the event loop writes to the session's cache lines for each route. */
+    private @Nullable SessionState state;
+
+    BgpBatch(BgpSession session, int asn) {
+        this.session = session;
+        this.asn = asn;
+    }
+
+    @Override
+    protected void startDecoding() {
+        attributes.clear(getMessageCount());
+        state = session.getDecodingState();
+    }
+
+    @Override
+    protected boolean decodeMessage(int messageIndex, ByteReader input) {
+        if (state == null
+                || input.getRemaining() > state.maxMessageLength
+                || MessageHeader.readMessage(input, body) != MessageHeader.UPDATE) {
+            return false;
+        }
+        if (parseUpdate(state.encoding) != null || parser.getAttributeError() != null) {
+            return false;
+        }
+        addRows(state.candidates);
+        if (attributes.getUnresolvedCount() >= LOOKUP_GROUP_SIZE) {
+            finishDecoding();
+        }
+        return true;
+    }
+
+    @Override
+    protected void finishDecoding() {
+        if (state != null) {
+            attributes.resolveEntries(state.candidates.attributeTable);
+        }
+    }
+
+    /** Parses {@link #body}, and returns the family whose End-of-RIB marker (RFC 4724) it is, or null. */
+    private @Nullable Family parseUpdate(UpdateEncoding encoding) {
+        int bodyLength = body.getRemaining();
+        parser.parseUpdate(body, encoding);
+        if (bodyLength == 2 * Short.BYTES) {
+            return Family.IPV4;
+        }
+        parser.getAttributes().getValue(AttributeType.MP_UNREACH_NLRI, withdrawals);
+        return withdrawals.getRemaining() == END_OF_RIB_ATTRIBUTE_LENGTH
+                ? Family.find(withdrawals.readUnsignedShort(), withdrawals.readUnsignedByte())
+                : null;
+    }
+
+    /** A route with malformed attributes, or a copy that a node returned, replaces a route as a withdrawal does. */
+    private void addRows(CandidateRoutes candidates) {
+        if (encoder == null) {
+            encoder = candidates.encoder.copy();
+        }
+        Update route = parser.getRoute();
+        while (parser.nextWithdrawal()) {
+            routes.addRow(route, parser.getPathId(), WITHDRAWAL, 0);
+        }
+        boolean hasImportToken = RouterCommunities.readNeighbor(route, asn);
+        if (parser.getAttributeError() == null && !encoder.isReturnedRoute(parser.getAttributes())) {
+            addAnnouncements(route, hasImportToken, encoder);
+            return;
+        }
+        long pathHash = RouterCommunities.findValue(route, asn, RouterCommunities.REJECTED_PATH_FUNCTION);
+        boolean isRejection =
+                parser.getAttributeError() == null && route.pathLength == 0 && pathHash != RouterCommunities.NO_VALUE;
+        while (parser.nextAnnouncement()) {
+            routes.addRow(route, parser.getPathId(), isRejection ? RELAYED_REJECTION : WITHDRAWAL, (int) pathHash);
+        }
+    }
+
+    private void addAnnouncements(Update route, boolean hasImportToken, AttributeEncoder storedFormEncoder) {
+        boolean lacksImportToken = !hasImportToken
+                && route.pathLength > 0
+                && route.role != Role.ROUTE_SERVER
+                && !AttributeEncoder.isReflected(parser.getAttributes());
+        int position = -1;
+        boolean isMultiprotocol = false;
+        while (parser.nextAnnouncement()) {
+            if (position < 0 || isMultiprotocol != parser.isMultiprotocol()) {
+                isMultiprotocol = parser.isMultiprotocol();
+                ByteWriter output = attributes.output;
+                int communityOffset = storedFormEncoder.writeStoredForm(parser.getAttributes(), route, output);
+                int endOffset = output.getLength();
+                ReceivedAttributes.finishEntry(output, parser.getNextHop(nextHop), lacksImportToken);
+                int clusterId = storedFormEncoder.readRouterClusterId(parser.getAttributes());
+                position = route.pathLength > 0
+                        ? attributes.finishEntry(routes.addContent(route), communityOffset, endOffset, clusterId)
+                        : attributes.finishEntry(0, endOffset, endOffset, clusterId);
+            }
+            routes.addRow(route, parser.getPathId(), route.pathLength > 0 ? EXTERNAL_ROUTE : INTERNAL_ROUTE, position);
+        }
+    }
+
+    @Override
+    protected void prefetchSlots() {
+        if (state != null) {
+            state.candidates.prefixes.prefetchSlots(routes, 0, routes.getRowCount());
+            attributes.prefetchEntries(state.candidates.attributeTable);
+        }
+    }
+
+    @Override
+    protected boolean applyRows(int messageIndex, int startRow, int endRow) {
+        applyRows(Objects.requireNonNull(state).candidates, startRow, endRow);
+        return true;
+    }
+
+    private void applyRows(CandidateRoutes candidates, int startRow, int endRow) {
+        for (int row = startRow; row < endRow; row++) {
+            int detail = routes.getDetail(row);
+            switch (routes.getKind(row)) {
+                case WITHDRAWAL -> candidates.withdrawRoute(routes, row);
+                case RELAYED_REJECTION -> candidates.addRelayedRejection(routes, row, detail);
+                default -> {
+                    int attributeId = attributes.addReference(detail, candidates.attributeTable);
+                    candidates.announceRoute(routes, row, attributeId, routes.getKind(row) == EXTERNAL_ROUTE);
+                    candidates.recordClusterId(attributes.getClusterId(detail));
+                }
+            }
+        }
+        session.onUpdateApplied();
+    }
+
+    @Override
+    protected void handleMessage(ByteReader input) {
+        int type = MessageHeader.readMessage(input, body);
+        UpdateEncoding encoding = session.getEstablishedEncoding();
+        if (type != MessageHeader.UPDATE || encoding == null) {
+            session.handleControlMessage(type, body);
+            return;
+        }
+        Family completeFamily = parseUpdate(encoding);
+        if (parser.getAttributeError() != null) {
+            session.logWarning("treating the routes of an UPDATE as withdrawn: " + parser.getAttributeError());
+        }
+        state = session.getDecodingState();
+        if (state == null) {
+            if (parser.nextAnnouncement()) {
+                session.logWarning("ignoring routes from a session that did not negotiate ADD-PATH send");
+            }
+            return;
+        }
+        if (completeFamily != null) {
+            state.candidates.returnedRoutes.onEndOfRib(completeFamily);
+        }
+        int startRow = routes.getRowCount();
+        addRows(state.candidates);
+        finishDecoding();
+        applyRows(state.candidates, startRow, routes.getRowCount());
+    }
+}

@@ -1,0 +1,232 @@
+package org.hopproof.router.bmp;
+
+import java.util.Map;
+import java.util.function.IntPredicate;
+import org.hopproof.core.path.Role;
+import org.hopproof.core.path.Update;
+import org.hopproof.formats.bgp.ByteReader;
+import org.hopproof.formats.bgp.MalformedMessageException;
+import org.hopproof.formats.bgp.MessageHeader;
+import org.hopproof.formats.bgp.OpenMessage;
+import org.hopproof.formats.bgp.PathIdDetector;
+import org.hopproof.formats.bgp.RouteDecoder;
+import org.hopproof.formats.bgp.UpdateParser;
+import org.hopproof.router.bmp.BmpSession.PeerKey;
+import org.hopproof.router.session.MessageBatch;
+
+/** Decodes the messages of a BMP session, and applies them to its {@link MonitoredPeer peers}. */
+final class BmpBatch extends MessageBatch {
+    /** The end of the per-peer header, after the ASN: the BGP identifier and the timestamp. */
+    private static final int PEER_TRAILER_LENGTH = 4 + 8;
+
+    private final BmpSession session;
+    private final int ownAsn;
+    private final IntPredicate isListed;
+    private final Map<PeerKey, MonitoredPeer> peers;
+    private final UpdateParser parser = new UpdateParser();
+    private final PathIdDetector detector = new PathIdDetector();
+    private final ByteReader body = new ByteReader();
+    private final ByteReader firstReading = new ByteReader();
+
+    /** The state with which each message was decoded. */
+    private PeerState[] statesByMessage = {};
+
+    /** From the per-peer header of the current message. The flags of a Loc-RIB are cleared. */
+    private boolean isLocRib;
+
+    private int flags;
+    private int peerAsn;
+
+    BmpBatch(BmpSession session, int ownAsn, IntPredicate isListed, Map<PeerKey, MonitoredPeer> peers) {
+        this.session = session;
+        this.ownAsn = ownAsn;
+        this.isListed = isListed;
+        this.peers = peers;
+    }
+
+    @Override
+    protected void startDecoding() {
+        // A new array is in the young generation, where a store needs no memory fence.
+        statesByMessage = new PeerState[getMessageCount()];
+    }
+
+    @Override
+    protected boolean decodeMessage(int messageIndex, ByteReader input) {
+        if (input.readUnsignedByte() != BmpFormat.VERSION || readType(input) != BmpFormat.ROUTE_MONITORING) {
+            return false;
+        }
+        MonitoredPeer peer = peers.get(readPeerHeader(input));
+        if (peer == null || (flags & BmpFormat.ADJ_RIB_OUT_FLAG) != 0) {
+            return false;
+        }
+        PeerState state = peer.state;
+        statesByMessage[messageIndex] = state;
+        readBgpMessage(input, MessageHeader.UPDATE);
+        parseUpdate(state);
+        addRows(state);
+        return parser.getAttributeError() == null && detector.getState() == state.getDetectorState(isPostPolicy());
+    }
+
+    /** {@code input} is at the common header's length. */
+    private static int readType(ByteReader input) {
+        input.skip(Integer.BYTES);
+        return input.readUnsignedByte();
+    }
+
+    private PeerKey readPeerHeader(ByteReader input) {
+        int peerType = input.readUnsignedByte();
+        int statedFlags = input.readUnsignedByte();
+        isLocRib = peerType == BmpFormat.LOC_RIB_PEER;
+        flags = isLocRib ? 0 : statedFlags;
+        PeerKey key = new PeerKey(peerType, input.readLong(), input.readLong(), input.readLong());
+        peerAsn = input.readInt();
+        input.skip(PEER_TRAILER_LENGTH);
+        return key;
+    }
+
+    private boolean isPostPolicy() {
+        return (flags & BmpFormat.POST_POLICY_FLAG) != 0;
+    }
+
+    private void readBgpMessage(ByteReader input, int expectedType) {
+        int type = MessageHeader.readMessage(input, body);
+        if (type != expectedType) {
+            throw new MalformedMessageException("BGP message type " + type + " is not the expected " + expectedType);
+        }
+    }
+
+    /**
+     * Some routers forward the received bytes and others encode each route again, so the Peer Up message and the flags are
+     * only the first reading to try.
+     */
+    private void parseUpdate(PeerState state) {
+        detector.setState(state.getDetectorState(isPostPolicy()));
+        if ((flags & BmpFormat.TWO_BYTE_ASN_FLAG) != 0 || state.isTwoByteSession()) {
+            parser.parseUpdate(firstReading.copyRange("UPDATE", body), state.createTwoByteEncoding(), detector);
+            // Read as two bytes, a small 4-byte ASN starts with AS 0.
+            Update route = parser.getRoute();
+            if (parser.getAttributeError() == null && (route.pathLength == 0 || route.path[0] != 0)) {
+                return;
+            }
+        }
+        parser.parseUpdate(body, state.encoding(), detector);
+    }
+
+    private void addRows(PeerState state) {
+        Update route = parser.getRoute();
+        int policyFlag = isPostPolicy() ? MonitoredPeer.POST_POLICY : 0;
+        while (parser.nextWithdrawal()) {
+            routes.addRow(route, parser.getPathId(), policyFlag, 0);
+        }
+        int kind = policyFlag | MonitoredPeer.ANNOUNCED;
+        if (parser.getAttributeError() == null && route.pathLength > 0) {
+            kind |= MonitoredPeer.VERIFIED;
+            if (!state.encoding().isInternal() && !parser.hasConfederationSegment() && !setNeighbor(route, state)) {
+                kind |= MonitoredPeer.FIRST_AS_MISMATCH;
+            }
+            routes.addContent(route);
+        }
+        while (parser.nextAnnouncement()) {
+            routes.addRow(route, parser.getPathId(), kind, route.path[0]);
+        }
+    }
+
+    /**
+     * Returns false if the verifier will refuse the route because its first AS is not the peer. Only a transparent route
+     * server is exempt: the router's role says so, or else the peer has no role and is not in the policy, where its clients
+     * are.
+     */
+    private boolean setNeighbor(Update route, PeerState state) {
+        // FRR 8 encodes a received route as if it were sending it, with its own ASN in front.
+        if (route.path[0] == ownAsn && route.pathLength > 1) {
+            route.pathLength--;
+            System.arraycopy(route.path, 1, route.path, 0, route.pathLength);
+        }
+        int neighborAsn = state.peer().asn;
+        route.role = state.role();
+        route.neighborAsn = neighborAsn == RouteDecoder.AS_TRANS ? 0 : neighborAsn;
+        if (route.neighborAsn == 0 || route.path[0] == neighborAsn || route.role == Role.ROUTE_SERVER) {
+            return true;
+        }
+        if (route.role == Role.UNSPECIFIED && !isListed.test(neighborAsn)) {
+            route.role = Role.ROUTE_SERVER;
+            return true;
+        }
+        return false;
+    }
+
+    @Override
+    protected void prefetchSlots() {
+        for (int index = 0; index < getMessageCount(); index++) {
+            if (getFirstRow(index) < getFirstRow(index + 1)) {
+                statesByMessage[index].peer().prefetchSlots(routes, getFirstRow(index), getFirstRow(index + 1));
+            }
+        }
+    }
+
+    @Override
+    @SuppressWarnings("ReferenceEquality")
+    protected boolean applyRows(int messageIndex, int startRow, int endRow) {
+        PeerState state = statesByMessage[messageIndex];
+        if (state != state.peer().state) {
+            return false;
+        }
+        state.peer().applyRows(routes, startRow, endRow);
+        return true;
+    }
+
+    @Override
+    protected void handleMessage(ByteReader input) {
+        input.skip(1);
+        int type = readType(input);
+        if (type == BmpFormat.TERMINATION) {
+            session.handleTermination();
+        } else if (type == BmpFormat.ROUTE_MONITORING || type == BmpFormat.PEER_UP || type == BmpFormat.PEER_DOWN) {
+            try {
+                handlePeerMessage(type, input);
+            } catch (MalformedMessageException e) {
+                session.logWarning("skipping a malformed message of type " + type + ": " + e.getMessage());
+            }
+        }
+    }
+
+    private void handlePeerMessage(int type, ByteReader input) {
+        PeerKey key = readPeerHeader(input);
+        if (type == BmpFormat.PEER_DOWN) {
+            session.removePeer(key);
+            return;
+        }
+        MonitoredPeer peer = session.findOrAddPeer(key, peerAsn, isLocRib);
+        if (peer == null) {
+            return;
+        }
+        if (type == BmpFormat.PEER_UP) {
+            // The local address and the two ports.
+            input.skip(16 + 2 + 2);
+            OpenMessage sentOpen = readOpen(input);
+            peer.state = peer.state.withOpenMessages(sentOpen, readOpen(input), isLocRib);
+        } else if ((flags & BmpFormat.ADJ_RIB_OUT_FLAG) == 0) {
+            handleUpdate(peer, input);
+        }
+    }
+
+    private OpenMessage readOpen(ByteReader input) {
+        readBgpMessage(input, MessageHeader.OPEN);
+        return OpenMessage.parse(body);
+    }
+
+    private void handleUpdate(MonitoredPeer peer, ByteReader input) {
+        readBgpMessage(input, MessageHeader.UPDATE);
+        try {
+            parseUpdate(peer.state);
+        } finally {
+            peer.state = peer.state.withDetectorState(isPostPolicy(), detector.getState());
+        }
+        if (parser.getAttributeError() != null) {
+            session.logWarning("treating the routes of an UPDATE as withdrawn: " + parser.getAttributeError());
+        }
+        int startRow = routes.getRowCount();
+        addRows(peer.state);
+        peer.applyRows(routes, startRow, routes.getRowCount());
+    }
+}
