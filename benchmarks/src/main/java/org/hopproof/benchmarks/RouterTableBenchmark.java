@@ -68,7 +68,7 @@ public class RouterTableBenchmark {
     @Param({"bgp", "bmp"})
     public String protocol = "";
 
-    private final Transport transport = new Transport("router", 1, Transport.Interceptor.NONE);
+    private final Transport transport = new Transport("router", 2, Transport.Interceptor.NONE);
     private final TableEncoder encoder = new TableEncoder(ASN, ROUTE_COUNT, RouterTableBenchmark::readRoute);
     private byte[] table = {};
 
@@ -99,10 +99,9 @@ public class RouterTableBenchmark {
         federation = new PrivateFederation(
                 List.of(new Policy(ASN, new int[] {2, 3}, new int[0], new int[0])), 0, Environment.SYSTEM);
         federation.getDaemon().whenReady().join();
-        RouterContext context = new RouterContext(
+        RouterContext context = RouterContext.create(
                 Objects.requireNonNull(getHost().findNode(ASN)).getVerifier(),
-                transport.getNextEventLoop(),
-                RouterContext.createCodecExecutor(),
+                transport,
                 RouterMemory.createForHeap(),
                 NOPLogger.NOP_LOGGER);
         if (protocol.equals("bgp")) {

@@ -3,7 +3,6 @@ package org.hopproof.daemon;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
@@ -24,10 +23,9 @@ import org.slf4j.Logger;
 /** A host's BGP and BMP listeners, with the threads that run their sessions. Thread-safe. */
 final class RouterServer implements AutoCloseable {
     /** Listeners take the loops in turn. A loop's thread starts only when it gets one. */
-    private static final int THREAD_COUNT = 4;
+    private static final int THREAD_COUNT = 8;
 
     private final Transport transport = new Transport("router", THREAD_COUNT, Transport.Interceptor.NONE);
-    private final Executor codecExecutor = RouterContext.createCodecExecutor();
     private final RouterMemory memory = RouterMemory.createForHeap();
     private final List<RouterListener> listeners = new CopyOnWriteArrayList<>();
     private final Host host;
@@ -61,7 +59,7 @@ final class RouterServer implements AutoCloseable {
     }
 
     private RouterContext createContext(Node node) {
-        return new RouterContext(node.getVerifier(), transport.getNextEventLoop(), codecExecutor, memory, log);
+        return RouterContext.create(node.getVerifier(), transport, memory, log);
     }
 
     Transport getTransport() {

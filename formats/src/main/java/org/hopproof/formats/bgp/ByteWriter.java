@@ -1,7 +1,6 @@
 package org.hopproof.formats.bgp;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import java.util.Arrays;
 import org.hopproof.core.crypto.SecretHash;
@@ -98,8 +97,8 @@ public final class ByteWriter {
         return Unpooled.wrappedBuffer(copyBytes());
     }
 
-    public ByteBuf copyToBuffer(ByteBufAllocator allocator) {
-        return allocator.ioBuffer(length).writeBytes(bytes, 0, length);
+    public void copyTo(ByteBuf target) {
+        target.writeBytes(bytes, 0, length);
     }
 
     /** Reserves {@code count} bytes, which may replace the array, and returns their offset. */

@@ -17,6 +17,9 @@ public final class UpdateWriter {
     /** A path identifier and an IPv6 host prefix. */
     private static final int MAX_PREFIX_LENGTH = 4 + 1 + 16;
 
+    /** The most that a message with one prefix has besides its other attributes. */
+    public static final int MAX_ROUTE_OVERHEAD = MAX_OVERHEAD + MAX_PREFIX_LENGTH;
+
     private final int maxMessageLength;
     private final boolean hasPathIds;
     private final Consumer<ByteWriter> messageConsumer;
@@ -50,7 +53,7 @@ public final class UpdateWriter {
 
     /** Returns whether a prefix fits in a message beside attributes of {@code attributeLength} bytes. */
     public boolean hasCapacityFor(int attributeLength) {
-        return MAX_OVERHEAD + attributeLength + MAX_PREFIX_LENGTH <= maxMessageLength;
+        return MAX_ROUTE_OVERHEAD + attributeLength <= maxMessageLength;
     }
 
     /** Returns whether the current group announces prefixes with these attributes, so that another can join it. */

@@ -149,24 +149,24 @@ final class AttributeEncoder {
     }
 
     /**
-     * Returns the stored attributes with {@code code} in the verdict community. The buffer is reused.
+     * Returns the attributes of an alternative.
      *
      * @param rank orders the external alternatives of a prefix in the router's last tie-break; 0 for any other route
      */
-    ByteWriter encodeCopy(ReceivedAttributes received, int code, int rank) {
+    ReceivedAttributes encodeAlternative(ReceivedAttributes received, byte[] nextHop, int rank) {
         output.clear();
         if (rank > 0) {
             writeIntAttribute(AttributeType.ORIGINATOR_ID, FIRST_ORIGINATOR_ID + rank);
         }
-        output.writeBytes(received.entry, 0, received.getLength()).setByte(output.getLength() - 1, code);
-        return output;
+        output.writeBytes(received.entry, 0, received.getLength());
+        return finishEntry(nextHop);
     }
 
     /**
-     * Returns the attributes of a rejection in the reused buffer. They copy nothing that the neighbor chose, so no
+     * Returns the attributes of a rejection. They copy nothing that the neighbor chose, so no
      * route can be built whose rejection is too long or is dropped, and no export policy can announce them.
      */
-    ByteWriter encodeRejection(int code, int pathHash) {
+    ReceivedAttributes encodeRejection(byte[] nextHop, int pathHash) {
         UpdateWriter.writeAttributeHeader(output.clear(), AttributeType.ORIGIN, 1);
         output.writeByte(0);
         UpdateWriter.writeAttributeHeader(output, AttributeType.AS_PATH, 0);
@@ -175,7 +175,13 @@ final class AttributeEncoder {
         writeIntAttribute(AttributeType.CLUSTER_LIST, clusterId);
         UpdateWriter.writeAttributeHeader(output, AttributeType.LARGE_COMMUNITY, 2 * 12);
         output.writeInt(asn).writeInt(RouterCommunities.REJECTED_PATH_FUNCTION).writeInt(pathHash);
-        return output.writeInt(asn).writeInt(RouterCommunities.VERDICT_FUNCTION).writeInt(code);
+        output.writeInt(asn).writeInt(RouterCommunities.VERDICT_FUNCTION).writeInt(0);
+        return finishEntry(nextHop);
+    }
+
+    private ReceivedAttributes finishEntry(byte[] nextHop) {
+        ReceivedAttributes.finishEntry(output, value.wrap("next hop", nextHop, nextHop.length), false);
+        return new ReceivedAttributes(output.copyBytes());
     }
 
     @SuppressWarnings("ReferenceEquality")

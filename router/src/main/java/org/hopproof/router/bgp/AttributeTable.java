@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class AttributeTable {
     /** An entry's array header, and its elements in the arrays below. */
-    private static final int BYTES_PER_ENTRY = 56;
+    private static final int BYTES_PER_ENTRY = 64;
 
     private static final VarHandle ENTRY = MethodHandles.arrayElementVarHandle(byte[][].class);
 
@@ -31,6 +31,9 @@ final class AttributeTable {
 
     /** Twice the number of routes, plus 1 if they lack the import token. */
     private int[] usages = {};
+
+    /** Spares the event loop a cache miss on the entry. */
+    private int[] attributeLengths = {};
 
     private int idLimit;
     private int missingTokenCount;
@@ -50,11 +53,15 @@ final class AttributeTable {
         return id >= 0 && id < table.length ? (byte[]) ENTRY.getAcquire(table, id) : null;
     }
 
+    byte[] getEntry(int id) {
+        return entries[id];
+    }
+
     /** Reads what {@link #addReference} will. The caller must keep the result, or the compiler drops the loads. */
     int prefetchEntry(int guessedId, int hash) {
         return guessedId == ABSENT
                 ? slots.prefetchSlot(hash)
-                : usages[guessedId] + (entries[guessedId] == null ? 0 : 1);
+                : usages[guessedId] + attributeLengths[guessedId] + (entries[guessedId] == null ? 0 : 1);
     }
 
     /** Counts a route with the bytes of {@code entry}, and returns their id. {@code entry} is kept if they are new. */
@@ -80,6 +87,11 @@ final class AttributeTable {
         }
     }
 
+    /** Returns {@link ReceivedAttributes#getLength}. */
+    int getAttributeLength(int id) {
+        return attributeLengths[id];
+    }
+
     /** Returns the number of routes with {@link ReceivedAttributes#lacksImportToken}. */
     int getMissingTokenCount() {
         return missingTokenCount;
@@ -97,10 +109,12 @@ final class AttributeTable {
             int capacity = id + Math.max(16, id / 2);
             entries = Arrays.copyOf(entries, capacity);
             hashes = Arrays.copyOf(hashes, capacity);
+            attributeLengths = Arrays.copyOf(attributeLengths, capacity);
             usages = Arrays.copyOf(usages, capacity);
         }
         ENTRY.setRelease(entries, id, entry);
         hashes[id] = hash;
+        attributeLengths[id] = new ReceivedAttributes(entry).getLength();
         usages[id] = new ReceivedAttributes(entry).lacksImportToken() ? 1 : 0;
         slots.setSlot(position, hash, id);
         connection.addMemoryUsage(BYTES_PER_ENTRY + entry.length);

@@ -51,6 +51,12 @@ final class BgpBatch extends MessageBatch {
     }
 
     @Override
+    protected int getMessageLength(byte[] input, int offset) {
+        int lengthOffset = offset + MessageHeader.MARKER_LENGTH;
+        return Byte.toUnsignedInt(input[lengthOffset]) << Byte.SIZE | Byte.toUnsignedInt(input[lengthOffset + 1]);
+    }
+
+    @Override
     protected void startDecoding() {
         attributes.clear(getMessageCount());
         state = session.getDecodingState();

@@ -1,13 +1,12 @@
 package org.hopproof.router.bgp;
 
 import io.netty.buffer.Unpooled;
-import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.timeout.IdleState;
-import io.netty.handler.timeout.IdleStateEvent;
-import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import java.util.Objects;
 import org.hopproof.core.path.Asn;
 import org.hopproof.formats.bgp.ByteReader;
 import org.hopproof.formats.bgp.ByteWriter;
@@ -58,6 +57,7 @@ final class BgpSession extends RouterConnection {
     private final InetAddress address;
     private final RouterState router;
     private final OpenMessage ownOpen = new OpenMessage();
+    private @Nullable InetAddress ownAddress;
     private State state = State.OPEN_SENT;
     private OpenMessage routerOpen = new OpenMessage();
     private UpdateEncoding encoding = new UpdateEncoding(true, 0, true);
@@ -67,7 +67,7 @@ final class BgpSession extends RouterConnection {
     private boolean needsRefresh;
 
     BgpSession(BgpSettings settings, ConfiguredRouter configuredRouter, RouterState router) {
-        super(configuredRouter, MessageHeader.LENGTH);
+        super(configuredRouter, MessageHeader.LENGTH, MessageHeader.MAX_EXTENDED_MESSAGE_LENGTH);
         address = configuredRouter.getAddress();
         this.router = router;
         asn = Asn.fromLong(settings.asn());
@@ -86,17 +86,12 @@ final class BgpSession extends RouterConnection {
     }
 
     @Override
-    public void channelActive(ChannelHandlerContext context) {
-        context.pipeline().addFirst(new IdleStateHandler(HOLD_SECONDS, 0, 0));
+    protected void onSessionStart(SocketAddress localAddress) {
+        ownAddress = ((InetSocketAddress) localAddress).getAddress();
+        setIdleTimeouts(HOLD_SECONDS, 0);
         ByteWriter message = new ByteWriter();
         ownOpen.write(message);
-        context.writeAndFlush(message.copyToBuffer());
-    }
-
-    @Override
-    protected int getMessageLength(byte[] bytes, int offset) {
-        int lengthOffset = offset + MessageHeader.MARKER_LENGTH;
-        return Byte.toUnsignedInt(bytes[lengthOffset]) << Byte.SIZE | Byte.toUnsignedInt(bytes[lengthOffset + 1]);
+        getChannel().writeAndFlush(message.copyToBuffer());
     }
 
     @Override
@@ -217,9 +212,7 @@ final class BgpSession extends RouterConnection {
             encoding = routerOpen.negotiateEncoding(ownOpen);
             // A short hold time is for the router to detect a hung node. The node keeps its own, because BIRD 2 sends
             // nothing for seconds while it scans a full kernel table, and a reset would bring the leaks back.
-            getChannel()
-                    .pipeline()
-                    .replace(IdleStateHandler.class, null, new IdleStateHandler(HOLD_SECONDS, holdSeconds / 3, 0));
+            setIdleTimeouts(HOLD_SECONDS, holdSeconds / 3);
             sendKeepalive();
         }
     }
@@ -244,8 +237,11 @@ final class BgpSession extends RouterConnection {
             router.setCandidateSession(this, routes);
         }
         if (receivesVerdicts()) {
-            InetAddress ownAddress = ((InetSocketAddress) getChannel().localAddress()).getAddress();
-            VerdictSender sender = new VerdictSender(getChannel(), routerOpen, new NextHops(ownAddress, address));
+            VerdictSender sender = new VerdictSender(
+                    this,
+                    routerOpen,
+                    new NextHops(Objects.requireNonNull(ownAddress), address),
+                    router::sendQueuedRoutes);
             if (routerOpen.isRestarting) {
                 sender.writeEndOfRib(Family.ALL_MASK);
                 sender.flush();
@@ -295,19 +291,12 @@ final class BgpSession extends RouterConnection {
     }
 
     @Override
-    public void userEventTriggered(ChannelHandlerContext context, Object event) {
-        if (event instanceof IdleStateEvent idle) {
-            if (idle.state() == IdleState.READER_IDLE) {
-                failSession(Notification.HOLD_TIMER_EXPIRED, "the hold timer expired");
-            } else if (context.channel().isWritable()) {
-                sendKeepalive();
-            }
+    protected void onIdle(IdleState idleState) {
+        if (idleState == IdleState.READER_IDLE) {
+            failSession(Notification.HOLD_TIMER_EXPIRED, "the hold timer expired");
+        } else if (getChannel().isWritable()) {
+            sendKeepalive();
         }
-    }
-
-    @Override
-    public void channelWritabilityChanged(ChannelHandlerContext context) {
-        router.sendQueuedRoutes();
     }
 
     @Override

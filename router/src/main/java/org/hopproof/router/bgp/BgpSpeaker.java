@@ -31,7 +31,7 @@ public final class BgpSpeaker {
         for (String router : settings.routers()) {
             InetAddress address = NetUtil.createInetAddressFromIpAddressString(router);
             states.put(
-                    address, new RouterState(address, EnforcementRules.DEFAULT, context.eventLoop(), states.values()));
+                    address, new RouterState(address, EnforcementRules.DEFAULT, context.tableLoop(), states.values()));
         }
         states.values().forEach(routerRegistry);
         return RouterListener.start(

@@ -4,7 +4,6 @@ import io.netty.util.NetUtil;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.IntPredicate;
 import org.hopproof.core.path.Update;
 import org.hopproof.router.enforcement.Exemption;
@@ -61,10 +60,6 @@ final class CandidateRoutes {
     /** The cluster id with which the router last reflected a route to the node, or 0. */
     private int clusterId;
 
-    /** Keeps the compiler from dropping the loads. */
-    @SuppressWarnings("UnusedVariable")
-    private int prefetchedSum;
-
     /** {@code awaitedFamilies} is the set of families for which the router will mark the end of its table. */
     CandidateRoutes(int asn, int routerId, int awaitedFamilies, RouterConnection connection, RouterState router) {
         this.router = router;
@@ -85,8 +80,12 @@ final class CandidateRoutes {
         return attributeNumbers[index] != 0;
     }
 
+    int getAttributeId(int index) {
+        return attributeNumbers[index] - 1;
+    }
+
     ReceivedAttributes getAttributes(int index) {
-        return new ReceivedAttributes(Objects.requireNonNull(attributeTable.findEntry(attributeNumbers[index] - 1)));
+        return new ReceivedAttributes(attributeTable.getEntry(getAttributeId(index)));
     }
 
     byte getVerdictCode(int index) {
@@ -186,14 +185,9 @@ final class CandidateRoutes {
 
     private void setAttributes(int index, int attributeId) {
         if (hasAttributes(index)) {
-            attributeTable.removeReference(attributeNumbers[index] - 1);
+            attributeTable.removeReference(getAttributeId(index));
         }
         attributeNumbers[index] = attributeId + 1;
-    }
-
-    /** Brings a route into the CPU cache. Called for a burst of verdicts before any is sent, so that the misses overlap. */
-    void prefetchRoute(int index) {
-        prefetchedSum = prefixes.getPathId(index) + getAttributes(index).prefetchBytes();
     }
 
     private void handleVerdict(int index, byte code, int leaker) {

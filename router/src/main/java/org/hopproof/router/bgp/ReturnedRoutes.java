@@ -9,7 +9,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.hopproof.core.path.Update;
-import org.hopproof.formats.bgp.ByteWriter;
 import org.hopproof.formats.bgp.Family;
 import org.hopproof.formats.text.PrefixText;
 import org.hopproof.router.bgp.Alternatives.Alternative;
@@ -69,7 +68,7 @@ final class ReturnedRoutes {
         this.awaitedFamilies = awaitedFamilies;
         this.connection = connection;
         limit = new UnroutedPrefixLimit(routes.router.getRules().getMaxUnroutedPrefixes());
-        deferredPrefixes = new DeferredPrefixes(connection.getChannel().eventLoop(), this::onDeferralTimeout);
+        deferredPrefixes = new DeferredPrefixes(connection.getContext().tableLoop(), this::onDeferralTimeout);
     }
 
     void setCapacity(int capacity) {
@@ -94,7 +93,6 @@ final class ReturnedRoutes {
 
     void onVerdict(int index, boolean wasRejected) {
         if (sender != null && (sender.isStrict || wasRejected || routes.isRejected(index))) {
-            routes.prefetchRoute(index);
             enqueueRoute(index);
         }
     }
@@ -289,7 +287,9 @@ final class ReturnedRoutes {
             sendRejection(index, target);
         } else {
             int state = RouteVerdict.isRejected(code) ? RouteVerdict.UNKNOWN : code;
-            sendCopy(index, routes.getAttributes(index).copyNextHop(), state, target);
+            int attributeId = routes.getAttributeId(index);
+            AttributeTable table = routes.attributeTable;
+            sendRoute(index, table.getEntry(attributeId), table.getAttributeLength(attributeId), state, target);
         }
     }
 
@@ -418,7 +418,9 @@ final class ReturnedRoutes {
             int state = alternative.isInternal()
                     ? encodeInternalState(routes.getPathHash(index))
                     : ++rank << Byte.SIZE | RouterCommunities.EXTERNAL_ALTERNATIVE;
-            sendCopy(index, alternative.nextHop(), state, target);
+            ReceivedAttributes copy = routes.encoder.encodeAlternative(
+                    routes.getAttributes(index), alternative.nextHop(), alternative.isInternal() ? 0 : rank);
+            sendRoute(index, copy.entry, copy.getLength(), state, target);
             flags[index] |= SELECTED;
         }
         for (int position = 0; position < siblings.size(); position++) {
@@ -447,18 +449,15 @@ final class ReturnedRoutes {
         }
     }
 
-    private void sendCopy(int index, byte[] nextHop, int state, VerdictSender target) {
+    private void sendRoute(int index, byte[] entry, int attributeLength, int state, VerdictSender target) {
         if (returnedStates[index] == state) {
             return;
         }
-        int code = (byte) state;
-        int rank = code == RouterCommunities.EXTERNAL_ALTERNATIVE ? state >> Byte.SIZE : 0;
-        ByteWriter attributes = routes.encoder.encodeCopy(routes.getAttributes(index), code, rank);
-        if (target.writeAnnouncement(prefix, routes.prefixes.getPathId(index), nextHop, attributes)) {
+        if (target.writeAnnouncement(prefix, routes.prefixes.getPathId(index), (byte) state, entry, attributeLength)) {
             returnedStates[index] = state;
         } else {
-            logUnreturnedRoute(attributes.getLength()
-                    + " bytes of attributes exceed the message length limit; enable extended messages");
+            logUnreturnedRoute(
+                    attributeLength + " bytes of attributes exceed the message length limit; enable extended messages");
             sendWithdrawal(index, target);
         }
     }
@@ -466,14 +465,11 @@ final class ReturnedRoutes {
     private void sendRejection(int index, VerdictSender target) {
         int code = routes.getVerdictCode(index);
         if (returnedStates[index] != code) {
-            returnedStates[index] = code;
-            target.writeAnnouncement(
-                    prefix,
-                    routes.prefixes.getPathId(index),
-                    target.nextHops.getRejectionNextHop(
-                            Family.ofIpVersion(prefix.ipVersion),
-                            routes.getAttributes(index).copyNextHop()),
-                    routes.encoder.encodeRejection(code, routes.getPathHash(index)));
+            byte[] nextHop = target.nextHops.getRejectionNextHop(
+                    Family.ofIpVersion(prefix.ipVersion),
+                    routes.getAttributes(index).copyNextHop());
+            ReceivedAttributes rejection = routes.encoder.encodeRejection(nextHop, routes.getPathHash(index));
+            sendRoute(index, rejection.entry, rejection.getLength(), code, target);
         }
     }
 

@@ -1,43 +1,51 @@
 package org.hopproof.router.bgp;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import java.util.ArrayDeque;
 import org.hopproof.core.path.Update;
-import org.hopproof.formats.bgp.ByteWriter;
 import org.hopproof.formats.bgp.Family;
 import org.hopproof.formats.bgp.MessageHeader;
 import org.hopproof.formats.bgp.OpenMessage;
 import org.hopproof.formats.bgp.UpdateWriter;
+import org.hopproof.router.session.RouterConnection;
 
-/** Writes returned routes to the session on which a router receives them. Runs on that session's event loop. */
+/** Writes returned routes to the session on which a router receives them. Batches of them are encoded on
+ * any thread, and written in order. Runs on that session's event loop. */
 final class VerdictSender {
-    private static final int BATCH_SIZE = 1 << 15;
+    private static final int BATCH_BYTES = 1 << 17;
+    private static final int MAX_UNWRITTEN_BATCH_COUNT = 16;
 
     final NextHops nextHops;
 
     /** Whether the session only receives, and so gets every route with its verdict. */
     final boolean isStrict;
 
+    private final RouterConnection connection;
     private final Channel channel;
+    private final Runnable writeListener;
     private final int families;
-    private final UpdateWriter writer;
-    private final ByteWriter batch = new ByteWriter();
+    private final int maxMessageLength;
+    private final ArrayDeque<OutputBatch> unwrittenBatches = new ArrayDeque<>();
+    private final ArrayDeque<OutputBatch> spareBatches = new ArrayDeque<>();
+    private OutputBatch openBatch = new OutputBatch();
 
-    VerdictSender(Channel channel, OpenMessage routerOpen, NextHops nextHops) {
-        this.channel = channel;
+    /** {@code writeListener} runs when a batch was written, which may have made this sender writable. */
+    VerdictSender(RouterConnection connection, OpenMessage routerOpen, NextHops nextHops, Runnable writeListener) {
+        this.connection = connection;
+        this.writeListener = writeListener;
+        channel = connection.getChannel();
         this.nextHops = nextHops;
         isStrict = (routerOpen.addPathSendFamilies & routerOpen.families) == 0;
         families = routerOpen.families & routerOpen.addPathReceiveFamilies;
-        writer = new UpdateWriter(
-                routerOpen.hasExtendedMessages
-                        ? MessageHeader.MAX_EXTENDED_MESSAGE_LENGTH
-                        : MessageHeader.MAX_MESSAGE_LENGTH,
-                true,
-                this::appendMessage);
+        maxMessageLength = routerOpen.hasExtendedMessages
+                ? MessageHeader.MAX_EXTENDED_MESSAGE_LENGTH
+                : MessageHeader.MAX_MESSAGE_LENGTH;
     }
 
     boolean isWritable() {
-        return channel.isWritable();
+        // The channel is asked once for each batch.
+        return openBatch.getMaxByteCount() > 0
+                || (unwrittenBatches.size() < MAX_UNWRITTEN_BATCH_COUNT && channel.isWritable());
     }
 
     /** Returns whether the router negotiated ADD-PATH receive for {@code family}. */
@@ -45,51 +53,62 @@ final class VerdictSender {
         return family.isIn(families);
     }
 
-    /** Returns false, and writes nothing, if the route exceeds the message length limit. */
-    boolean writeAnnouncement(Update route, int pathId, byte[] nextHop, ByteWriter attributes) {
-        if (!writer.hasCapacityFor(attributes.getLength())) {
+    /**
+     * Returns false, and writes nothing, if the route exceeds the message length limit.
+     *
+     * @param code the value of the verdict community, with which the attributes of {@code entry} end
+     * @param entry as in {@link ReceivedAttributes}, with attributes of {@code attributeLength} bytes
+     */
+    boolean writeAnnouncement(Update route, int pathId, int code, byte[] entry, int attributeLength) {
+        if (UpdateWriter.MAX_ROUTE_OVERHEAD + attributeLength > maxMessageLength) {
             return false;
         }
-        if (!writer.isAnnouncing(Family.ofIpVersion(route.ipVersion), nextHop, attributes)) {
-            writer.startAnnouncements(Family.ofIpVersion(route.ipVersion), nextHop)
-                    .writeBytes(attributes);
-        }
-        writer.addPrefix(route, pathId);
+        addRow(route, pathId, code, entry, attributeLength);
         return true;
     }
 
     void writeWithdrawal(Update route, int pathId) {
-        writer.startWithdrawals(Family.ofIpVersion(route.ipVersion));
-        writer.addPrefix(route, pathId);
+        addRow(route, pathId, OutputBatch.WITHDRAWAL, ReceivedAttributes.EMPTY_ENTRY, 0);
     }
 
     /** Writes End-of-RIB for those of the set {@code markedFamilies} that the router receives. */
     void writeEndOfRib(int markedFamilies) {
+        Update marker = new Update();
         for (Family family : Family.values()) {
             if (family.isIn(markedFamilies & families)) {
-                writer.writeEndOfRib(family);
+                marker.ipVersion = family.ipVersion;
+                addRow(marker, 0, OutputBatch.END_OF_RIB, ReceivedAttributes.EMPTY_ENTRY, 0);
             }
         }
     }
 
+    private void addRow(Update route, int pathId, int code, byte[] entry, int attributeLength) {
+        openBatch.addRow(route, pathId, code, entry, attributeLength);
+        if (openBatch.getMaxByteCount() >= BATCH_BYTES) {
+            flush();
+        }
+    }
+
     void flush() {
-        writer.finishMessage();
-        writeBatch();
-        channel.flush();
-    }
-
-    private void appendMessage(ByteWriter message) {
-        if (batch.writeBytes(message).getLength() >= BATCH_SIZE) {
-            writeBatch();
+        OutputBatch batch = openBatch;
+        if (batch.getMaxByteCount() > 0) {
+            openBatch = spareBatches.isEmpty() ? new OutputBatch() : spareBatches.pop();
+            unwrittenBatches.add(batch);
+            connection.runCodecTask(
+                    batch.getMaxByteCount(),
+                    () -> batch.encodeMessages(maxMessageLength, channel.alloc()),
+                    this::writeEncodedBatches);
         }
     }
 
-    /** A write can call back into this object's owner, so the batch is cleared first. */
-    private void writeBatch() {
-        if (batch.getLength() > 0) {
-            ByteBuf bytes = batch.copyToBuffer(channel.alloc());
+    /** A closed channel releases the buffers. */
+    private void writeEncodedBatches() {
+        while (!unwrittenBatches.isEmpty() && unwrittenBatches.element().messages != null) {
+            OutputBatch batch = unwrittenBatches.remove();
+            channel.writeAndFlush(batch.messages);
             batch.clear();
-            channel.write(bytes);
+            spareBatches.push(batch);
         }
+        writeListener.run();
     }
 }

@@ -2,6 +2,7 @@ package org.hopproof.router.bmp;
 
 import java.util.Map;
 import java.util.function.IntPredicate;
+import org.hopproof.core.crypto.Sha256;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.formats.bgp.ByteReader;
@@ -42,6 +43,11 @@ final class BmpBatch extends MessageBatch {
         this.ownAsn = ownAsn;
         this.isListed = isListed;
         this.peers = peers;
+    }
+
+    @Override
+    protected int getMessageLength(byte[] input, int offset) {
+        return (int) Sha256.INT.get(input, offset + 1);
     }
 
     @Override

@@ -1,10 +1,10 @@
 package org.hopproof.router.bmp;
 
 import io.netty.buffer.Unpooled;
+import java.net.SocketAddress;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
-import org.hopproof.core.crypto.Sha256;
 import org.hopproof.core.path.Asn;
 import org.hopproof.formats.bgp.ByteReader;
 import org.hopproof.formats.bgp.MalformedMessageException;
@@ -29,15 +29,14 @@ final class BmpSession extends RouterConnection {
     private final Map<PeerKey, MonitoredPeer> peers = new ConcurrentHashMap<>();
 
     BmpSession(BmpSettings settings, IntPredicate isListed, ConfiguredRouter router) {
-        super(router, BmpFormat.HEADER_LENGTH);
+        super(router, BmpFormat.HEADER_LENGTH, BmpFormat.MAX_MESSAGE_LENGTH);
         this.isListed = isListed;
         asn = Asn.fromLong(settings.asn());
-        markEstablished("established");
     }
 
     @Override
-    protected int getMessageLength(byte[] bytes, int offset) {
-        return (int) Sha256.INT.get(bytes, offset + 1);
+    protected void onSessionStart(SocketAddress localAddress) {
+        markEstablished("established");
     }
 
     @Override

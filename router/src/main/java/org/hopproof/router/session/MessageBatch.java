@@ -35,6 +35,9 @@ public abstract class MessageBatch {
     int referenceCount;
     long countedBytes;
 
+    /** Returns the unchecked length, header included, that the header at {@code offset} of {@code input} states. */
+    protected abstract int getMessageLength(byte[] input, int offset);
+
     /** Precedes the calls of {@link #decodeMessage}, on their thread. */
     protected abstract void startDecoding();
 
@@ -71,25 +74,20 @@ public abstract class MessageBatch {
     }
 
     /** Appends {@code input}, and finds the messages that are now whole. */
-    final void appendBytes(ByteBuf input, RouterConnection connection) {
+    final void appendBytes(ByteBuf input, int headerLength) {
         int count = input.readableBytes();
         bytes = ByteArrays.grow(bytes, length + count, length);
         input.readBytes(bytes, length, count);
         length += count;
         int offset = messageOffsets.topInt();
-        while (length - offset >= connection.headerLength) {
-            int messageLength = connection.getMessageLength(bytes, offset);
-            if (messageLength < connection.headerLength || messageLength > length - offset) {
+        while (length - offset >= headerLength) {
+            int messageLength = getMessageLength(bytes, offset);
+            if (messageLength < headerLength || messageLength > length - offset) {
                 break;
             }
             offset += messageLength;
             messageOffsets.add(offset);
         }
-    }
-
-    /** Returns the bytes after the last whole message. */
-    final ByteReader getIncompleteMessage() {
-        return selectBytes(messageOffsets.topInt(), length);
     }
 
     /** Empties this batch, except for the incomplete message of {@code previous}. */
@@ -136,6 +134,9 @@ public abstract class MessageBatch {
                 routes.truncateRows(firstRows.topInt());
             }
             connection.checkRouteLimit();
+        }
+        if (length - messageOffsets.topInt() >= connection.headerLength && !connection.isClosed()) {
+            connection.checkHeader(selectBytes(messageOffsets.topInt(), length));
         }
     }
 

@@ -4,8 +4,6 @@ import io.netty.channel.EventLoop;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.Objects;
-import java.util.concurrent.Executor;
-import java.util.concurrent.RejectedExecutionException;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Result;
@@ -48,7 +46,6 @@ final class PartitionSession {
     private volatile int[] indicesById = {};
     private boolean[] isWatchedById = {};
     private int idLimit;
-    private boolean isClosed;
 
     PartitionSession(RouterConnection connection, VerifierClient client, EventLoop eventLoop) {
         this.connection = connection;
@@ -98,7 +95,7 @@ final class PartitionSession {
                 }
                 returnVerdicts(() -> finishChanges(words, batch));
             } catch (RuntimeException e) {
-                connection.getChannel().pipeline().fireExceptionCaught(e);
+                connection.executeInSession(() -> connection.handleFailure(e));
             }
         }
 
@@ -136,7 +133,7 @@ final class PartitionSession {
         private void returnVerdicts(Runnable completion) {
             int[] words = verdicts.toIntArray();
             verdicts.clear();
-            executeTask(connection.getContext().eventLoop(), () -> handleVerdicts(words, completion));
+            connection.executeInSession(() -> handleVerdicts(words, completion));
         }
 
         void close() {
@@ -194,7 +191,7 @@ final class PartitionSession {
             changes.clear();
             batch.referenceCount++;
             long arrivalNanos = System.nanoTime();
-            executeTask(eventLoop, () -> worker.applyChanges(words, batch, arrivalNanos));
+            RouterContext.executeTask(eventLoop, () -> worker.applyChanges(words, batch, arrivalNanos));
         }
     }
 
@@ -208,9 +205,6 @@ final class PartitionSession {
     }
 
     private void handleVerdicts(int[] words, Runnable completion) {
-        if (isClosed) {
-            return;
-        }
         for (int offset = 0; offset < words.length; ) {
             int routeId = words[offset++];
             byte code = (byte) words[offset++];
@@ -224,15 +218,6 @@ final class PartitionSession {
     }
 
     void close() {
-        isClosed = true;
-        executeTask(eventLoop, worker::close);
-    }
-
-    static void executeTask(Executor target, Runnable task) {
-        try {
-            target.execute(task);
-        } catch (RejectedExecutionException hostIsClosing) {
-            // The routes and the connection end with the host.
-        }
+        RouterContext.executeTask(eventLoop, worker::close);
     }
 }

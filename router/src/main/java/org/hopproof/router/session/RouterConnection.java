@@ -3,37 +3,35 @@ package org.hopproof.router.session;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.EventLoop;
-import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
-import java.io.IOException;
-import java.lang.ref.WeakReference;
+import io.netty.handler.timeout.IdleState;
+import java.net.SocketAddress;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Objects;
+import java.util.concurrent.Executor;
 import org.hopproof.formats.bgp.ByteReader;
 import org.hopproof.formats.bgp.MalformedMessageException;
 import org.hopproof.verifier.VerifierClient;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A router's BGP or BMP connection. Each read becomes a {@link MessageBatch}, and the batches are applied in order.
- * It stops reading while too many routes await their first verdict, so that TCP
- * slows a fast router and the verifier never has to refuse its routes, and it ends a session that exceeds a limit.
+ * A router's BGP or BMP connection, which applies the {@link MessageBatch batches} of its socket in order. It pauses while
+ * too many routes await their first verdict, so that the verifier never has to refuse its routes, and it ends a session
+ * that exceeds a limit.
  *
- * <p>Runs on the {@link RouterContext#eventLoop} only.
+ * <p>Runs on the {@link RouterContext#tableLoop}, unless a method says otherwise.
  */
-public abstract class RouterConnection extends ChannelInboundHandlerAdapter {
-    /** Reading stops at this many routes a partition without a first verdict. The routes of one read can exceed it. */
+public abstract class RouterConnection {
+    /** Batches wait at this many routes a partition without a first verdict. The routes of one batch can exceed it. */
     public static final int MAX_PENDING_ROUTES = 65_536;
 
     /** A route whose path differs from its predecessor's may need questions, and counts as this many routes. */
     public static final byte NEW_PATH_WEIGHT = 32;
 
-    /** Reading also stops at this many batches that are being decoded, or that the verifier has not taken yet. */
-    private static final int MAX_BATCH_COUNT = 16;
+    /** Reading stops at this many batches that the verifier has not taken yet. */
+    public static final int MAX_BATCH_COUNT = 16;
 
     /** One loop feeds all partitions of a connection, so more of them would mainly make the batches smaller. */
     private static final int MAX_PARTITION_COUNT = 8;
@@ -49,21 +47,13 @@ public abstract class RouterConnection extends ChannelInboundHandlerAdapter {
     private final ConfiguredRouter router;
     private final PartitionSession[] partitions;
     private final int maxRouteCount;
+    private final RouterChannelHandler channelHandler;
     private final ArrayDeque<MessageBatch> unappliedBatches = new ArrayDeque<>();
-
-    /** Weak, so that an idle connection holds no buffers. */
-    private final ArrayDeque<WeakReference<MessageBatch>> spareBatches = new ArrayDeque<>();
-
-    /** Takes the next read. It has no whole message. */
-    private @Nullable MessageBatch openBatch;
-
-    private int batchCount;
 
     /** Why the input has ended. The session ends once the batches before that point are applied. */
     private @Nullable String inputEndCause;
 
     private boolean isApplying;
-    private @Nullable Channel channel;
     private boolean isEstablished;
     private boolean isClosed;
     private boolean isBurstEndScheduled;
@@ -74,12 +64,14 @@ public abstract class RouterConnection extends ChannelInboundHandlerAdapter {
     final NeighborCounts neighbors = new NeighborCounts();
 
     final int headerLength;
+    final int maxMessageLength;
     int pendingWeight;
     int routeCount;
 
-    protected RouterConnection(ConfiguredRouter router, int headerLength) {
+    protected RouterConnection(ConfiguredRouter router, int headerLength, int maxMessageLength) {
         this.router = router;
         this.headerLength = headerLength;
+        this.maxMessageLength = maxMessageLength;
         maxRouteCount = ListenerSettings.getMaxRouteCount(router.settings);
         VerifierClient client = router.context.verifier().createClient(router.describeSession());
         List<EventLoop> eventLoops = router.context.verifier().getEventLoops();
@@ -89,15 +81,19 @@ public abstract class RouterConnection extends ChannelInboundHandlerAdapter {
             EventLoop eventLoop = eventLoops.get(Math.floorMod(firstLoopIndex + index, eventLoops.size()));
             partitions[index] = new PartitionSession(this, client, eventLoop);
         }
+        channelHandler = new RouterChannelHandler(this, router.context, READ_SIZE * partitions.length);
     }
 
-    /** Returns the unchecked length, header included, that the header at {@code offset} states. */
-    protected abstract int getMessageLength(byte[] bytes, int offset);
+    protected abstract void onSessionStart(SocketAddress localAddress);
 
     /** Throws {@link MalformedMessageException} unless a message with {@code header} may follow those applied so far. */
     protected abstract void checkHeader(ByteReader header);
 
+    /** Called on the socket's loop. */
     protected abstract MessageBatch createBatch();
+
+    /** Reports that a timeout of {@link #setIdleTimeouts} has passed. */
+    protected void onIdle(IdleState idleState) {}
 
     /** Follows each burst of messages or of verdicts. */
     protected void onBurstEnd() {}
@@ -121,7 +117,17 @@ public abstract class RouterConnection extends ChannelInboundHandlerAdapter {
     }
 
     public final Channel getChannel() {
-        return Objects.requireNonNull(channel, "the connection is not in a pipeline");
+        return channelHandler.getChannel();
+    }
+
+    /** Returns the handler for the connection's pipeline. Thread-safe. */
+    public final ChannelHandler getChannelHandler() {
+        return channelHandler;
+    }
+
+    /** Replaces the timeouts. 0 disables one. */
+    protected final void setIdleTimeouts(int readSeconds, int writeSeconds) {
+        channelHandler.setIdleTimeouts(readSeconds, writeSeconds);
     }
 
     public final RouterContext getContext() {
@@ -178,63 +184,64 @@ public abstract class RouterConnection extends ChannelInboundHandlerAdapter {
         onSessionEnd();
     }
 
-    @Override
-    public final void handlerAdded(ChannelHandlerContext context) {
-        channel = context.channel();
-        channel.config()
-                .setRecvByteBufAllocator(
-                        new FixedRecvByteBufAllocator(READ_SIZE * partitions.length).maxMessagesPerRead(1));
-        channel.config().setWriteBufferWaterMark(WRITE_BUFFER);
-        router.addConnection(this);
-    }
-
-    @Override
-    public final void channelRead(ChannelHandlerContext context, Object received) {
-        ByteBuf bytes = (ByteBuf) received;
-        try {
+    /** Runs {@code task} on the table loop unless the session has ended by then. A failure ends it. Thread-safe. */
+    final void executeInSession(Runnable task) {
+        executeOnTableLoop(() -> {
             if (!isClosed) {
-                MessageBatch batch = openBatch == null ? createBatch() : openBatch;
-                openBatch = batch;
-                batch.appendBytes(bytes, this);
-                if (batch.getMessageCount() > 0) {
-                    submitBatch(batch);
-                }
-                scheduleBurstEnd();
+                task.run();
             }
-        } finally {
-            bytes.release();
-        }
-    }
-
-    private void submitBatch(MessageBatch batch) {
-        openBatch = takeSpareBatch();
-        openBatch.continueFrom(batch);
-        batchCount++;
-        batch.referenceCount = 1;
-        unappliedBatches.add(batch);
-        getContext().runCodecTask(batch.getLength(), batch::decodeMessages, this::handleFailure, () -> {
-            batch.isDecoded = true;
-            batch.countedBytes = batch.getByteCount();
-            usedBytes += batch.countedBytes;
-            scheduleBurstEnd();
         });
     }
 
-    private MessageBatch takeSpareBatch() {
-        while (!spareBatches.isEmpty()) {
-            MessageBatch batch = spareBatches.pop().get();
-            if (batch != null) {
-                return batch;
+    private void executeOnTableLoop(Runnable task) {
+        RouterContext.executeTask(getContext().tableLoop(), () -> {
+            try {
+                task.run();
+            } catch (RuntimeException | Error e) {
+                handleFailure(e);
             }
-        }
-        return createBatch();
+        });
+    }
+
+    /**
+     * Runs {@code task}, which decodes or encodes about {@code byteCount} bytes, and then {@code completion} on the table
+     * loop, even if the session has ended. A failure ends it. Thread-safe.
+     */
+    public final void runCodecTask(int byteCount, Runnable task, Runnable completion) {
+        Executor executor = byteCount < RouterContext.MIN_OFFLOADED_BYTES
+                ? Runnable::run
+                : getContext().codecExecutor();
+        RouterContext.executeTask(executor, () -> {
+            try {
+                task.run();
+                executeOnTableLoop(completion);
+            } catch (RuntimeException | Error e) {
+                executeInSession(() -> handleFailure(e));
+            }
+        });
+    }
+
+    final void startSession(SocketAddress localAddress) {
+        router.addConnection(this);
+        onSessionStart(localAddress);
+    }
+
+    final void enqueueBatch(MessageBatch batch) {
+        unappliedBatches.add(batch);
+    }
+
+    final void onBatchDecoded(MessageBatch batch) {
+        batch.isDecoded = true;
+        batch.referenceCount = 1;
+        batch.countedBytes = batch.getByteCount();
+        usedBytes += batch.countedBytes;
+        scheduleBurstEnd();
     }
 
     final void releaseBatch(MessageBatch batch) {
         if (--batch.referenceCount == 0) {
-            batchCount--;
             usedBytes -= batch.countedBytes;
-            spareBatches.push(new WeakReference<>(batch));
+            channelHandler.recycleBatch(batch);
         }
     }
 
@@ -253,13 +260,8 @@ public abstract class RouterConnection extends ChannelInboundHandlerAdapter {
             releaseBatch(batch);
             checkMemoryLimit();
         }
-        if (unappliedBatches.isEmpty() && !isClosed) {
-            if (openBatch != null && openBatch.getLength() >= headerLength) {
-                checkHeader(openBatch.getIncompleteMessage());
-            }
-            if (inputEndCause != null) {
-                endSession(inputEndCause, Unpooled.EMPTY_BUFFER);
-            }
+        if (unappliedBatches.isEmpty() && inputEndCause != null) {
+            endSession(inputEndCause, Unpooled.EMPTY_BUFFER);
         }
     }
 
@@ -289,9 +291,9 @@ public abstract class RouterConnection extends ChannelInboundHandlerAdapter {
     final void scheduleBurstEnd() {
         if (!isBurstEndScheduled) {
             isBurstEndScheduled = true;
-            PartitionSession.executeTask(getContext().eventLoop(), () -> {
+            executeInSession(() -> {
                 isBurstEndScheduled = false;
-                if (!isClosed && !isApplying) {
+                if (!isApplying) {
                     finishBurst();
                 }
             });
@@ -303,52 +305,23 @@ public abstract class RouterConnection extends ChannelInboundHandlerAdapter {
         try {
             applyDecodedBatches();
             if (!isClosed) {
-                getChannel()
-                        .config()
-                        .setAutoRead(isWindowOpen() && batchCount < MAX_BATCH_COUNT && !isHeaderUnchecked());
                 onBurstEnd();
             }
         } catch (MalformedMessageException e) {
             onMalformedStream("malformed message: " + e.getMessage());
-        } catch (RuntimeException e) {
-            handleFailure(e);
         } finally {
             isApplying = false;
         }
     }
 
-    /** Returns whether a long incomplete message awaits the check of its header, which bounds its length. */
-    private boolean isHeaderUnchecked() {
-        return !unappliedBatches.isEmpty() && openBatch != null && openBatch.getLength() > READ_SIZE;
-    }
-
-    @Override
-    public final void channelInactive(ChannelHandlerContext context) {
-        endInput("the connection ended");
-    }
-
-    @Override
-    public final void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
-        if (failure instanceof IOException) {
-            endInput(String.valueOf(failure.getMessage()));
-            context.close();
-        } else {
-            handleFailure(failure);
-        }
-    }
-
-    private void endInput(String cause) {
+    final void endInput(String cause) {
         if (inputEndCause == null) {
             inputEndCause = cause;
         }
-        if (unappliedBatches.isEmpty()) {
-            endSession(inputEndCause, Unpooled.EMPTY_BUFFER);
-        } else {
-            scheduleBurstEnd();
-        }
+        scheduleBurstEnd();
     }
 
-    private void handleFailure(Throwable failure) {
+    final void handleFailure(Throwable failure) {
         getContext().log().error("{}: unexpected failure", router.describeSession(), failure);
         endSession(String.valueOf(failure.getMessage()), Unpooled.EMPTY_BUFFER);
     }

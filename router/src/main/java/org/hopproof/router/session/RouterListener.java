@@ -29,7 +29,7 @@ public final class RouterListener implements AutoCloseable {
             InetAddress address = NetUtil.createInetAddressFromIpAddressString(router);
             routers.put(address, new ConfiguredRouter(protocol, address, settings, context));
         }
-        channels = new DefaultChannelGroup(context.eventLoop(), true);
+        channels = new DefaultChannelGroup(context.socketLoop(), true);
         warnings = new WarningLog(context.log());
     }
 
@@ -46,7 +46,7 @@ public final class RouterListener implements AutoCloseable {
         try {
             for (Address address : configured == null ? defaultAddresses : configured) {
                 Channel server = Transport.listen(
-                        context.eventLoop(), address, channel -> listener.admitRouter(channel, connectionFactory));
+                        context.socketLoop(), address, channel -> listener.admitRouter(channel, connectionFactory));
                 listener.channels.add(server);
                 listener.addresses.add(Address.of((InetSocketAddress) server.localAddress()));
             }
@@ -62,7 +62,7 @@ public final class RouterListener implements AutoCloseable {
         ConfiguredRouter router = routers.get(source);
         if (router != null) {
             channels.add(channel);
-            channel.pipeline().addLast(connectionFactory.apply(router));
+            channel.pipeline().addLast(connectionFactory.apply(router).getChannelHandler());
         } else {
             warnings.logWarning(
                     protocol, "refused a connection from " + NetUtil.toAddressString(source) + ": not in routers");

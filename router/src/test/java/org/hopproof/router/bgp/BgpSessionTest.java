@@ -343,11 +343,22 @@ class BgpSessionTest {
                 verifier.getEventLoops().size() * RouterConnection.MAX_PENDING_ROUTES / RouterConnection.NEW_PATH_WEIGHT
                         - 1,
                 ""));
-        assertThat(router.channel.config().isAutoRead()).isTrue();
         router.send(ROUTE);
+        int windowSize = verifier.announcements.size();
+        assertThat(verifier.getWatchedRoutes()).contains("192.0.2.0/24 64501 64500");
+        for (int count = 0; count < RouterConnection.MAX_BATCH_COUNT; count++) {
+            assertThat(router.channel.config().isAutoRead()).isTrue();
+            router.send(encodeRoute(100 + count, encodePath(7)));
+        }
         assertThat(router.channel.config().isAutoRead()).isFalse();
+        assertThat(verifier.announcements).hasSize(windowSize);
+        verifier.deferredTasks = new ArrayList<>();
         reportVerdicts();
+        List<Runnable> tasks = verifier.deferredTasks;
+        verifier.deferredTasks = null;
+        tasks.forEach(Runnable::run);
         assertThat(router.channel.config().isAutoRead()).isTrue();
+        assertThat(verifier.announcements).hasSize(windowSize + RouterConnection.MAX_BATCH_COUNT);
     }
 
     @Test

@@ -27,7 +27,7 @@ final class TestRouter {
     String receivedHex = "";
 
     TestRouter(BgpSession session) {
-        channel = new EmbeddedChannel(session) {
+        channel = new EmbeddedChannel(session.getChannelHandler()) {
             @Override
             protected SocketAddress localAddress0() {
                 return new InetSocketAddress(NetUtil.createInetAddressFromIpAddressString("192.0.2.2"), 1790);

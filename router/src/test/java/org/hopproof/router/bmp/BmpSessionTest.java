@@ -33,7 +33,7 @@ class BmpSessionTest {
 
     private final ManualVerifier verifier = new ManualVerifier();
     private ConfiguredRouter router;
-    private final EmbeddedChannel channel = new EmbeddedChannel(createSession());
+    private final EmbeddedChannel channel = new EmbeddedChannel(createSession().getChannelHandler());
 
     private BmpSession createSession() {
         BmpSettings settings = new BmpSettings(ASN, null, List.of("127.0.0.1"), null);

@@ -32,7 +32,10 @@ public final class ManualVerifier implements Verifier {
     private final List<Session> sessions = new CopyOnWriteArrayList<>();
     private final List<EventLoop> eventLoops = List.of(new InlineEventLoop(), new InlineEventLoop());
 
-    /** While set, tasks of the event loops are collected here and not run. */
+    private final EventLoop routerLoop = new InlineEventLoop();
+    private boolean isReporting;
+
+    /** While set, the routes for the verifier and its verdicts for the router are collected here and not run. */
     public @Nullable List<Runnable> deferredTasks;
 
     /** While set, the tasks of the codec threads are collected here and not run. */
@@ -42,7 +45,7 @@ public final class ManualVerifier implements Verifier {
     private final class InlineEventLoop extends DefaultEventLoop {
         @Override
         public void execute(Runnable task) {
-            if (deferredTasks == null) {
+            if (deferredTasks == null || (this == routerLoop && !isReporting)) {
                 task.run();
             } else {
                 deferredTasks.add(task);
@@ -55,7 +58,7 @@ public final class ManualVerifier implements Verifier {
                 "BGP",
                 InetAddress.getLoopbackAddress(),
                 settings,
-                new RouterContext(this, getEventLoop(), this::executeCodecTask, memory, NOPLogger.NOP_LOGGER));
+                new RouterContext(this, routerLoop, routerLoop, this::executeCodecTask, memory, NOPLogger.NOP_LOGGER));
     }
 
     private void executeCodecTask(Runnable task) {
@@ -143,6 +146,7 @@ public final class ManualVerifier implements Verifier {
 
     /** Gives every watched route its result, as its first verdict or as a change. */
     public void reportVerdicts(Function<Update, Result> resultFunction) {
+        isReporting = true;
         for (Session session : sessions) {
             session.routes.forEach((routeId, route) -> {
                 Result result = resultFunction.apply(session.readRoute(routeId));
@@ -155,6 +159,7 @@ public final class ManualVerifier implements Verifier {
             });
             session.listener.onFlush();
         }
+        isReporting = false;
     }
 
     public List<String> getWatchedRoutes() {

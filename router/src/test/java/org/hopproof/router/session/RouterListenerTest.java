@@ -21,12 +21,8 @@ class RouterListenerTest {
         try (Transport transport = new Transport("test", 1, Transport.Interceptor.NONE);
                 RouterListener listener = BgpSpeaker.start(
                         settings,
-                        new RouterContext(
-                                new ManualVerifier(),
-                                transport.getNextEventLoop(),
-                                Runnable::run,
-                                RouterMemory.createForHeap(),
-                                NOPLogger.NOP_LOGGER));
+                        RouterContext.create(
+                                new ManualVerifier(), transport, RouterMemory.createForHeap(), NOPLogger.NOP_LOGGER));
                 Socket socket = new Socket()) {
             socket.connect(listener.getAddresses().get(0).resolve());
             socket.setSoTimeout(60_000);
