@@ -1,5 +1,6 @@
 package org.hopproof.router.session;
 
+import java.util.Objects;
 import org.hopproof.core.crypto.SecretHash;
 import org.hopproof.core.path.Update;
 
@@ -14,21 +15,29 @@ public final class PrefixIndex {
     public static final int MAX_CAPACITY = 1 << 27;
 
     /*
-     * An entry has four words: the address, the IP version with the prefix length, and the path identifier above the
-     * next index. The routes of one prefix form a circular list, and the free entries a linear one.
-     * A prefix's slot has the index of one of its routes.
+     * An entry has two words. The key has the first 56 bits of the address above a code for the family and the length. The
+     * link has the path identifier above the next index. The routes of one prefix form a circular list, and the free entries
+     * a linear one. A prefix's slot has the index of one of its routes.
      */
-    private static final int ENTRY_LENGTH = 4;
-    private static final int PREFIX_LOW = 1;
-    private static final int QUALIFIER = 2;
-    private static final int LINK = 3;
+    private static final int ENTRY_LENGTH = 2;
+    private static final int LINK = 1;
+    private static final int MAX_KEY_PREFIX_LENGTH = 56;
+
+    /** The code of an IPv6 prefix is its length plus this, and that of an IPv4 prefix is its length. */
+    private static final int FIRST_IPV6_CODE = 64;
+
+    private static final int LONG_ADDRESSES_PER_PAGE = 64;
     private static final int INITIAL_CAPACITY = 16;
 
-    /** The memory of one unit of capacity: an entry, and two slots on average. */
-    static final int BYTES_PER_ROUTE = (ENTRY_LENGTH + 2) * Long.BYTES;
+    /** The memory of one unit of capacity: an entry, a long address at most, and two slots on average. */
+    static final int BYTES_PER_ROUTE = (ENTRY_LENGTH + 2 + 2) * Long.BYTES;
 
     private final PagedLongArray entries = new PagedLongArray();
     private final HashSlots slots = new HashSlots();
+    private final Update removedPrefix = new Update();
+
+    /** The two words of each address that the key cannot hold. Few pages exist, since such prefixes are not routed globally. */
+    private final PagedArray<long[]> longAddresses = new PagedArray<>();
 
     /** Keeps the compiler from dropping the loads. */
     @SuppressWarnings("UnusedVariable")
@@ -70,12 +79,11 @@ public final class PrefixIndex {
         loadedSlotSum = sum;
     }
 
-    /** Returns the index of the route, which is added if it is new. */
-    int addRoute(Update route, int pathId) {
+    /** Returns the index of the route, which is added if it is new. {@code hash} is from {@link #hashPrefix}. */
+    int addRoute(Update route, int hash, int pathId) {
         if (firstFreeIndex == ABSENT && indexLimit == getCapacity()) {
             growCapacity();
         }
-        int hash = hashPrefix(route);
         int position = findPosition(route, hash);
         int sibling = slots.getIndex(position);
         int index = sibling == ABSENT ? ABSENT : findPathId(sibling, pathId);
@@ -88,9 +96,10 @@ public final class PrefixIndex {
         } else {
             firstFreeIndex = getNextIndex(index);
         }
-        entries.set(ENTRY_LENGTH * index, route.prefixHigh);
-        entries.set(ENTRY_LENGTH * index + PREFIX_LOW, route.prefixLow);
-        entries.set(ENTRY_LENGTH * index + QUALIFIER, packQualifier(route));
+        entries.set(ENTRY_LENGTH * index, packKey(route));
+        if (route.prefixLength > MAX_KEY_PREFIX_LENGTH) {
+            storeLongAddress(index, route);
+        }
         entries.set(ENTRY_LENGTH * index + LINK, (long) pathId << 32 | index);
         if (sibling == ABSENT) {
             slots.setSlot(position, hash, index);
@@ -104,10 +113,9 @@ public final class PrefixIndex {
 
     /** Lookups no longer find the route, but its prefix stays readable until {@link #freeIndex}. */
     void removeRoute(int index) {
-        int offset = ENTRY_LENGTH * index;
-        int hash = hashKey(entries.get(offset), entries.get(offset + PREFIX_LOW), entries.get(offset + QUALIFIER));
-        int position = findPosition(
-                entries.get(offset), entries.get(offset + PREFIX_LOW), entries.get(offset + QUALIFIER), hash);
+        readPrefix(index, removedPrefix);
+        int hash = hashPrefix(removedPrefix);
+        int position = findPosition(removedPrefix, hash);
         int previous = index;
         while (getNextIndex(previous) != index) {
             previous = getNextIndex(previous);
@@ -138,21 +146,28 @@ public final class PrefixIndex {
 
     /** Sets the prefix of {@code target} to that of the route at {@code index}. */
     public void readPrefix(int index, Update target) {
-        int offset = ENTRY_LENGTH * index;
-        target.prefixHigh = entries.get(offset);
-        target.prefixLow = entries.get(offset + PREFIX_LOW);
-        target.prefixLength = (int) entries.get(offset + QUALIFIER) & 0xFF;
-        target.ipVersion = (int) entries.get(offset + QUALIFIER) >>> 8;
+        long key = entries.get(ENTRY_LENGTH * index);
+        int code = (int) key & 0xFF;
+        target.ipVersion = code < FIRST_IPV6_CODE ? 4 : 6;
+        target.prefixLength = code < FIRST_IPV6_CODE ? code : code - FIRST_IPV6_CODE;
+        boolean isLong = target.prefixLength > MAX_KEY_PREFIX_LENGTH;
+        target.prefixHigh = isLong ? getLongAddressWord(index, 0) : key & ~0xFFL;
+        target.prefixLow = isLong ? getLongAddressWord(index, 1) : 0;
     }
 
-    /** Returns a keyed hash of everything that a verdict on {@code route} depends on. It is never 0. */
-    long hashContent(Update route) {
-        long hash = SecretHash.addWord(
-                0, (long) route.neighborAsn << 32 | route.role.ordinal() << 1 | (route.hasAsSet ? 1 : 0));
-        hash = SecretHash.addInts(hash, route.path, 0, route.pathLength);
-        // A chain of its own, so that the multiplications of the two overlap.
-        long communityHash = SecretHash.addInts(0, route.communities, 0, 3 * route.communityCount);
-        return SecretHash.finishHash(SecretHash.addWord(hash, communityHash)) | 1;
+    private void storeLongAddress(int index, Update route) {
+        long[] page = longAddresses.get(index / LONG_ADDRESSES_PER_PAGE);
+        if (page == null) {
+            page = new long[2 * LONG_ADDRESSES_PER_PAGE];
+            longAddresses.set(index / LONG_ADDRESSES_PER_PAGE, page);
+        }
+        page[2 * (index % LONG_ADDRESSES_PER_PAGE)] = route.prefixHigh;
+        page[2 * (index % LONG_ADDRESSES_PER_PAGE) + 1] = route.prefixLow;
+    }
+
+    private long getLongAddressWord(int index, int wordIndex) {
+        long[] page = Objects.requireNonNull(longAddresses.get(index / LONG_ADDRESSES_PER_PAGE));
+        return page[2 * (index % LONG_ADDRESSES_PER_PAGE) + wordIndex];
     }
 
     private int findPathId(int firstIndex, int pathId) {
@@ -166,38 +181,37 @@ public final class PrefixIndex {
         return index;
     }
 
-    private int findPosition(Update route, int hash) {
-        return findPosition(route.prefixHigh, route.prefixLow, packQualifier(route), hash);
-    }
-
     /** Returns the position of the prefix's slot, or of the empty slot that ends its probe sequence. */
-    private int findPosition(long prefixHigh, long prefixLow, long qualifier, int hash) {
+    private int findPosition(Update route, int hash) {
         for (int position = slots.findPosition(hash, hash); ; position = slots.findPosition(hash, position + 1)) {
-            int offset = ENTRY_LENGTH * slots.getIndex(position);
-            if (offset < 0
-                    || (entries.get(offset) == prefixHigh
-                            && entries.get(offset + PREFIX_LOW) == prefixLow
-                            && entries.get(offset + QUALIFIER) == qualifier)) {
+            int index = slots.getIndex(position);
+            if (index == ABSENT || hasPrefix(index, route)) {
                 return position;
             }
         }
+    }
+
+    private boolean hasPrefix(int index, Update route) {
+        return entries.get(ENTRY_LENGTH * index) == packKey(route)
+                && (route.prefixLength <= MAX_KEY_PREFIX_LENGTH
+                        || (getLongAddressWord(index, 0) == route.prefixHigh
+                                && getLongAddressWord(index, 1) == route.prefixLow));
     }
 
     private void setNextIndex(int index, int nextIndex) {
         entries.set(ENTRY_LENGTH * index + LINK, (long) getPathId(index) << 32 | Integer.toUnsignedLong(nextIndex));
     }
 
-    private static long packQualifier(Update route) {
-        return (long) route.ipVersion << 8 | route.prefixLength;
+    private static long packKey(Update route) {
+        return (route.prefixHigh & ~0xFFL) | (route.prefixLength + (route.ipVersion == 4 ? 0 : FIRST_IPV6_CODE));
     }
 
     static int hashPrefix(Update route) {
-        return hashKey(route.prefixHigh, route.prefixLow, packQualifier(route));
-    }
-
-    private static int hashKey(long prefixHigh, long prefixLow, long qualifier) {
-        long hash = SecretHash.addWord(SecretHash.addWord(0, prefixHigh), prefixLow);
-        return (int) SecretHash.finishHash(SecretHash.addWord(hash, qualifier));
+        long hash = SecretHash.addWord(0, packKey(route));
+        if (route.prefixLength > MAX_KEY_PREFIX_LENGTH) {
+            hash = SecretHash.addWord(SecretHash.addWord(hash, route.prefixHigh), route.prefixLow);
+        }
+        return (int) SecretHash.finishHash(hash);
     }
 
     private void growCapacity() {

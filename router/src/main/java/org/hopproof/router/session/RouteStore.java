@@ -66,7 +66,7 @@ public final class RouteStore {
     /** Returns the index of the route of {@code row}, which is added if it is new. */
     public int addRoute(DecodedRoutes routes, int row) {
         int oldSize = prefixes.getSize();
-        int index = prefixes.addRoute(routes.readPrefix(row, prefix), routes.getPathId(row));
+        int index = prefixes.addRoute(routes.readPrefix(row, prefix), routes.getPrefixHash(row), routes.getPathId(row));
         if (index == pendingWeights.length) {
             int capacity = prefixes.getCapacity();
             connection.addMemoryUsage((long) (capacity - index) * BYTES_PER_ROUTE);

@@ -25,15 +25,16 @@ class PrefixIndexTest {
         int peakSize = 0;
         for (int step = 0; step < 100_000; step++) {
             route.ipVersion = random.nextBoolean() ? 4 : 6;
-            route.prefixHigh = (long) random.nextInt(200) << 56;
-            route.prefixLow = route.ipVersion == 4 ? 0 : random.nextInt(3);
-            route.prefixLength = (route.ipVersion == 4 ? 32 : 128) - random.nextInt(2);
+            route.prefixLength = (route.ipVersion == 4 ? 32 : random.nextBoolean() ? 57 : 128) - random.nextInt(2);
+            long lastHighBit = 1L << Math.max(0, Long.SIZE - route.prefixLength);
+            route.prefixHigh = (long) random.nextInt(200) << 56 | (random.nextBoolean() ? lastHighBit : 0);
+            route.prefixLow = route.prefixLength <= Long.SIZE ? 0 : 2L * random.nextInt(3);
             int pathId = random.nextInt(3) - 1;
             String key = PrefixText.format(route) + " " + pathId;
             int index = table.findRoute(route, pathId);
             assertThat(index).isEqualTo(expectedIndices.getOrDefault(key, PrefixIndex.ABSENT));
             if (index == PrefixIndex.ABSENT) {
-                expectedIndices.put(key, table.addRoute(route, pathId));
+                expectedIndices.put(key, table.addRoute(route, PrefixIndex.hashPrefix(route), pathId));
             } else {
                 table.readPrefix(index, stored);
                 assertThat(PrefixText.format(stored) + " " + table.getPathId(index))
