@@ -145,10 +145,12 @@ final class BgpBatch extends MessageBatch {
     }
 
     @Override
-    protected void prefetchSlots() {
+    protected void prefetchSlots(int startIndex, int endIndex) {
         if (state != null) {
-            state.candidates.prefixes.prefetchSlots(routes, 0, routes.getRowCount());
-            attributes.prefetchEntries(state.candidates.attributeTable);
+            state.candidates.prefixes.prefetchSlots(routes, getFirstRow(startIndex), getFirstRow(endIndex));
+            if (startIndex == 0) {
+                attributes.prefetchEntries(state.candidates.attributeTable);
+            }
         }
     }
 
