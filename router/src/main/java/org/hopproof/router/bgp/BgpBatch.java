@@ -145,12 +145,10 @@ final class BgpBatch extends MessageBatch {
     }
 
     @Override
-    protected void prefetchSlots(int startIndex, int endIndex) {
+    protected void prefetchSlots() {
         if (state != null) {
-            state.candidates.prefixes.prefetchSlots(routes, getFirstRow(startIndex), getFirstRow(endIndex));
-            if (startIndex == 0) {
-                attributes.prefetchEntries(state.candidates.attributeTable);
-            }
+            state.candidates.prefixes.prefetchSlots(routes, 0, routes.getRowCount());
+            attributes.prefetchEntries(state.candidates.attributeTable);
         }
     }
 

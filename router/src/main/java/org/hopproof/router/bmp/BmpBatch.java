@@ -162,8 +162,8 @@ final class BmpBatch extends MessageBatch {
     }
 
     @Override
-    protected void prefetchSlots(int startIndex, int endIndex) {
-        for (int index = startIndex; index < endIndex; index++) {
+    protected void prefetchSlots() {
+        for (int index = 0; index < getMessageCount(); index++) {
             if (getFirstRow(index) < getFirstRow(index + 1)) {
                 statesByMessage[index].peer().prefetchSlots(routes, getFirstRow(index), getFirstRow(index + 1));
             }

@@ -17,9 +17,6 @@ public abstract class MessageBatch {
     /** Decoding stops at one row for this many bytes, which bounds the rows' memory. A real table has about 40. */
     private static final int MIN_BYTES_PER_ROW = 16;
 
-    /** The slots of so many messages stay in the first-level cache and the TLB until they are used. */
-    private static final int PREFETCH_GROUP_SIZE = 64;
-
     protected final DecodedRoutes routes = new DecodedRoutes();
 
     private final ByteReader message = new ByteReader();
@@ -53,8 +50,8 @@ public abstract class MessageBatch {
     /** Follows the calls of {@link #decodeMessage}, on their thread. */
     protected void finishDecoding() {}
 
-    /** Loads the table slots of a range of messages into the CPU cache, in a loop so short that the misses overlap. */
-    protected abstract void prefetchSlots(int startIndex, int endIndex);
+    /** Loads the table slots of the rows into the CPU cache, in a loop so short that the misses overlap. */
+    protected abstract void prefetchSlots();
 
     /** Applies the rows of a decoded message. Returns false, and has no effect, if they are outdated. */
     protected abstract boolean applyRows(int messageIndex, int startRow, int endRow);
@@ -127,10 +124,8 @@ public abstract class MessageBatch {
 
     /** Applies the messages until the session ends. */
     final void applyMessages(RouterConnection connection) {
+        prefetchSlots();
         for (int index = 0; index < getMessageCount() && !connection.isClosed(); index++) {
-            if (index % PREFETCH_GROUP_SIZE == 0) {
-                prefetchSlots(index, Math.min(index + PREFETCH_GROUP_SIZE, getMessageCount()));
-            }
             int startRow = getFirstRow(index);
             int endRow = getFirstRow(index + 1);
             if (startRow == endRow || !applyRows(index, startRow, endRow)) {
