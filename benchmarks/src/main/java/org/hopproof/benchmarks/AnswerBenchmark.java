@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.hopproof.benchmarks.ProverHost.Link;
 import org.hopproof.prover.Prover;
 import org.hopproof.prover.ProverGroup;
@@ -14,6 +15,7 @@ import org.hopproof.transport.AnswerWriter;
 import org.hopproof.transport.Question;
 import org.hopproof.transport.Refusal;
 import org.openjdk.jmh.annotations.Benchmark;
+import org.openjdk.jmh.annotations.OperationsPerInvocation;
 import org.openjdk.jmh.annotations.Param;
 import org.openjdk.jmh.annotations.Scope;
 import org.openjdk.jmh.annotations.Setup;
@@ -21,12 +23,15 @@ import org.openjdk.jmh.annotations.State;
 import org.openjdk.jmh.annotations.TearDown;
 
 /**
- * The prover's side of a question with a link token, from the lookup to the copy of the answer, with the budget.
+ * The prover's side of a question with a link token, from the lookup to the copy of the answer, with the budget, in batches.
  * {@code hub} asks the network with the most neighbors; {@code uniform} asks about every link, so it misses the caches.
  */
 @SuppressWarnings("NullAway.Init")
 public class AnswerBenchmark extends Microbenchmark implements AnswerWriter {
-    private final Question question = new Question();
+    private static final int BATCH_SIZE = 32;
+
+    private final Question[] questions =
+            Stream.generate(Question::new).limit(BATCH_SIZE).toArray(Question[]::new);
     private final byte[] output = new byte[1024];
     private int position = new Random().nextInt(1 << 20);
 
@@ -69,15 +74,18 @@ public class AnswerBenchmark extends Microbenchmark implements AnswerWriter {
     }
 
     @Benchmark
+    @OperationsPerInvocation(BATCH_SIZE)
     public byte[] answerQuestion(Host host) {
-        position = (position + 1) % host.provers.length;
-        question.querier = position + 1;
-        question.prover = host.provers[position];
-        question.subject = host.subjects[position];
-        question.linkTokens[0] = host.tokens[position];
-        question.proverEpoch = 1;
-        question.subjectEpoch = 1;
-        host.group.handleQuestion(question, this);
+        for (Question question : questions) {
+            position = (position + 1) % host.provers.length;
+            question.querier = position + 1;
+            question.prover = host.provers[position];
+            question.subject = host.subjects[position];
+            question.linkTokens[0] = host.tokens[position];
+            question.proverEpoch = 1;
+            question.subjectEpoch = 1;
+        }
+        host.group.handleQuestions(questions, BATCH_SIZE, this);
         return output;
     }
 
