@@ -26,7 +26,7 @@ checks and `TypeProfileLevel=222` were not the cause either. The auto-vectorizer
 the round, or a length check before the loop, turned it off.
 
 So the gain depends on the processor, the JDK and its options, and the interpreter takes 400 µs. No rule about these would stay right.
-A node with 4 cores or more measures both during its warm-up, uses the vectors if they save a quarter, and derives from the two
+A node with 4 cores or more measures both during its warm-up, uses the vectors if they save a tenth, and derives from the two
 times how many openings a batch needs.
 
 ### Vectors without uncommon traps
@@ -63,4 +63,49 @@ The key schedule dominates. Best of 12 runs of 100,000:
 | Conscrypt or Corretto, GCM encryption as a keystream | 0.59 µs | 0.56 to 0.61 µs |
 | ECB over counter blocks, without the XOR: JDK; Conscrypt | 0.94; 0.59 µs | 0.31; 0.52 µs |
 
-The last two rows would save 0.2 µs by building a mode of our own, which is not worth a review.
+The choice marked above held until the goal became 6 µs for a whole question. The next section replaces it.
+
+## Closer to the roofline
+
+JDK 17 with a node's options on Zen 4, best pass of a loop, while other builds ran. Deriving the id and the key takes 0.07 µs.
+Deriving, decrypting and checking fell from 1.33 to 1.10 µs and from 120 bytes to none; on JDK 25 from 1.08 to 0.96 µs and from 568 bytes to none.
+
+| Decryption of 689 bytes under a new key | µs | Bytes allocated |
+|---|---|---|
+| Conscrypt's CTR, with a copy in and out (before) | 0.40 | 120 |
+| The same with a key object that is reused | 0.39 | 32 |
+| Conscrypt's ECB over constant counter blocks, the reused key, XOR of `long`s (chosen, 0ea4294e) | 0.32 | 0 |
+| The same with an auto-vectorized XOR of bytes, which needs the two copies | 0.41 | 0 |
+| Conscrypt's package-private native methods, without the XOR: CTR; ECB | 0.33; 0.24 | 0 |
+| The JDK, without the XOR: CTR; ECB | 1.60; 1.23 | 1,400 |
+| Bouncy Castle LTS 2.73.8, native CTR with VAES | 0.96 | 368 |
+
+Corretto 2.5.0 has no CTR, and Commons Crypto 1.2.0 could not create its OpenSSL cipher here. Conscrypt's private methods would save 0.06 µs and tie us to one release.
+The chosen variant also beats the JDK's CTR on JDK 25 (0.31 against 0.37 µs), so the choice by JDK version is gone.
+
+**The first roofline of the Merkle path was wrong for JDK 17.** Its Vector API has no rotation, and compiles each to two shifts and an OR, which makes 44 operations
+of a round's 28. The 21 blocks alone, unrolled in C, take 0.54 µs that way and 0.36 µs with rotations. The rounds in Java were already within a fifth of that.
+
+| Merkle path, each change by itself | µs |
+|---|---|
+| Before | 0.86 |
+| Without any transposition (a bound; the result is wrong) | 0.64 |
+| Transposition with 8-byte loads | 0.79 |
+| Transposition from a staging array, with contiguous stores | 0.78 |
+| Transposition through `Unsafe` | 0.75 |
+| Ordering and shifting the children in one pass, with a loop over each child's 8 words | 0.92 |
+| That pass, and the message schedule in 16 more registers | 0.98 |
+| That pass, and unrolled 8-byte loads (chosen, 67e1f463) | 0.72 |
+| `IntVector.broadcast` of the round constants | 5.0, and 25 KB allocated |
+
+Misaligned loads and stores of the schedule were the wrong guess. With `MessageDigest`, hashing level by level across a batch took 1.17 µs against 1.12.
+
+On Zen 3, which has only AVX2, with all 32 hardware threads busy (`benchmarks/run SealedAnswerBenchmark -t 32` with a node's options, the commits in turn):
+
+| µs | Before | After |
+|---|---|---|
+| Derive and decrypt, 3 runs | 1.22 to 1.67 | 0.97 to 1.08 |
+| Path in vectors, 6 runs | 1.80 to 2.14 | 1.69 to 2.11: no clear gain |
+| Path with `MessageDigest`, 3 runs | 2.22 to 2.47 | 2.19 to 2.27 |
+
+The vectors saved 7 to 17% in each of those six pairs, so the threshold of the calibration went from a quarter to a tenth.

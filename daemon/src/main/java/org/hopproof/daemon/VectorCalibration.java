@@ -50,7 +50,7 @@ final class VectorCalibration {
                 vectorNanos = Math.min(vectorNanos, timePass(1));
             }
             // A pass over the vectors takes the same time for any number of openings.
-            isFaster = 4 * vectorNanos < 3 * scalarNanos;
+            isFaster = 10 * vectorNanos < 9 * scalarNanos;
             OpeningBatch.setMinVectorCount(
                     isFaster ? (int) (laneCount * vectorNanos / scalarNanos) + 1 : OpeningBatch.SCALAR_ONLY);
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(COMPILER_PAUSE_MILLIS));
