@@ -183,9 +183,9 @@ public final class CommittedPolicy implements OwnCommitment {
         return index >= 0 && index < leafCount && (subjectEpoch == 0 || known.isMember(index));
     }
 
-    /** Loads what every question about {@code subject} reads, and returns a value that depends on it. */
-    int prefetchTables(int subject) {
-        return policy.providers().length + entries.size() + directory.findIndex(subject);
+    /** Loads what every question reads, and returns a value that depends on it. */
+    int prefetchTables() {
+        return policy.providers().length + entries.size();
     }
 
     byte @Nullable [] findEntry(int subject) {

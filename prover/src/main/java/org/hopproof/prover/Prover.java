@@ -7,7 +7,6 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -34,7 +33,8 @@ public final class Prover {
     private static final int CHANGE_TIMEOUT_SECONDS = 20;
     private static final int MAX_QUEUED_CHANGE_COUNT = 256;
 
-    final LongAdder receivedQuestionCount = new LongAdder();
+    private final QuestionCounters questionCounters;
+    private final int groupIndex;
     private final int asn;
     private final Consumer<ChangeRequest> committer;
     private final PartnerTable partnerTable;
@@ -55,7 +55,11 @@ public final class Prover {
             StoredNetwork network,
             Consumer<ChangeRequest> committer,
             PartnerTable partnerTable,
-            AtomicLong credentialVersion) {
+            AtomicLong credentialVersion,
+            QuestionCounters questionCounters,
+            int groupIndex) {
+        this.questionCounters = questionCounters;
+        this.groupIndex = groupIndex;
         this.network = network;
         this.committer = committer;
         this.partnerTable = partnerTable;
@@ -70,7 +74,11 @@ public final class Prover {
 
     /** Returns the number of hop questions put to this network since the host started. */
     public long getReceivedQuestionCount() {
-        return receivedQuestionCount.sum();
+        return questionCounters.getCount(groupIndex);
+    }
+
+    int getGroupIndex() {
+        return groupIndex;
     }
 
     public ProverStatus getStatus() {

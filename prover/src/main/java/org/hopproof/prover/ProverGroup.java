@@ -19,6 +19,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.hopproof.core.path.Asn;
 import org.hopproof.log.client.LogMirror;
 import org.hopproof.log.client.LogView;
@@ -98,12 +99,20 @@ public final class ProverGroup implements QuestionHandler, Closeable {
         this.mirror = mirror;
         this.clock = clock;
         partnerTable = new PartnerTable(host);
-        provers = store.loadNetworks().stream()
-                .map(network -> new Prover(network, this::submitRequest, partnerTable, credentialVersion))
+        List<StoredNetwork> networks = store.loadNetworks();
+        QuestionCounters questionCounters = new QuestionCounters(networks.size());
+        provers = IntStream.range(0, networks.size())
+                .mapToObj(index -> new Prover(
+                        networks.get(index),
+                        this::submitRequest,
+                        partnerTable,
+                        credentialVersion,
+                        questionCounters,
+                        index))
                 .toList();
         provers.forEach(prover -> proverByAsn.put(prover.getAsn(), prover));
         committer = new Committer(provers, store, mirror, host, clock, wakeups::release);
-        responder = new Responder(mirror);
+        responder = new Responder(mirror, questionCounters);
         lock = DataDirectoryLock.acquire(dataDirectory);
     }
 

@@ -27,6 +27,7 @@ final class Responder {
     private static final long SYNC_TIMEOUT_MILLIS = 40;
 
     private static final class ThreadState {
+        final QuestionCounters.Shard counters;
         final Admission admission = new Admission();
         final OpeningQueue queue = new OpeningQueue();
         final PeerClaims claims = new PeerClaims();
@@ -34,20 +35,26 @@ final class Responder {
 
         @SuppressWarnings("unused") // Written so that the compiler keeps the loads.
         long prefetchSink;
+
+        ThreadState(QuestionCounters.Shard counters) {
+            this.counters = counters;
+        }
     }
 
     private final FastThreadLocal<ThreadState> threadStates = new FastThreadLocal<>() {
         @Override
         protected ThreadState initialValue() {
-            return new ThreadState();
+            return new ThreadState(questionCounters.createShard());
         }
     };
 
     private final LogMirror mirror;
+    private final QuestionCounters questionCounters;
     private CompletableFuture<?> sync = CompletableFuture.completedFuture(null);
     private CompletableFuture<?> syncOrTimeout = sync;
 
-    Responder(LogMirror mirror) {
+    Responder(LogMirror mirror, QuestionCounters questionCounters) {
+        this.questionCounters = questionCounters;
         this.mirror = mirror;
     }
 
@@ -68,7 +75,7 @@ final class Responder {
                 writer.writeRefusal(questions[index].id, Refusal.UNAVAILABLE);
                 continue;
             }
-            prover.receivedQuestionCount.increment();
+            state.counters.countQuestion(prover.getGroupIndex());
             commitments[index] = admitQuestion(state, prover, questions[index], writer, true);
             releases[index] = state.admission.release;
             answerTokens[index] = state.admission.answerToken;
@@ -109,19 +116,24 @@ final class Responder {
                 budgets[index] = prover.findBudget();
             }
         }
-        for (int index = 1; index < provers.length; index++) {
-            Prover prover = provers[index];
-            // A host of one network would only take its counter's cache lines from the other event loops.
-            if (prover != null && questions[index].prover != questions[index - 1].prover) {
-                sum += prover.receivedQuestionCount.sum();
+        for (int index = 0; index < provers.length; index++) {
+            CommittedPolicy committed = commitments[index];
+            Budget budget = budgets[index];
+            if (committed != null && budget != null) {
+                sum += committed.policy().asn() + budget.prefetchState();
             }
         }
         for (int index = 0; index < provers.length; index++) {
             CommittedPolicy committed = commitments[index];
             Budget budget = budgets[index];
             if (committed != null && budget != null) {
-                sum += committed.prefetchTables(questions[index].subject) + budget.prefetchState();
+                sum += committed.prefetchTables() + budget.prefetchTokenKey();
             }
+        }
+        // A probe may be mispredicted, which would discard the loads after it.
+        for (int index = 0; index < provers.length; index++) {
+            CommittedPolicy committed = commitments[index];
+            sum += committed == null ? 0 : committed.findIndex(questions[index].subject);
         }
         return sum;
     }

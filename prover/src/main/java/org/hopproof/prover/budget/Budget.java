@@ -66,7 +66,12 @@ public final class Budget {
     }
 
     /** Loads what {@link #admit} reads for every question, and returns a value that depends on it. */
-    public int prefetchState() {
+    public long prefetchState() {
+        return state.overlapEndMillis;
+    }
+
+    /** Like {@link #prefetchState}, for the arrays that the state refers to. */
+    public int prefetchTokenKey() {
         BudgetState current = state;
         return current.blockedQueriers.length + current.tokenKey[KeyedHash.KEY_LENGTH - 1];
     }
