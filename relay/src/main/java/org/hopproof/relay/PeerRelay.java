@@ -4,12 +4,12 @@ import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.hopproof.relay.link.Link;
+import org.hopproof.relay.link.Timing;
 import org.jspecify.annotations.Nullable;
 
 /** The links to one other relay. Either end may have opened each, and each carries both directions. Thread-safe. */
 final class PeerRelay {
     static final int MAX_LINK_COUNT = 64;
-    private static final long CONNECT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private volatile Link[] links = new Link[0];
     private boolean isConnecting;
@@ -33,7 +33,7 @@ final class PeerRelay {
 
     synchronized void endConnect(long nowNanos) {
         isConnecting = false;
-        nextConnectNanos = nowNanos + CONNECT_INTERVAL_NANOS;
+        nextConnectNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(Timing.PROBE_INTERVAL_MILLIS);
     }
 
     /** Returns false if there are {@link #MAX_LINK_COUNT} links already. */

@@ -31,6 +31,7 @@ import org.hopproof.relay.link.Frames;
 import org.hopproof.relay.link.Link;
 import org.hopproof.relay.link.QueueBudget;
 import org.hopproof.relay.link.RequestQueue;
+import org.hopproof.relay.link.Timing;
 import org.hopproof.relay.store.BundlePeers;
 import org.hopproof.relay.store.BundleService;
 import org.hopproof.relay.store.BundleSettings;
@@ -43,7 +44,6 @@ import org.jspecify.annotations.Nullable;
  * authenticate each other themselves. It works on however old a directory. Thread-safe.
  */
 public final class Relay implements AutoCloseable {
-    private static final int CONNECT_TICK_MILLIS = 200;
     private static final long POLL_NANOS_PER_SOCKET = 5_000;
     private static final long MAX_POLL_NANOS_PER_EVENT = 300_000;
 
@@ -136,7 +136,7 @@ public final class Relay implements AutoCloseable {
         channels.add(serverChannel);
         connectTicks = transport
                 .getNextEventLoop()
-                .scheduleWithFixedDelay(this::runTick, 0, CONNECT_TICK_MILLIS, TimeUnit.MILLISECONDS);
+                .scheduleWithFixedDelay(this::runTick, 0, Timing.TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     /** A host that connected earlier would miss the bundles that are on disk. */
@@ -177,7 +177,7 @@ public final class Relay implements AutoCloseable {
         return bundles.getStatistics();
     }
 
-    /** Has hosts and relays send new questions elsewhere. It forwards as before; close it {@link Frames#DRAIN_MILLIS} later. */
+    /** Has hosts and relays send new questions elsewhere. It forwards as before; close it after {@link Frames#waitForDrain}. */
     public void startDrain() {
         connectTicks.cancel(false);
         serverChannel.close().awaitUninterruptibly();

@@ -14,6 +14,7 @@ import org.hopproof.relay.bundle.Bundle;
 import org.hopproof.relay.bundle.BundleFrames;
 import org.hopproof.relay.bundle.BundleFrames.Chunk;
 import org.hopproof.relay.bundle.BundleHeader;
+import org.hopproof.relay.link.Timing;
 import org.hopproof.transport.RelayLinks.RelayLink;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

@@ -1,6 +1,6 @@
 package org.hopproof.transport;
 
-import static org.hopproof.transport.Timing.AVOID_MILLIS;
+import static org.hopproof.relay.link.Timing.AVOID_MILLIS;
 
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package org.hopproof.transport;
 
-import static org.hopproof.transport.Timing.TICK_MILLIS;
-import static org.hopproof.transport.Timing.TIMER_MILLIS;
+import static org.hopproof.relay.link.Timing.TICK_MILLIS;
+import static org.hopproof.relay.link.Timing.TIMER_MILLIS;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;

@@ -18,6 +18,7 @@ import org.hopproof.net.Identity;
 import org.hopproof.net.Transport;
 import org.hopproof.relay.link.Frames;
 import org.hopproof.relay.link.QueueBudget;
+import org.hopproof.relay.link.Timing;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -165,7 +166,8 @@ public final class HostTransport implements AutoCloseable {
             waiter.startNanos = System.nanoTime();
         }
         int hostCount = mirror.getView().directory().getHostCount();
-        long limitMillis = Timing.SETTLE_MILLIS + (waiter.wasConnected ? 0 : LogMirror.getIntervalMillis(hostCount));
+        long limitMillis =
+                Timing.LINK_TIMEOUT_MILLIS + (waiter.wasConnected ? 0 : LogMirror.getIntervalMillis(hostCount));
         if (endpoint.isSettled()
                 || System.nanoTime() - waiter.startNanos > TimeUnit.MILLISECONDS.toNanos(limitMillis)) {
             waiters.remove(waiter);

@@ -1,5 +1,7 @@
 package org.hopproof.transport;
 
+import org.hopproof.relay.link.Timing;
+
 /** The time of one event loop's lookups. Confined to that event loop. */
 final class LookupClock {
     /** Runs only while lookups or questions are outstanding and the event loop is not stalled. It may wrap. */

@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import java.util.Arrays;
 import org.hopproof.relay.bundle.LookupFrames;
 import org.hopproof.relay.link.Frames;
+import org.hopproof.relay.link.Timing;
 import org.jspecify.annotations.Nullable;
 
 /**

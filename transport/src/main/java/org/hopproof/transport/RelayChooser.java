@@ -16,6 +16,7 @@ import org.hopproof.log.directory.HostRoute;
 import org.hopproof.log.directory.RelayRecord;
 import org.hopproof.net.Address;
 import org.hopproof.net.Transport;
+import org.hopproof.relay.link.Timing;
 
 /** Picks a host's relays from the shared ones in the directory. Stateless. */
 final class RelayChooser {

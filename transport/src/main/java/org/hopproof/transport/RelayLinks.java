@@ -19,6 +19,7 @@ import org.hopproof.net.Transport;
 import org.hopproof.relay.link.Frames;
 import org.hopproof.relay.link.Link;
 import org.hopproof.relay.link.QueueBudget;
+import org.hopproof.relay.link.Timing;
 import org.jspecify.annotations.Nullable;
 
 /** One event loop's links to this host's relays, and which relays it suspects. Confined to that event loop. */
@@ -42,9 +43,6 @@ final class RelayLinks {
 
     /** A relay that was heard this recently is not the cause of a timeout. */
     private static final int RECENT_MILLIS = Timing.RETRY_MILLIS / 2;
-
-    /** Of {@link Timing#TICK_MILLIS} each. A ping goes out after the first. */
-    private static final int MAX_SILENT_TICKS = 3;
 
     /** Bounds the packets that a relay gets from each host. A link with a round trip under 1 ms does not wait. */
     private static final int WRITE_INTERVAL_MILLIS = 4;
@@ -296,7 +294,7 @@ final class RelayLinks {
             if (slot == 0 && silentTickCount == 1) {
                 sendPing();
             }
-            return slot != 0 || silentTickCount < MAX_SILENT_TICKS;
+            return slot != 0 || silentTickCount * Timing.TICK_MILLIS <= Timing.MAX_ROUND_TRIP_MILLIS;
         }
 
         @Override

@@ -3,6 +3,7 @@ package org.hopproof.transport;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import org.hopproof.relay.bundle.LookupFrames;
+import org.hopproof.relay.link.Timing;
 import org.jspecify.annotations.Nullable;
 
 /*

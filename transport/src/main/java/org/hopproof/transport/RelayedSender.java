@@ -2,12 +2,12 @@ package org.hopproof.transport;
 
 import static org.hopproof.core.crypto.Sha256.INT;
 import static org.hopproof.core.crypto.Sha256.LONG;
-import static org.hopproof.transport.Timing.NEAR_MILLIS;
-import static org.hopproof.transport.Timing.PROBE_INTERVAL_MILLIS;
-import static org.hopproof.transport.Timing.REPLY_TIMEOUT_MILLIS;
-import static org.hopproof.transport.Timing.RETRY_MILLIS;
-import static org.hopproof.transport.Timing.SILENCE_TIMEOUT_MILLIS;
-import static org.hopproof.transport.Timing.TIMER_MILLIS;
+import static org.hopproof.relay.link.Timing.NEAR_MILLIS;
+import static org.hopproof.relay.link.Timing.PROBE_INTERVAL_MILLIS;
+import static org.hopproof.relay.link.Timing.REPLY_TIMEOUT_MILLIS;
+import static org.hopproof.relay.link.Timing.RETRY_MILLIS;
+import static org.hopproof.relay.link.Timing.SILENCE_TIMEOUT_MILLIS;
+import static org.hopproof.relay.link.Timing.TIMER_MILLIS;
 
 import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;

@@ -22,6 +22,7 @@ import org.hopproof.net.Identity;
 import org.hopproof.net.Transport;
 import org.hopproof.relay.Relay;
 import org.hopproof.relay.link.QueueBudget;
+import org.hopproof.relay.link.Timing;
 import org.hopproof.relay.store.BundleSettings;
 import org.hopproof.transport.HostTransport.Signer;
 import org.jspecify.annotations.Nullable;

@@ -19,6 +19,7 @@ import org.hopproof.net.Polling;
 import org.hopproof.net.Transport;
 import org.hopproof.relay.RelayNetwork;
 import org.hopproof.relay.link.QueueBudget;
+import org.hopproof.relay.link.Timing;
 import org.hopproof.transport.TransportStatus.RelayStatus;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import org.hopproof.relay.bundle.LookupFrames;
 import org.hopproof.relay.link.Frames;
+import org.hopproof.relay.link.Timing;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -3,6 +3,7 @@ package org.hopproof.relay.datagram;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
+import org.hopproof.relay.link.Timing;
 
 /**
  * Limits the unacknowledged datagrams of one path, and numbers them. Unlike TCP's window it starts large and ignores
@@ -13,7 +14,6 @@ final class CongestionWindow {
     static final int MIN_SIZE = 4;
     static final int INITIAL_SIZE = 512;
     static final int MAX_SIZE = 8192;
-    static final long ACKNOWLEDGEMENT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     /** This many losses among {@link #SAMPLE_SIZE} datagrams are congestion. */
     private static final int CONGESTED_LOSS_COUNT = 4;
@@ -49,7 +49,7 @@ final class CongestionWindow {
     boolean isReachable(long nowNanos) {
         return acknowledgedSequence > 0
                 && (acknowledgedSequence >= fragmentSequence
-                        || nowNanos - waitStartNanos < ACKNOWLEDGEMENT_TIMEOUT_NANOS);
+                        || nowNanos - waitStartNanos < TimeUnit.MILLISECONDS.toNanos(Timing.MAX_ROUND_TRIP_MILLIS));
     }
 
     /** Returns whether a frame of {@code length} bytes may follow the {@code pendingBytes} that have no number yet. */

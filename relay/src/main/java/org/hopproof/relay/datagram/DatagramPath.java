@@ -17,6 +17,7 @@ import io.netty.channel.socket.DatagramPacket;
 import java.io.IOException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import org.hopproof.relay.link.Timing;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,7 +35,6 @@ final class DatagramPath extends SimpleChannelInboundHandler<DatagramPacket> {
     /** The longest wait of a parity or an acknowledgement, and so about the cost of a lost datagram. */
     private static final int PARITY_DELAY_MILLIS = 24;
 
-    private static final int PROBE_INTERVAL_MILLIS = 1_000;
     private static final int SOCKET_BUFFER_BYTES = 4 << 20;
     private static final int DATAGRAMS_PER_READ = 16;
     private static final int READS_PER_PASS = 64;
@@ -94,7 +94,7 @@ final class DatagramPath extends SimpleChannelInboundHandler<DatagramPacket> {
         socket.config().setOption(ChannelOption.SO_RCVBUF, SOCKET_BUFFER_BYTES);
         socket.pipeline().addLast(this);
         Future<?> ticks = socket.eventLoop()
-                .scheduleWithFixedDelay(this::runTick, 0, PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+                .scheduleWithFixedDelay(this::runTick, 0, Timing.REPLY_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
         socket.closeFuture().addListener(closed -> ticks.cancel(false));
     }
 

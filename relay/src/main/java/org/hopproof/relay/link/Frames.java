@@ -30,11 +30,8 @@ public final class Frames {
     /** The header of undeliverable {@link #QUESTIONS} with source and target swapped. Code: the cause. */
     public static final int BOUNCE = 6;
 
-    /** The sender closes the link after {@link #DRAIN_MILLIS}. It expects no further questions on it, only replies. */
+    /** The sender closes the link after {@link Timing#MAX_ROUND_TRIP_MILLIS}. It expects no further questions on it, only replies. */
     public static final int DRAIN = 7;
-
-    /** Covers the way of a {@link #DRAIN}, and the deadline of the last question that was sent before it arrived. */
-    public static final int DRAIN_MILLIS = 500;
 
     /** From the relay that opened a link to another. Code: 1 to send messages as datagrams, 0 to stop. Two keys follow. */
     public static final int DATAGRAM_KEYS = 8;
@@ -73,10 +70,10 @@ public final class Frames {
 
     private Frames() {}
 
-    /** Sleeps for {@link #DRAIN_MILLIS}, or until the thread is interrupted. */
+    /** Sleeps for {@link Timing#MAX_ROUND_TRIP_MILLIS}, or until the thread is interrupted. */
     public static void waitForDrain() {
         try {
-            Thread.sleep(DRAIN_MILLIS);
+            Thread.sleep(Timing.MAX_ROUND_TRIP_MILLIS);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }

@@ -27,14 +27,6 @@ public abstract class Link extends ChannelInboundHandlerAdapter {
     private static final Logger LOGGER = LoggerFactory.getLogger(Link.class);
     private static final int CONTROL_FLOW = -1;
 
-    /** Timeouts count ticks, so that a process that was paused does not blame the other end. */
-    private static final int TICK_MILLIS = 1_000;
-
-    /** A new connection avoids the retransmission backoff that a partition leaves behind. */
-    private static final int MAX_SILENT_TICKS = 3;
-
-    private static final int MAX_HANDSHAKE_TICKS = 10;
-
     protected final Channel channel;
     private final boolean isInitiator;
     private final Outbox outbox;
@@ -42,7 +34,7 @@ public abstract class Link extends ChannelInboundHandlerAdapter {
     private boolean isReady;
     private volatile boolean isPeerDraining;
     private volatile int peerFeatures;
-    private int silentTickCount;
+    private int silenceMillis;
     private int receivedFrameCount;
 
     protected Link(Channel channel, boolean isInitiator, QueueBudget budget) {
@@ -61,7 +53,8 @@ public abstract class Link extends ChannelInboundHandlerAdapter {
         tlsHandler.setWrapDataSize(0);
         channel.pipeline().addLast(tlsHandler, decoder, this);
         Future<?> ticks = channel.eventLoop()
-                .scheduleWithFixedDelay(this::runTick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+                .scheduleWithFixedDelay(
+                        this::runTick, Timing.REPLY_TIMEOUT_MILLIS, Timing.REPLY_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
         channel.closeFuture().addListener(closed -> {
             ticks.cancel(false);
             outbox.close();
@@ -196,9 +189,14 @@ public abstract class Link extends ChannelInboundHandlerAdapter {
         return (int) (channel.eventLoop().ticker().nanoTime() / 1_000);
     }
 
+    /**
+     * Silence is counted in ticks, so that a process that was paused does not blame the other end. A new connection avoids
+     * the retransmission backoff that a partition leaves behind.
+     */
     private void runTick() {
-        int limit = !isReady && channel.isActive() ? MAX_HANDSHAKE_TICKS : MAX_SILENT_TICKS;
-        if (++silentTickCount > limit || (isReady && !isAuthorized())) {
+        int timeoutMillis = !isReady && channel.isActive() ? Timing.TASK_TIMEOUT_MILLIS : Timing.LINK_TIMEOUT_MILLIS;
+        silenceMillis += Timing.REPLY_TIMEOUT_MILLIS;
+        if (silenceMillis > timeoutMillis || (isReady && !isAuthorized())) {
             channel.close();
         } else if (isReady && needsRoundTrip()) {
             sendPing();
@@ -233,7 +231,7 @@ public abstract class Link extends ChannelInboundHandlerAdapter {
         if (frame.readableBytes() < Frames.HEADER_LENGTH) {
             throw new IOException("a frame of " + frame.readableBytes() + " bytes is shorter than its header");
         }
-        silentTickCount = 0;
+        silenceMillis = 0;
         receivedFrameCount++;
         int type = frame.getByte(Frames.TYPE);
         if (!isReady) {

@@ -23,6 +23,7 @@ import java.util.zip.CRC32C;
 import org.hopproof.net.DurableFiles;
 import org.hopproof.relay.bundle.Bundle;
 import org.hopproof.relay.bundle.BundleHeader;
+import org.hopproof.relay.link.Timing;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,7 +36,6 @@ import org.slf4j.LoggerFactory;
 public final class BundleFiles implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(BundleFiles.class);
     private static final String SUFFIX = ".bundle";
-    private static final int CLOSE_TIMEOUT_SECONDS = 10;
 
     private final Path directory;
     private final ExecutorService writer =
@@ -184,7 +184,7 @@ public final class BundleFiles implements AutoCloseable {
     public void close() {
         writer.shutdown();
         try {
-            writer.awaitTermination(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+            writer.awaitTermination(Timing.TASK_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }

@@ -22,6 +22,7 @@ import org.hopproof.relay.bundle.LookupFrames;
 import org.hopproof.relay.link.FairQueue;
 import org.hopproof.relay.link.Frames;
 import org.hopproof.relay.link.QueueBudget;
+import org.hopproof.relay.link.Timing;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,7 +31,6 @@ import org.slf4j.LoggerFactory;
  * hashes and signature checks, runs on one further event loop, which takes the peers' frames in turns. Thread-safe.
  */
 public final class BundleService implements AutoCloseable {
-    public static final int TICK_MILLIS = 100;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(BundleService.class);
 
@@ -79,7 +79,8 @@ public final class BundleService implements AutoCloseable {
     }
 
     public void start() {
-        ticks = eventLoop.scheduleWithFixedDelay(() -> runStep(this::runTick), 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
+        ticks = eventLoop.scheduleWithFixedDelay(
+                () -> runStep(this::runTick), 0, Timing.PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     /** Returns whether lookups find the bundles that were loaded from disk, which takes a sync of the log. */

@@ -21,6 +21,7 @@ import java.util.stream.Stream;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.relay.bundle.Bundle;
 import org.hopproof.relay.bundle.BundleHeader;
+import org.hopproof.relay.link.Timing;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +34,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BundleStore implements AutoCloseable {
     static final long RETENTION_NANOS = TimeUnit.SECONDS.toNanos(60);
-    static final long AWAIT_MILLIS = 10_000;
     static final int MAX_AHEAD_COUNT = 2;
 
     private static final ByteBufAllocator ALLOCATOR = new UnpooledByteBufAllocator(true, true);
@@ -140,9 +140,9 @@ public final class BundleStore implements AutoCloseable {
         return !bundles.isEmpty() && bundles.get(0).getEntryCount() > 0;
     }
 
-    /** Has lookups say "awaited" for {@link #AWAIT_MILLIS}, unless this epoch is the one that was awaited last. */
+    /** Has lookups say "awaited" for {@link Timing#TASK_TIMEOUT_MILLIS}, unless this epoch is the one that was awaited last. */
     void startAwaiting(int asn, int epoch) {
-        long deadlineNanos = ticker.nanoTime() + TimeUnit.MILLISECONDS.toNanos(AWAIT_MILLIS);
+        long deadlineNanos = ticker.nanoTime() + TimeUnit.MILLISECONDS.toNanos(Timing.TASK_TIMEOUT_MILLIS);
         awaitings.merge(asn, new Awaiting(epoch, deadlineNanos), (old, next) -> old.epoch == epoch ? old : next);
     }
 

@@ -13,6 +13,7 @@ import org.hopproof.relay.bundle.Bundle;
 import org.hopproof.relay.bundle.BundleFrames;
 import org.hopproof.relay.bundle.BundleFrames.Chunk;
 import org.hopproof.relay.bundle.BundleHeader;
+import org.hopproof.relay.link.Timing;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,9 +52,6 @@ final class Downloader {
 
     /** The minimum rate of a distant source: about what loss-based TCP reaches at 1% packet loss. */
     private static final int MIN_BYTES_PER_ROUND_TRIP = 16 << 10;
-
-    /** A source can inflate its round trip, which lowers its minimum rate. */
-    private static final int MAX_ROUND_TRIP_MILLIS = 400;
 
     /** The progress of one bundle, which survives a change of its source. */
     static class Download {
@@ -140,7 +138,8 @@ final class Downloader {
     void startDownload(Download download, int sourceId) {
         detachSource(download);
         Source source = sources.computeIfAbsent(sourceId, Source::new);
-        int roundTripMillis = Math.min(MAX_ROUND_TRIP_MILLIS, Math.max(0, peers.getRoundTripMillis(sourceId)));
+        // A source can inflate its round trip, which lowers its minimum rate.
+        int roundTripMillis = Math.min(Timing.MAX_ROUND_TRIP_MILLIS, Math.max(0, peers.getRoundTripMillis(sourceId)));
         source.roundTripNanos = TimeUnit.MILLISECONDS.toNanos(roundTripMillis);
         source.windowBytes =
                 Math.min(MAX_WINDOW_BYTES, BASE_WINDOW_BYTES + WINDOW_BYTES_PER_MILLISECOND * roundTripMillis);

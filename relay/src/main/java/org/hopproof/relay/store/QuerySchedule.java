@@ -14,6 +14,7 @@ import java.util.function.IntPredicate;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.HostRoute;
 import org.hopproof.relay.bundle.BundleFrames;
+import org.hopproof.relay.link.Timing;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,7 +104,8 @@ final class QuerySchedule {
     private static long getPauseNanos(int attemptCount) {
         return Math.min(
                 BundleStore.RETENTION_NANOS,
-                TimeUnit.MILLISECONDS.toNanos(BundleService.TICK_MILLIS) << Math.min(attemptCount, MAX_DOUBLING_COUNT));
+                TimeUnit.MILLISECONDS.toNanos(Timing.PROBE_INTERVAL_MILLIS)
+                        << Math.min(attemptCount, MAX_DOUBLING_COUNT));
     }
 
     private void choosePeers(Directory directory, int index, IntConsumer output) {

@@ -10,6 +10,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.hopproof.relay.link.Timing;
 
 /**
  * Which peers a relay may fetch from, and the tree over the near ones.
@@ -25,7 +26,6 @@ final class RelayTopology {
     private static final int NEAR_MILLIS = 40;
 
     private static final int CHILD_COUNT = 4;
-    private static final long MIN_SUSPENSION_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private record Suspension(long endNanos, long durationNanos) {}
 
@@ -75,7 +75,7 @@ final class RelayTopology {
         Suspension last = suspensions.get(peerId);
         if (last == null || last.endNanos - nowNanos <= 0) {
             long durationNanos = last == null || nowNanos - last.endNanos > BundleStore.RETENTION_NANOS
-                    ? MIN_SUSPENSION_NANOS
+                    ? TimeUnit.MILLISECONDS.toNanos(Timing.REPLY_TIMEOUT_MILLIS)
                     : Math.min(2 * last.durationNanos, BundleStore.RETENTION_NANOS);
             suspensions.put(peerId, new Suspension(nowNanos + durationNanos, durationNanos));
         }

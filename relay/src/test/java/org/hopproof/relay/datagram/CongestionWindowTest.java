@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
 import java.util.Random;
+import org.hopproof.relay.link.Timing;
 import org.junit.jupiter.api.Test;
 
 class CongestionWindowTest {
@@ -98,7 +99,7 @@ class CongestionWindowTest {
         assertThat(simulatePath(400, 50, 100, 1)).isLessThan(CongestionWindow.INITIAL_SIZE);
         exchangeProbe();
         assertThat(simulatePath(1, 1, 100, 1)).isOne();
-        nowMillis += CongestionWindow.ACKNOWLEDGEMENT_TIMEOUT_NANOS / 1_000_000;
+        nowMillis += Timing.MAX_ROUND_TRIP_MILLIS;
         assertThat(simulatePath(1_000, 1, 100, 0)).isZero();
         exchangeProbe();
         assertThat(simulatePath(1, 1, 100, 0)).isOne();

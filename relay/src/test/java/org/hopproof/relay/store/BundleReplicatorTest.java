@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.relay.bundle.Bundle;
 import org.hopproof.relay.bundle.BundleFrames;
+import org.hopproof.relay.link.Timing;
 import org.hopproof.relay.store.SimulatedRelays.Node;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -34,7 +35,7 @@ class BundleReplicatorTest {
     private Bundle publishEpoch(Member member, int relayIndex, int epoch, int entryCount) {
         Bundle bundle = member.createBundle(epoch, entryCount);
         member.commitEpoch(epoch);
-        relays.advanceMillis(BundleService.TICK_MILLIS);
+        relays.advanceMillis(Timing.PROBE_INTERVAL_MILLIS);
         relays.offerBundle(relayIndex, bundle);
         return bundle;
     }
@@ -63,7 +64,7 @@ class BundleReplicatorTest {
             bundles.add(member.createBundle(1, index % 1999 == 1000 ? 8192 : index % 101 == 0 ? 512 : 32));
         }
         long startBytes = relays.totalBytes;
-        relays.advanceMillis(BundleService.TICK_MILLIS);
+        relays.advanceMillis(Timing.PROBE_INTERVAL_MILLIS);
         bundles.forEach(bundle -> relays.offerBundle((bundle.getHeader().getProver() - 1) % relayCount, bundle));
         double byteCount = bundles.stream()
                 .mapToLong(bundle -> bundle.getHeader().getBodyLength())
@@ -95,7 +96,7 @@ class BundleReplicatorTest {
         List<Member> members = IntStream.range(0, fetchCount)
                 .mapToObj(index -> relays.addMember(1))
                 .toList();
-        relays.advanceMillis(BundleService.TICK_MILLIS);
+        relays.advanceMillis(Timing.PROBE_INTERVAL_MILLIS);
         for (Member member : members) {
             BundleFrames.writeHeaders(
                     BundleFrames.SUBSCRIBE,
@@ -109,7 +110,7 @@ class BundleReplicatorTest {
         // No network commits its epoch, so all fetches expire at once.
         relays.advanceUntil(() -> countFetches.getAsLong() < fetchCount);
         assertThat(countFetches.getAsLong()).isEqualTo(10);
-        relays.advanceMillis(BundleService.TICK_MILLIS);
+        relays.advanceMillis(Timing.PROBE_INTERVAL_MILLIS);
         assertThat(countFetches.getAsLong()).isZero();
     }
 

@@ -24,6 +24,7 @@ import org.hopproof.net.Identity;
 import org.hopproof.relay.RelayNetwork;
 import org.hopproof.relay.bundle.Bundle;
 import org.hopproof.relay.bundle.BundleFrames;
+import org.hopproof.relay.link.Timing;
 
 /** Replicators in virtual time. Each sends and receives 300 Mbit/s; round trips are 2 ms in a site and 200 ms between sites. */
 final class SimulatedRelays implements AutoCloseable {
@@ -72,7 +73,7 @@ final class SimulatedRelays implements AutoCloseable {
             replicator.runTick(log.getDirectory(), true);
             replicator.flushHeaders();
             store.takeRemovedBundles().forEach(bundle -> bundle.getBody().release());
-            scheduleTask(ticker.nanoTime() + BundleService.TICK_MILLIS * NANOS_PER_MILLI, this::runTick);
+            scheduleTask(ticker.nanoTime() + Timing.PROBE_INTERVAL_MILLIS * NANOS_PER_MILLI, this::runTick);
         }
 
         @Override
