@@ -5,7 +5,6 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.EventLoop;
-import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.timeout.IdleState;
 import java.net.SocketAddress;
 import java.util.ArrayDeque;
@@ -38,8 +37,6 @@ public abstract class RouterConnection {
 
     /** The bytes a partition that one turn of the event loop reads, which bounds the delay to other connections. */
     private static final int READ_SIZE = 1 << 16;
-
-    private static final WriteBufferWaterMark WRITE_BUFFER = new WriteBufferWaterMark(1 << 17, 1 << 18);
 
     /** The input, the output up to its high water mark and the parser, apart from the longest message. */
     private static final int BUFFER_BYTES = 1 << 20;
