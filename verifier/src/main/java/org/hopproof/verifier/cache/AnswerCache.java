@@ -45,7 +45,7 @@ public final class AnswerCache {
     private static final int ENDS = 2;
     private static final int DETAILS_BITS = 24;
     private static final int DETAILS_MASK = (1 << DETAILS_BITS) - 1;
-    private static final long PENDING_MASK = (LOOKING_UP | ASKING) * 0x11L << DETAILS_BITS;
+    private static final long PENDING_MASK = ((LOOKING_UP | ASKING) * 0x11L) << DETAILS_BITS;
 
     /** For 655,360 links: several full routing tables. */
     private static final int MAX_CAPACITY = 1 << 20;

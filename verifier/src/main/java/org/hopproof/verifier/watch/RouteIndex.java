@@ -2,8 +2,8 @@ package org.hopproof.verifier.watch;
 
 import static org.hopproof.verifier.watch.WatchedPaths.NO_ROUTE;
 
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
+import java.util.function.IntToLongFunction;
 
 /**
  * Maps a client's route ids to routes. Ids that count up from 0, as those of BGP and BMP sessions do, are held in an
@@ -11,35 +11,40 @@ import java.util.Arrays;
  * the hash map, so each id has one location. Not thread-safe.
  */
 final class RouteIndex {
-    private final Long2IntOpenHashMap sparseRoutes = new Long2IntOpenHashMap(4);
+    private final HashIndex sparseRoutes;
     private int[] denseRoutes = {NO_ROUTE, NO_ROUTE};
     private int denseCount;
 
-    RouteIndex() {
-        sparseRoutes.defaultReturnValue(NO_ROUTE);
+    RouteIndex(IntToLongFunction idsByRoute) {
+        sparseRoutes = new HashIndex(idsByRoute);
+    }
+
+    /** See {@link HashIndex#prefetchSlot}. */
+    long prefetchSlot(long routeId) {
+        return isDense(routeId) ? 0 : sparseRoutes.prefetchSlot(routeId);
     }
 
     int size() {
-        return denseCount + sparseRoutes.size();
+        return denseCount + sparseRoutes.getSize();
     }
 
     boolean containsKey(long routeId) {
-        return isDense(routeId) ? denseRoutes[(int) routeId] != NO_ROUTE : sparseRoutes.containsKey(routeId);
+        return isDense(routeId) ? denseRoutes[(int) routeId] != NO_ROUTE : sparseRoutes.findId(routeId) != NO_ROUTE;
     }
 
     /** Returns the replaced route, or {@link WatchedPaths#NO_ROUTE}. */
     int put(long routeId, int route) {
         int length = denseRoutes.length;
-        if (routeId >= length && routeId < 2L * length && denseCount >= length / 2 && sparseRoutes.isEmpty()) {
+        if (routeId >= length && routeId < 2L * length && denseCount >= length / 2 && sparseRoutes.getSize() == 0) {
             denseRoutes = Arrays.copyOf(denseRoutes, 2 * length);
             Arrays.fill(denseRoutes, length, 2 * length, NO_ROUTE);
         }
-        return isDense(routeId) ? replaceDense((int) routeId, route) : sparseRoutes.put(routeId, route);
+        return isDense(routeId) ? replaceDense((int) routeId, route) : sparseRoutes.putId(routeId, route);
     }
 
     /** Returns the removed route, or {@link WatchedPaths#NO_ROUTE}. */
     int remove(long routeId) {
-        return isDense(routeId) ? replaceDense((int) routeId, NO_ROUTE) : sparseRoutes.remove(routeId);
+        return isDense(routeId) ? replaceDense((int) routeId, NO_ROUTE) : sparseRoutes.removeId(routeId);
     }
 
     private boolean isDense(long routeId) {

@@ -1,7 +1,6 @@
 package org.hopproof.verifier.watch;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import org.hopproof.core.path.NormalizedPath;
 import org.hopproof.verifier.path.PathEncoder;
 import org.hopproof.verifier.path.PathStore;
@@ -12,7 +11,7 @@ import org.hopproof.verifier.path.PathStore;
  */
 final class WatchedPaths extends PathStore {
     static final int NO_PATH = 0;
-    static final int NO_ROUTE = -1;
+    static final int NO_ROUTE = HashIndex.NO_ID;
 
     /** A result of this path is due. */
     static final int EVALUATING = 1;
@@ -55,15 +54,15 @@ final class WatchedPaths extends PathStore {
     private static final int EXPIRY = 2;
     private static final int ROUTE_COUNT = 3;
 
-    private final Long2IntOpenHashMap idsByKey = new Long2IntOpenHashMap(4);
+    private final HashIndex idsByKey = new HashIndex(this::getKey);
 
     /** The head of the free list of each record size. */
     private final Int2IntOpenHashMap freeIds = new Int2IntOpenHashMap(0);
 
     /** Returns the id of {@code path} with the tokens that {@code key} covers, or {@link #NO_PATH}. */
     int findPath(NormalizedPath path, long key) {
-        int id = idsByKey.get(key);
-        return id != NO_PATH && matchesPath(id, path) ? id : NO_PATH;
+        int id = idsByKey.findId(key);
+        return id != HashIndex.NO_ID && matchesPath(id, path) ? id : NO_PATH;
     }
 
     /** Adds the path that {@code encoder} holds, with no route, and returns its id. */
@@ -78,14 +77,14 @@ final class WatchedPaths extends PathStore {
             writeField(id, STATE, queuedFlags);
         }
         setFirstRoute(id, NO_ROUTE);
-        idsByKey.put(key, id);
+        idsByKey.putId(key, id);
         return id;
     }
 
     /** Frees the path if it has no route and no evaluation. */
     void freeIfUnused(int id) {
         if (getFirstRoute(id) == NO_ROUTE && getEvaluationSlot(id) == 0) {
-            idsByKey.remove(getKey(id), id);
+            idsByKey.removeId(getKey(id));
             resetState(id, FREE);
             setFirstRoute(id, freeIds.put(getNextId(id) - id, id));
         }
@@ -149,9 +148,8 @@ final class WatchedPaths extends PathStore {
         }
     }
 
-    /** Returns the memory of the records and, at its lowest load, of the hash map. */
     @Override
     public long getByteCount() {
-        return super.getByteCount() + 32L * idsByKey.size();
+        return super.getByteCount() + idsByKey.getByteCount();
     }
 }

@@ -24,16 +24,19 @@ final class WatchedRoutes {
 
     private static final int PREFIX_LOW = 4;
 
-    /** A hash map slot has 12 bytes, and the map is at least three eighths full. */
-    private static final int MAX_INDEX_BYTES_PER_ROUTE = 32;
+    /** A hash map slot has 8 bytes, and the map is at least three eighths full. */
+    private static final int MAX_INDEX_BYTES_PER_ROUTE = 22;
 
     private final WatchedPaths paths;
     final @Nullable PrefixSource prefixSource;
     private final int stride;
-    private final RouteIndex routesById = new RouteIndex();
+    private final RouteIndex routesById = new RouteIndex(this::getRouteId);
     private long[][] pages = new long[1][];
     private int allocatedCount;
     private int firstFreeRoute = NO_ROUTE;
+
+    @SuppressWarnings("unused") // Written so that the compiler keeps the load.
+    private long prefetchSink;
 
     WatchedRoutes(WatchedPaths paths, @Nullable PrefixSource prefixSource) {
         this.paths = paths;
@@ -43,6 +46,11 @@ final class WatchedRoutes {
 
     int getSize() {
         return routesById.size();
+    }
+
+    /** Lets the cache miss of the route's slot overlap with the next one. */
+    void prefetchRoute(long routeId) {
+        prefetchSink = routesById.prefetchSlot(routeId);
     }
 
     boolean containsRoute(long routeId) {
