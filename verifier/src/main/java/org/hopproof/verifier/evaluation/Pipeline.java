@@ -1,5 +1,6 @@
 package org.hopproof.verifier.evaluation;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.function.Supplier;
 import org.hopproof.core.path.NormalizedPath;
 import org.hopproof.core.policy.AspaRecords;
@@ -57,6 +58,10 @@ public final class Pipeline implements Waiters {
     private final QuestionPlanner planner;
     private final int[] batch = new int[BATCH_SIZE];
     private final int[] origins = new int[BATCH_SIZE];
+
+    /** Each is a waiter and its outcome. */
+    private final LongArrayList messages = new LongArrayList();
+
     private boolean isRunning;
 
     @SuppressWarnings("unused") // Written so that the compiler keeps the loads.
@@ -117,19 +122,17 @@ public final class Pipeline implements Waiters {
 
     @Override
     public void wakeWaiter(long waiter, int outcome) {
+        long message = waiter << OUTCOME_BITS | outcome;
         if (Evaluation.getLoopIndex(waiter) == loopIndex) {
-            evaluation.recordOutcome(waiter, outcome);
-            scheduler.handleOutcome(outcome != PROVIDER);
+            messages.add(message);
         } else {
-            forwarder.forwardMessage(Evaluation.getLoopIndex(waiter), waiter << OUTCOME_BITS | outcome);
+            forwarder.forwardMessage(Evaluation.getLoopIndex(waiter), message);
         }
     }
 
-    public void receiveMessages(long[] messages) {
+    public void receiveMessages(long[] forwarded) {
         log.refresh();
-        for (long message : messages) {
-            wakeWaiter(message >>> OUTCOME_BITS, (int) message & (1 << OUTCOME_BITS) - 1);
-        }
+        messages.addElements(messages.size(), forwarded);
         runStages();
     }
 
@@ -140,14 +143,30 @@ public final class Pipeline implements Waiters {
         }
         isRunning = true;
         try {
+            wakePaths();
             for (int count = scheduler.pollBatch(batch); count > 0; count = scheduler.pollBatch(batch)) {
                 prefetchPaths(count);
                 planPaths(readPaths(count));
                 dispatcher.sendLookups();
+                wakePaths();
             }
         } finally {
             isRunning = false;
         }
+    }
+
+    private void wakePaths() {
+        long sum = 0;
+        for (int index = 0; index < messages.size(); index++) {
+            sum += evaluation.prefetchPath(messages.getLong(index) >>> OUTCOME_BITS);
+        }
+        prefetchSink = sum;
+        for (int index = 0; index < messages.size(); index++) {
+            int outcome = (int) messages.getLong(index) & (1 << OUTCOME_BITS) - 1;
+            evaluation.recordOutcome(messages.getLong(index) >>> OUTCOME_BITS, outcome);
+            scheduler.handleOutcome(outcome != PROVIDER);
+        }
+        messages.clear();
     }
 
     private void prefetchPaths(int count) {
