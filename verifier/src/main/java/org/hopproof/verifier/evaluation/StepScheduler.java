@@ -1,6 +1,7 @@
 package org.hopproof.verifier.evaluation;
 
 import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.hopproof.verifier.fetch.LogReader;
@@ -36,7 +37,11 @@ public final class StepScheduler {
     private final long maxWaitingBytes;
     private final AdmissionController admission = new AdmissionController();
     private final TimerWheel timers = new TimerWheel();
-    private final IntArrayFIFOQueue readySlots = new IntArrayFIFOQueue();
+
+    /** Emptied in each run of the stages. The first {@link #polledCount} have had their step. */
+    private final IntArrayList readySlots = new IntArrayList();
+
+    private int polledCount;
 
     /** In order of arrival. An entry counts only while its slot has {@link Evaluation#DEFERRED}. */
     private final IntArrayFIFOQueue deferredSlots = new IntArrayFIFOQueue();
@@ -77,14 +82,18 @@ public final class StepScheduler {
         return getFreeWindowSize() > 0 && !admission.hasBacklog(log.getNowMillis());
     }
 
+    boolean isDeferring() {
+        return !deferredSlots.isEmpty();
+    }
+
     int getReadyCount() {
-        return readySlots.size();
+        return readySlots.size() - polledCount;
     }
 
     void markReady() {
         if (!evaluation.hasFlag(Evaluation.READY)) {
             evaluation.setFlags(Evaluation.READY, true);
-            readySlots.enqueue(evaluation.getSlot());
+            readySlots.add(evaluation.getSlot());
         }
     }
 
@@ -111,11 +120,15 @@ public final class StepScheduler {
                 }
             }
         }
-        for (; count < batch.length && !readySlots.isEmpty(); count++) {
-            batch[count] = readySlots.dequeueInt();
+        for (; count < batch.length && polledCount < readySlots.size(); count++) {
+            batch[count] = readySlots.getInt(polledCount++);
             evaluation.selectSlot(batch[count]);
             evaluation.setFlags(Evaluation.READY | Evaluation.THROTTLED, false);
             evaluation.addInt(Evaluation.STEP_COUNT, 1);
+        }
+        if (polledCount == readySlots.size()) {
+            readySlots.clear();
+            polledCount = 0;
         }
         return count;
     }
