@@ -128,6 +128,8 @@ public final class Evaluation extends SlotTable<PathSource> {
             setInt(PATH_ID, pathId);
             setInt(WAIT_COUNT, 0);
             setInt(CHARGED_BYTES, 0);
+            // A waiter has no room for a higher slot.
+            flags |= getSlot() >> SLOT_BITS == 0 ? 0 : CACHE_ONLY;
         } else {
             selectSlot(slot);
             flags |= getInt(FLAGS) & READY;

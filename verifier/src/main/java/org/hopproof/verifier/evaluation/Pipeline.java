@@ -39,6 +39,12 @@ public final class Pipeline implements Waiters {
     /** The state of this many paths stays in a core's first cache from one stage to the next. */
     static final int BATCH_SIZE = 32;
 
+    /**
+     * A watched path that has had its result has another after each outcome, and goes on asking until this age. That is less
+     * than a question's timeout, so silent provers cannot keep it asking.
+     */
+    private static final int LATE_LIMIT_MILLIS = 5 * TIME_LIMIT_MILLIS;
+
     private static final int OUTCOME_BITS = 2;
     private static final Logger LOG = LoggerFactory.getLogger(Pipeline.class);
 
@@ -241,10 +247,10 @@ public final class Pipeline implements Waiters {
             return true;
         }
         try {
-            // A path that has had its result goes on asking, and has another result after each outcome.
             boolean isLate = evaluation.hasFlag(Evaluation.COMPLETE);
-            boolean isInTime = isLate || log.getNowMillis() < evaluation.getDeadlineMillis();
-            Reason missingCause = planner.fetchGap(isInTime && !evaluation.hasFlag(Evaluation.CACHE_ONLY));
+            long ageMillis = log.getNowMillis() - evaluation.getArrivalMillis();
+            Reason missingCause = planner.fetchGap(ageMillis < (isLate ? LATE_LIMIT_MILLIS : TIME_LIMIT_MILLIS)
+                    && !evaluation.hasFlag(Evaluation.CACHE_ONLY));
             if (evaluation.awaitedCount > 0 || evaluation.isBlocked) {
                 if (!isLate) {
                     scheduler.awaitOutcomes();

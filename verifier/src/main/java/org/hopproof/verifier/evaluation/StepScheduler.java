@@ -22,6 +22,9 @@ public final class StepScheduler {
     /** After this many steps, outcomes share a step, so that a long path cannot cause one for each of its ends. */
     private static final int MAX_IMMEDIATE_STEP_COUNT = 8;
 
+    /** One late outcome can wake a whole table, which must leave time for new paths. */
+    private static final int LATE_STEPS_PER_MILLI = 512;
+
     private static final int MAX_BACKGROUND_COUNT = 4_096;
     private static final int BYTES_PER_PATH = 96;
     private static final int BYTES_PER_HOP = 32;
@@ -52,6 +55,9 @@ public final class StepScheduler {
     private long waitingBytes;
     private int backgroundCount;
     private int retryCount;
+
+    /** In the current millisecond. */
+    private int lateStepCount;
 
     StepScheduler(
             ScheduledExecutorService eventLoop,
@@ -190,18 +196,26 @@ public final class StepScheduler {
 
     /** Follows the end of one wait. {@code mayNeedQuestion} says that the outcome may be the cause of a further question. */
     void handleOutcome(boolean mayNeedQuestion) {
-        boolean isLate = evaluation.hasFlag(Evaluation.COMPLETE);
-        if (isLate && !evaluation.getOwner().acceptsLateResult(evaluation.getPathId())) {
-            closeIfUnused();
-        } else if (evaluation.getInt(Evaluation.WAIT_COUNT) == 0) {
-            markReady();
-        } else if (mayNeedQuestion || isLate || evaluation.hasFlag(Evaluation.EAGER)) {
-            if (evaluation.getInt(Evaluation.STEP_COUNT) < MAX_IMMEDIATE_STEP_COUNT) {
-                markReady();
-            } else if (!evaluation.hasFlag(Evaluation.THROTTLED)) {
-                evaluation.setFlags(Evaluation.THROTTLED, true);
-                setTimer(log.getNowMillis() + evaluation.getInt(Evaluation.STEP_COUNT) / 4);
+        boolean isLast = evaluation.getInt(Evaluation.WAIT_COUNT) == 0;
+        int stepCount = evaluation.getInt(Evaluation.STEP_COUNT);
+        int delayMillis = isLast || stepCount < MAX_IMMEDIATE_STEP_COUNT ? 0 : stepCount / 4;
+        if (!evaluation.hasFlag(Evaluation.COMPLETE)) {
+            if (isLast || mayNeedQuestion || evaluation.hasFlag(Evaluation.EAGER)) {
+                scheduleStep(delayMillis);
             }
+        } else if (evaluation.getOwner().acceptsLateResult(evaluation.getPathId())) {
+            scheduleStep(delayMillis + lateStepCount++ / LATE_STEPS_PER_MILLI);
+        } else {
+            closeIfUnused();
+        }
+    }
+
+    private void scheduleStep(int delayMillis) {
+        if (delayMillis == 0) {
+            markReady();
+        } else if (!evaluation.hasFlag(Evaluation.THROTTLED)) {
+            evaluation.setFlags(Evaluation.THROTTLED, true);
+            setTimer(log.getNowMillis() + delayMillis);
         }
     }
 
@@ -213,15 +227,24 @@ public final class StepScheduler {
         timers.cancelTimer(evaluation.getSlot());
         evaluation.setFlags(Evaluation.SUSPENDED | Evaluation.DEFERRED, false);
         evaluation.setFlags(Evaluation.COMPLETE | Evaluation.ADMITTED, true);
+        // A watched path counts towards the memory of routes, so a silent prover cannot crowd out new paths with it.
+        if (evaluation.getOwner().acceptsLateResult(evaluation.getPathId())) {
+            releaseCharge();
+        }
         closeIfUnused();
     }
 
     private void closeIfUnused() {
         if (evaluation.getInt(Evaluation.WAIT_COUNT) == 0 && !evaluation.hasFlag(Evaluation.READY)) {
             timers.cancelTimer(evaluation.getSlot());
-            waitingBytes -= evaluation.getInt(Evaluation.CHARGED_BYTES);
+            releaseCharge();
             evaluation.close();
         }
+    }
+
+    private void releaseCharge() {
+        waitingBytes -= evaluation.getInt(Evaluation.CHARGED_BYTES);
+        evaluation.setInt(Evaluation.CHARGED_BYTES, 0);
     }
 
     private boolean isGuaranteed() {
@@ -282,6 +305,7 @@ public final class StepScheduler {
     private void recordProgress() {
         if (log.getNowMillis() != progressMillis) {
             progressMillis = log.getNowMillis();
+            lateStepCount = 0;
             admission.recordProgress(
                     dispatcher.getQueueDelayMillis(), dispatcher.counters.endedQuestionCount, progressMillis);
         }
