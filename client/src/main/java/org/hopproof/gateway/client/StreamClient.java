@@ -151,7 +151,7 @@ public final class StreamClient {
 
     private ByteBuf beginRequest(StreamSession session, int type, long tag, long routeId, int updateLength) {
         ByteBuf buffer = getOutput();
-        long header = type << 24 | ((type == Frames.ANNOUNCE ? 16 : 8) + updateLength);
+        long header = (long) type << 24 | ((type == Frames.ANNOUNCE ? 16 : 8) + updateLength);
         buffer.writeLong(header << 32 | Integer.toUnsignedLong(session.id))
                 .writeInt(pending.addRequest(session.id, tag, tick));
         return type == Frames.ANNOUNCE ? buffer.writeLong(routeId) : buffer;
