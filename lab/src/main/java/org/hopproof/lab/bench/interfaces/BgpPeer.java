@@ -3,10 +3,12 @@ package org.hopproof.lab.bench.interfaces;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.util.function.UnaryOperator;
 import org.hopproof.formats.bgp.ByteReader;
 import org.hopproof.formats.bgp.MessageHeader;
 import org.hopproof.formats.bgp.OpenMessage;
@@ -27,11 +29,17 @@ final class BgpPeer implements AutoCloseable {
 
     /** Returns once the other end has accepted {@code open}. */
     BgpPeer(Address target, String sourceHost, OpenMessage open) throws IOException {
+        this(target, sourceHost, open, source -> new BufferedInputStream(source, 1 << 16));
+    }
+
+    /** Reads the socket through the stream that {@code bufferFactory} returns. */
+    BgpPeer(Address target, String sourceHost, OpenMessage open, UnaryOperator<InputStream> bufferFactory)
+            throws IOException {
         socket = new Socket(InetAddress.getByName(target.host()), target.port(), InetAddress.getByName(sourceHost), 0);
         try {
             socket.setTcpNoDelay(true);
             socket.setSoTimeout((int) Transfer.TIMEOUT.toMillis());
-            input = new DataInputStream(new BufferedInputStream(socket.getInputStream(), 1 << 16));
+            input = new DataInputStream(bufferFactory.apply(socket.getInputStream()));
             encoding = new UpdateEncoding(true, open.addPathReceiveFamilies, true);
             getOutput().write(TableEncoder.encodeSessionStart(open));
             for (int expectedType : new int[] {MessageHeader.OPEN, MessageHeader.KEEPALIVE}) {

@@ -4,10 +4,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
@@ -29,6 +31,9 @@ import org.hopproof.verifier.VerifierStatistics;
  */
 final class BmpTransfer implements Transfer {
     private record Event(String line, long receivedNanos) {}
+
+    /** A table takes about 500 ms, and the last interval counts as part of it. */
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
 
     private final Address address;
     private final ApiClient client;
@@ -72,11 +77,11 @@ final class BmpTransfer implements Transfer {
         try (Socket socket = new Socket(address.host(), address.port())) {
             socket.setTcpNoDelay(true);
             sender.start(socket.getOutputStream()).join();
-            Polling.waitUntil("the verdicts of the BMP routes", TIMEOUT, () -> {
+            Polling.waitForValue("the verdicts of the BMP routes and their leak events", TIMEOUT, POLL_INTERVAL, () -> {
                 endCounts = readCounts();
-                return sumCounts(endCounts) - sumCounts(startCounts) >= encoder.routeCount();
+                boolean isDecided = sumCounts(endCounts) - sumCounts(startCounts) >= encoder.routeCount();
+                return isDecided && getEventCount() >= getLeakCount() ? Optional.of(endCounts) : Optional.empty();
             });
-            Polling.waitUntil("the leak events", TIMEOUT, () -> getEventCount() >= getLeakCount());
         }
     }
 

@@ -199,7 +199,7 @@ public final class InterfaceBench {
         meter.start();
         long startNanos = System.nanoTime();
         transfer.sendTable();
-        long elapsedNanos = System.nanoTime() - startNanos - transfer.getStartupNanos();
+        long elapsedNanos = transfer.getEndNanos() - startNanos - transfer.getStartupNanos();
         ResourceUsage usage = meter.stop(elapsedNanos);
         long residentBytes = lab.getProcesses().stream()
                 .filter(process -> process.name().equals(hostName))

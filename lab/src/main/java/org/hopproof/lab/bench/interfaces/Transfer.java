@@ -13,6 +13,11 @@ interface Transfer {
     /** Returns when every route has its verdict. */
     void sendTable() throws IOException;
 
+    /** Returns when the last verdict arrived. Called as soon as {@link #sendTable} has returned. */
+    default long getEndNanos() {
+        return System.nanoTime();
+    }
+
     /** Returns the part of the transfer that a new process took to start and to produce its first result. */
     default long getStartupNanos() {
         return 0;
