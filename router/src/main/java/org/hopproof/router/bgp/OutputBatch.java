@@ -3,8 +3,7 @@ package org.hopproof.router.bgp;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
 import org.hopproof.core.path.Update;
 import org.hopproof.formats.bgp.ByteWriter;
 import org.hopproof.formats.bgp.Family;
@@ -25,7 +24,11 @@ final class OutputBatch {
     private static final int PREFETCH_GROUP_SIZE = 32;
 
     private final LongArrayList rows = new LongArrayList();
-    private List<byte[]> entries = new ArrayList<>();
+
+    /** Not a list, whose store would load the class of the entry and so miss the cache. */
+    private byte[][] entries = new byte[1][];
+
+    private int rowCount;
     private int maxByteCount;
 
     /** Set by {@link #encodeMessages}. */
@@ -42,8 +45,9 @@ final class OutputBatch {
 
     void clear() {
         rows.clear();
-        // A new list is in the young generation, where a store needs no memory fence.
-        entries = new ArrayList<>(entries.size());
+        // A new array is in the young generation, where a store needs no memory fence.
+        entries = new byte[rowCount][];
+        rowCount = 0;
         maxByteCount = 0;
         messages = null;
     }
@@ -53,7 +57,10 @@ final class OutputBatch {
         rows.add(prefix.prefixHigh);
         rows.add(prefix.prefixLow);
         rows.add((long) pathId << 32 | ((code & 0xFF) << 16 | prefix.ipVersion << 8 | prefix.prefixLength));
-        entries.add(entry);
+        if (rowCount == entries.length) {
+            entries = Arrays.copyOf(entries, 2 * rowCount);
+        }
+        entries[rowCount++] = entry;
         maxByteCount += UpdateWriter.MAX_ROUTE_OVERHEAD + attributeLength;
     }
 
@@ -62,9 +69,9 @@ final class OutputBatch {
         UpdateWriter writer = new UpdateWriter(maxMessageLength, true, message -> message.copyTo(output));
         ByteWriter attributes = new ByteWriter();
         Update prefix = new Update();
-        for (int row = 0; row < entries.size(); row++) {
+        for (int row = 0; row < rowCount; row++) {
             if (row % PREFETCH_GROUP_SIZE == 0) {
-                prefetchEntries(row, Math.min(entries.size(), row + PREFETCH_GROUP_SIZE));
+                prefetchEntries(row, Math.min(rowCount, row + PREFETCH_GROUP_SIZE));
             }
             encodeRow(row, writer, attributes, prefix);
         }
@@ -75,10 +82,10 @@ final class OutputBatch {
     private void prefetchEntries(int startRow, int endRow) {
         int sum = 0;
         for (int row = startRow; row < endRow; row++) {
-            sum += entries.get(row).length;
+            sum += entries[row].length;
         }
         for (int row = startRow; row < endRow; row++) {
-            sum += new ReceivedAttributes(entries.get(row)).prefetchBytes();
+            sum += new ReceivedAttributes(entries[row]).prefetchBytes();
         }
         prefetchedSum = sum;
     }
@@ -97,7 +104,7 @@ final class OutputBatch {
         if (code == WITHDRAWAL) {
             writer.startWithdrawals(family);
         } else {
-            ReceivedAttributes received = new ReceivedAttributes(entries.get(row));
+            ReceivedAttributes received = new ReceivedAttributes(entries[row]);
             attributes
                     .clear()
                     .writeBytes(received.entry, 0, received.getLength())
