@@ -94,42 +94,25 @@ final class ServerSession {
         /** The unsigned request id of each announce that has no result yet, by local route id. */
         private final Long2LongOpenHashMap requestIds = new Long2LongOpenHashMap();
 
-        /** The announce in progress. Many are decided during the call, and never enter the map. */
-        private long currentRequestId = NO_REQUEST;
-
-        private long currentLocalId;
-
-        /** No key of the map exceeds it, so a table with ascending route ids needs no search for a replaced route. */
-        private long maxWaitingLocalId = Long.MIN_VALUE;
-
         WatchedRoutes() {
             requestIds.defaultReturnValue(NO_REQUEST);
         }
 
         void announce(int requestId, long localId, Update update) {
             VerifierSession batchSession = getBatchSession();
-            if (localId <= maxWaitingLocalId) {
-                completeRequest(localId, SUPERSEDED);
-            }
-            currentLocalId = localId;
-            currentRequestId = Integer.toUnsignedLong(requestId);
+            writeResult(requestIds.put(localId, Integer.toUnsignedLong(requestId)), localId, SUPERSEDED);
             batchSession.announce(localId, update);
-            if (currentRequestId != NO_REQUEST) {
-                requestIds.put(localId, currentRequestId);
-                maxWaitingLocalId = Math.max(maxWaitingLocalId, localId);
-                currentRequestId = NO_REQUEST;
-            }
         }
 
         void withdraw(long localId) {
             VerifierSession batchSession = getBatchSession();
-            completeRequest(localId, SUPERSEDED);
+            writeResult(requestIds.remove(localId), localId, SUPERSEDED);
             batchSession.withdraw(localId);
         }
 
         @Override
         public void onVerdict(long localId, Result result) {
-            completeRequest(localId, result);
+            writeResult(requestIds.remove(localId), localId, result);
         }
 
         @Override
@@ -137,13 +120,7 @@ final class ServerSession {
             group.writeVerdictChange(id, partitioner.toRouteId(partition, localId), result);
         }
 
-        private void completeRequest(long localId, Result result) {
-            long requestId = currentRequestId;
-            if (requestId == NO_REQUEST || localId != currentLocalId) {
-                requestId = requestIds.remove(localId);
-            } else {
-                currentRequestId = NO_REQUEST;
-            }
+        private void writeResult(long requestId, long localId, Result result) {
             if (requestId != NO_REQUEST) {
                 group.writeRouteResult(id, (int) requestId, partitioner.toRouteId(partition, localId), result);
             }
