@@ -198,7 +198,7 @@ public final class NodeDaemon implements Closeable {
                         READY_UPTIME_MILLIS
                                 - ManagementFactory.getRuntimeMXBean().getUptime(),
                         () -> startedHost.getStatistics().countRequests())
-                : warmUp.start();
+                : warmUp.startForNetworks(startedHost.getNodes().size());
     }
 
     private Supplier<AspaStatus> startAspaSource(NodeConfig config) {

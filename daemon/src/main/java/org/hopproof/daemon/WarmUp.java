@@ -62,6 +62,7 @@ final class WarmUp implements AutoCloseable {
     private boolean isStarted;
     private volatile LongSupplier realRequestCounter = () -> 0;
     private long realRequestCount;
+    private volatile int preTouchedNetworkCount;
 
     /** The daemon's own {@code config} and {@code environment} keep the compiler's type profiles accurate. */
     WarmUp(NodeConfig config, Environment environment) {
@@ -98,10 +99,17 @@ final class WarmUp implements AutoCloseable {
                 });
     }
 
+    /** Like {@link #start}, and also prepares the heap for a mass reset of {@code networkCount} networks. */
+    CompletableFuture<Void> startForNetworks(int networkCount) {
+        preTouchedNetworkCount = IS_SMALL_MACHINE ? 0 : networkCount;
+        return start();
+    }
+
     private void runLogged() {
         LOG.info("warming up on a private federation for at most {} s", timeLimit.toSeconds());
         try {
             long startNanos = System.nanoTime();
+            HeapPreTouch.touchPages(preTouchedNetworkCount);
             long decidedCount = runRounds();
             // Otherwise the first real traffic would pause for the warm-up's garbage. The daemon's options make it
             // concurrent.

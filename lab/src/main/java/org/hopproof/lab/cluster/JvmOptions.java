@@ -27,8 +27,8 @@ public final class JvmOptions {
     private static final long BASE_HOST_HEAP = 1024 * MIB;
     private static final long BASE_REPLICA_HEAP = 256 * MIB;
 
-    /** A network's upper tree levels, budget and verifier state. */
-    private static final long HEAP_PER_NETWORK = 160 * 1024;
+    /** A network's upper tree levels, budget, verifier state and share of the routes of a mass reset. */
+    private static final long HEAP_PER_NETWORK = 512 * 1024;
 
     /** A directory entry in a mirror or a replica, with the log entries that built it. */
     private static final long HEAP_PER_LISTED_ASN = 8 * 1024;
