@@ -122,8 +122,9 @@ final class BenchContext {
             isDriverWarm = true;
             Traffic sample = traffic.derive(
                     "warm-up", traffic.plan().filterUpdates(index -> index < DriverWarmUp.MAX_SAMPLE_SIZE), 1);
-            RouteTracker discarded = new RouteTracker(
-                    sample, new VerdictChecker(target.cluster().getTopology(), true), (first, second) -> 0);
+            VerdictChecker checker = new VerdictChecker(target.cluster().getTopology(), true);
+            checker.warmUp(sample.plan());
+            RouteTracker discarded = new RouteTracker(sample, checker, (first, second) -> 0);
             DriverWarmUp.runWorkload(sample, linkTokens, discarded::createInspector, discarded::createChangeInspector);
         }
     }

@@ -60,9 +60,25 @@ final class VerdictChecker {
         };
     }
 
+    /** Runs the citation check on true answers for {@code plan}, so that it is compiled. Its findings are dropped. */
+    void warmUp(UpdatePlan plan) {
+        Update update = new Update();
+        Result result = new Result();
+        result.verdict = Verdict.VALID;
+        for (int index = 0; index < plan.getSize(); index++) {
+            plan.readUpdate(index, update);
+            oracle.citeTrueAnswers(plan.getVerifier(index), update, result);
+            findError(plan.getVerifier(index), update, result);
+        }
+    }
+
+    private @Nullable String findError(int verifier, Update update, Result result) {
+        return oracle.findError(verifier, update, result, this::findInitialPolicy);
+    }
+
     private void checkCitations(UpdatePlan plan, int index, Result result, Update update) {
         plan.readUpdate(index, update);
-        String error = oracle.findError(plan.getVerifier(index), update, result, this::findInitialPolicy);
+        String error = findError(plan.getVerifier(index), update, result);
         if (error != null) {
             recordError(plan, index, error);
         }

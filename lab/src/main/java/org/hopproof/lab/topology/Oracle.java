@@ -9,6 +9,7 @@ import org.hopproof.core.path.Update;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.core.policy.Relation;
 import org.hopproof.core.verdict.Answer;
+import org.hopproof.core.verdict.HopType;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.core.verdict.Verdict;
@@ -203,6 +204,24 @@ public final class Oracle {
             }
         }
         return null;
+    }
+
+    /** Fills {@code result} with the hops of {@code update} and the true answers of their members, as of epoch 1. Hop types are arbitrary. */
+    public void citeTrueAnswers(int verifier, Update update, Result result) {
+        int[] path = reversePath(update);
+        result.reset(Math.max(0, path.length - (update.role == Role.OBSERVER ? 1 : 0)));
+        Arrays.setAll(result.asns, index -> index < path.length ? path[index] : verifier);
+        for (int hop = 0; hop < result.hopCount; hop++) {
+            Policy sender = policies.apply(result.asns[hop]);
+            Policy receiver = policies.apply(result.asns[hop + 1]);
+            result.setHop(
+                    hop,
+                    HopType.UP,
+                    sender == null ? Answer.NONE : getTrueAnswer(sender, result.asns[hop + 1]),
+                    1,
+                    receiver == null ? Answer.NONE : getTrueAnswer(receiver, result.asns[hop]),
+                    1);
+        }
     }
 
     private static Answer getCitedAnswer(Result result, int citation) {
