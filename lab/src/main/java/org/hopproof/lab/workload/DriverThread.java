@@ -86,6 +86,10 @@ final class DriverThread {
         return routers.get(slot);
     }
 
+    boolean isConnected() {
+        return routers.stream().allMatch(router -> router.selectSession().isOpen());
+    }
+
     int[] findWarmVerifiers() {
         return routers.stream()
                 .filter(SimulatedRouter::isWarm)

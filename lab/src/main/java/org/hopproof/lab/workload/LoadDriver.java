@@ -123,6 +123,13 @@ public final class LoadDriver implements AutoCloseable {
                 .distinct();
     }
 
+    /** Returns whether every router has an open session. */
+    public boolean isConnected() {
+        return threads.stream()
+                .allMatch(thread -> CompletableFuture.supplyAsync(thread::isConnected, thread.eventLoop)
+                        .join());
+    }
+
     /** Installs one inspector on each driver thread. {@code inspectors} is called on the caller's thread. */
     public void setChangeInspectors(Supplier<ChangeInspector> inspectors) {
         for (DriverThread thread : threads) {

@@ -39,7 +39,7 @@ final class BmpTransfer implements Transfer {
     private final ApiClient client;
     private final TableEncoder encoder;
     private final TableSender sender;
-    private final VerifierStatistics startCounts;
+    private VerifierStatistics startCounts;
     private final List<Event> events = new ArrayList<>();
     private VerifierStatistics endCounts;
 
@@ -48,6 +48,11 @@ final class BmpTransfer implements Transfer {
         this.client = client;
         this.encoder = encoder;
         sender = new TableSender(encoder.encodeBmp(), routesPerSecond);
+        connect();
+    }
+
+    @Override
+    public void connect() throws IOException {
         startCounts = readCounts();
         endCounts = startCounts;
     }

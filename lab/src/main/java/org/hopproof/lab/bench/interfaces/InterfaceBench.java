@@ -175,11 +175,6 @@ public final class InterfaceBench {
     private InterfaceReport.Row measureInterface(Lab lab, Interface kind, Address routerListener, boolean isDedicated)
             throws IOException {
         String hostName = lab.getHostName(getAsn(kind));
-        long restartNanos = System.nanoTime();
-        if (isDedicated) {
-            lab.restart(hostName);
-        }
-        double readySeconds = isDedicated ? Math.round((System.nanoTime() - restartNanos) / 1e7) / 1e2 : 0;
         UpdatePlan table = new InternetTable(planner, verifiers[kind.ordinal()]).planRoutes(isShuffled);
         TableEncoder encoder = createEncoder(lab, kind, table, table.getSize());
         ApiClient client = new ApiClient(lab.getRouterProfile(encoder.asn()), Transfer.TIMEOUT);
@@ -195,6 +190,12 @@ public final class InterfaceBench {
                         routesPerSecond == 0 ? DEFAULT_STREAM_RATE : routesPerSecond);
             case BIRD -> throw new IllegalArgumentException("the interface bird is no single transfer");
         };
+        long restartNanos = System.nanoTime();
+        if (isDedicated) {
+            lab.restart(hostName);
+        }
+        double readySeconds = isDedicated ? Math.round((System.nanoTime() - restartNanos) / 1e7) / 1e2 : 0;
+        transfer.connect();
         ResourceMeter meter = new ResourceMeter(lab);
         meter.start();
         long startNanos = System.nanoTime();

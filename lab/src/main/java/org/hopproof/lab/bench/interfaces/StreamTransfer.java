@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import org.hopproof.core.path.Update;
 import org.hopproof.gateway.client.ClientProfile;
+import org.hopproof.lab.cluster.Polling;
 import org.hopproof.lab.workload.ChangeInspector;
 import org.hopproof.lab.workload.DriverWarmUp;
 import org.hopproof.lab.workload.LinkTokenSource;
@@ -65,6 +66,11 @@ final class StreamTransfer implements Transfer {
                 LoadDriver.DEFAULT_TIMEOUT,
                 LoadDriver.DEFAULT_SEND_INTERVAL);
         run = driver.prepareRun(workload, LinkTokenSource.NONE, () -> inspector);
+    }
+
+    @Override
+    public void connect() throws IOException {
+        Polling.waitUntil("the stream session to open", TIMEOUT, driver::isConnected);
     }
 
     @Override

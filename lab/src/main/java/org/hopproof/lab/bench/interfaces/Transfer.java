@@ -10,6 +10,9 @@ interface Transfer {
     /** The longest wait for the node. */
     Duration TIMEOUT = Duration.ofMinutes(5);
 
+    /** Precedes {@link #sendTable}. The node may have restarted since this object was created. */
+    default void connect() throws IOException {}
+
     /** Returns when every route has its verdict. */
     void sendTable() throws IOException;
 
