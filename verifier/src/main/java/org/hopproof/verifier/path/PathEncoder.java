@@ -51,6 +51,7 @@ public final class PathEncoder {
         }
         size = PathStore.getHalfOffset(length, 0, halfCount);
         int listedCount = isAmbiguous ? appendFirstHalves(update) : 0;
+        resizeRecord(PathStore.roundSize(size));
         record[PathStore.SHAPE] =
                 listedCount << 16 | halfCount << 12 | path.getRole().ordinal() << 8 | length;
     }

@@ -31,6 +31,9 @@ public class PathStore {
 
     static final int ASNS = SHAPE + 1;
 
+    /** Above the size of a path of 13 ASNs with all of its tokens. */
+    private static final int MAX_USUAL_SIZE = 128;
+
     private static final int PAGE_SHIFT = 11;
 
     /** With room for a usual record that starts at the last id of the page. */
@@ -138,8 +141,9 @@ public class PathStore {
         } else if (token == AMBIGUOUS) {
             int[] page = getPage(id);
             int network = getAsn(id, (endIndex + 1) >> 1);
-            int endOffset = getOffset(id) + getNextId(id) - id;
-            for (int offset = endOffset - 3 * (readField(id, SHAPE) >>> 16); offset < endOffset; offset += 3) {
+            int shape = readField(id, SHAPE);
+            int endOffset = getOffset(id) + getUsedSize(shape);
+            for (int offset = endOffset - 3 * (shape >>> 16); offset < endOffset; offset += 3) {
                 if (page[offset] == network
                         && LinkTokens.getMarker(page[offset + 1]) == LinkTokens.EXPORT_MARKER - (endIndex & 1)) {
                     candidates.add(LinkTokens.getToken(page[offset + 1], page[offset + 2]));
@@ -171,8 +175,7 @@ public class PathStore {
     }
 
     public final int getNextId(int id) {
-        int shape = readField(id, SHAPE);
-        return id + getHalfOffset(shape & 0xFF, 0, shape >> 12 & 15) + 3 * (shape >>> 16);
+        return id + roundSize(getUsedSize(readField(id, SHAPE)));
     }
 
     public long getByteCount() {
@@ -185,6 +188,18 @@ public class PathStore {
 
     protected final void writeField(int id, int field, int value) {
         getPage(id)[getOffset(id) + field] = value;
+    }
+
+    /**
+     * Returns the size of a record that uses {@code usedSize} ints. A freed record serves only its own size, and outside
+     * networks choose the sizes, so an unusual one is rounded up to a power of two.
+     */
+    static int roundSize(int usedSize) {
+        return usedSize <= MAX_USUAL_SIZE ? usedSize : Integer.highestOneBit(usedSize - 1) << 1;
+    }
+
+    private static int getUsedSize(int shape) {
+        return getHalfOffset(shape & 0xFF, 0, shape >> 12 & 15) + 3 * (shape >>> 16);
     }
 
     static int getTokensOffset(int length) {

@@ -178,7 +178,7 @@ public final class RouteTable extends PathSource {
 
     /** Returns {@link WatchedPaths#NO_PATH} at a limit, unless the route replaces another and allocates nothing. */
     private int internPath(long routeId, NormalizedPath path, Update update) {
-        boolean isExhausted = watcher.routeMemory.isExhausted();
+        boolean isExhausted = watcher.routeMemory.isExhausted() || paths.isFull();
         if ((isExhausted || routes.getSize() >= MAX_ROUTE_COUNT) && !routes.containsRoute(routeId)) {
             return WatchedPaths.NO_PATH;
         }
@@ -189,7 +189,7 @@ public final class RouteTable extends PathSource {
             return pathId;
         }
         watcher.encoder.encodePath(path, update);
-        return isExhausted && !paths.hasCapacity(watcher.encoder) ? pathId : paths.addPath(watcher.encoder, key);
+        return isExhausted && !paths.canReuseMemory(watcher.encoder) ? pathId : paths.addPath(watcher.encoder, key);
     }
 
     /**

@@ -65,6 +65,16 @@ final class WatchedPaths extends PathStore {
         return id != HashIndex.NO_ID && matchesPath(id, path) ? id : NO_PATH;
     }
 
+    /** Returns whether {@link #addPath} would allocate no record. */
+    boolean canReuseMemory(PathEncoder encoder) {
+        return freeIds.get(encoder.getSize()) != NO_PATH || hasCapacity(encoder);
+    }
+
+    /** Returns whether the ids are nearly used up, which takes 4 GB. */
+    boolean isFull() {
+        return getEndId() >= 1 << 30;
+    }
+
     /** Adds the path that {@code encoder} holds, with no route, and returns its id. */
     int addPath(PathEncoder encoder, long key) {
         int id = freeIds.isEmpty() ? NO_PATH : freeIds.get(encoder.getSize());
