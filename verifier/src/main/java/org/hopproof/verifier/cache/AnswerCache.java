@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class AnswerCache {
     public static final int NO_END = -1;
 
-    /** The end's latest lookup has no outcome yet. */
+    /** The end's shared lookup has no outcome yet. */
     public static final int LOOKING_UP = 1;
 
     /** A live question to the end has no outcome yet. */
@@ -207,7 +207,7 @@ public final class AnswerCache {
         details.setHashes(getDetailsId(end), hash, getLookupHash(end));
     }
 
-    /** Returns the hash of the token halves of the end's latest lookup. */
+    /** Returns the hash of the token halves of the end's shared lookup. */
     public int getLookupHash(int end) {
         return details.getLookupHash(getDetailsId(end));
     }

@@ -12,7 +12,7 @@ import java.util.Objects;
 final class LinkDetails {
     private static final int TOKEN = 0;
 
-    /** The hash of the latest lookup (upper half) and that of the last live question's tokens. */
+    /** The hash of the shared lookup (upper half) and that of the last live question's tokens. */
     private static final int HASHES = 1;
 
     /** The first node of the list of waiters, or 0. A node is a waiter and, below it, the index of the next node. */

@@ -59,8 +59,11 @@ public final class LinkEnd {
         return REASONS[(int) word >> FAILURE_SHIFT & FAILURE_MASK];
     }
 
+    /** An overloaded prover still answers a question with a valid link token. */
     public static boolean hasFailedForLackOfToken(long word) {
-        return getFailure(word) == Reason.BUDGET_EXCEEDED || (word & FAILED_WITHOUT_TOKEN) != 0;
+        return getFailure(word) == Reason.BUDGET_EXCEEDED
+                || getFailure(word) == Reason.OVERLOADED
+                || (word & FAILED_WITHOUT_TOKEN) != 0;
     }
 
     /** Returns {@code word} with a failure in {@code epoch}, and no flag of an earlier one. An answer from the same epoch stays. */

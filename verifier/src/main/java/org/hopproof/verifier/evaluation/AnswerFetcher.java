@@ -2,6 +2,7 @@ package org.hopproof.verifier.evaluation;
 
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import org.hopproof.core.commitment.PeerClaimOpener;
 import org.hopproof.core.crypto.SecretHash;
 import org.hopproof.core.verdict.Answer;
 import org.hopproof.core.verdict.Reason;
@@ -9,6 +10,7 @@ import org.hopproof.log.directory.Directory;
 import org.hopproof.transport.Question;
 import org.hopproof.verifier.cache.AnswerCache;
 import org.hopproof.verifier.cache.LinkEnd;
+import org.hopproof.verifier.cache.UnpairedClaims;
 import org.hopproof.verifier.fetch.LogReader;
 import org.hopproof.verifier.fetch.Querier;
 import org.hopproof.verifier.fetch.QuestionDispatcher;
@@ -20,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * flight, or not at all. The caller holds the lock of its cache. Confined to one event loop.
  *
  * <p>A path with both halves of the token has a lookup first, whatever other paths have done at that end, so neither a
- * silent prover nor a forged token delays it. An end has one live question at a time. Token candidates that could occupy
+ * silent prover nor a forged token delays it. The paths with one token share an end's lookup, and meanwhile a path with
+ * another token has a private one. An end has one live question at a time. Token candidates that could occupy
  * it for longer pass a {@link TokenSearcher} first.
  */
 final class AnswerFetcher {
@@ -167,15 +170,26 @@ final class AnswerFetcher {
     private boolean awaitLookup(Querier querier, int endIndex, int end, long firstHalf, long secondHalf) {
         AnswerCache cache = querier.cache();
         int hash = (int) SecretHash.addWord(SecretHash.addWord(0, firstHalf), secondHalf);
-        if (!cache.hasFlag(end, AnswerCache.LOOKING_UP) || cache.getLookupHash(end) != hash) {
-            if ((evaluation.getEndFlags(endIndex) & Evaluation.END_MISSED) != 0) {
+        int flags = evaluation.getEndFlags(endIndex);
+        boolean hasSharedLookup = cache.hasFlag(end, AnswerCache.LOOKING_UP);
+        if (!hasSharedLookup || cache.getLookupHash(end) != hash) {
+            if ((flags & Evaluation.END_MISSED) != 0) {
                 return false;
             }
             if (dispatcher.isFull()) {
                 evaluation.isBlocked = true;
                 return true;
             }
-            dispatcher.addLookup(querier, end, firstHalf, secondHalf, hash);
+            if (!hasSharedLookup) {
+                dispatcher.addLookup(querier, end, firstHalf, secondHalf, QuestionDispatcher.SHARED);
+                cache.setFlags(end, AnswerCache.LOOKING_UP, true);
+                cache.setLookupHash(end, hash);
+            } else if ((flags & Evaluation.END_WAITING) == 0) {
+                dispatcher.addLookup(querier, end, firstHalf, secondHalf, evaluation.getWaiter(endIndex));
+                evaluation.recordWait(endIndex);
+                isLookingUp = true;
+                return true;
+            }
         }
         isLookingUp = true;
         awaitOutcome(cache, endIndex, end);
@@ -195,7 +209,7 @@ final class AnswerFetcher {
         }
         int tokenHash = loadCandidates(cache, endIndex, end);
         boolean hasNewTokens = tokenHash != 0 && tokenHash != cache.getTokenHash(end);
-        if (needsClaim && !hasNewTokens && hasUnpairedClaim(cache, end)) {
+        if (needsClaim && hasUsableClaim(cache, end, hasNewTokens)) {
             return Reason.NONE;
         }
         Reason failure = getRecentFailure(cache, end);
@@ -282,10 +296,13 @@ final class AnswerFetcher {
         return hadInvalidTokens && !candidates.isEmpty();
     }
 
-    private boolean hasUnpairedClaim(AnswerCache cache, int end) {
+    /** New tokens cannot improve a claim whose pads are released. */
+    private boolean hasUsableClaim(AnswerCache cache, int end, boolean hasNewTokens) {
         int epoch = getCurrentEpoch(cache.getWord(end));
         int subjectEpoch = getCurrentEpoch(cache.getWord(end ^ 1));
-        return cache.getClaims().findClaim(cache.getAsn(end), epoch, cache.getAsn(end ^ 1), subjectEpoch) != null;
+        UnpairedClaims.Claim claim =
+                cache.getClaims().findClaim(cache.getAsn(end), epoch, cache.getAsn(end ^ 1), subjectEpoch);
+        return claim != null && (!hasNewTokens || PeerClaimOpener.isReleased(claim.bytes));
     }
 
     private int getCurrentEpoch(long word) {

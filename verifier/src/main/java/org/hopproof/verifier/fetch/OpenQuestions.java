@@ -18,7 +18,7 @@ final class OpenQuestions extends SlotTable<Querier> {
     /** {@link AnswerCache#LOOKING_UP} or {@link AnswerCache#ASKING}. */
     static final int KIND = 6;
 
-    /** Of a lookup's two halves, or of all the route's candidates, including those that a search has excluded. */
+    /** Of all the route's candidates, including those that a search has excluded. */
     static final int TOKEN_HASH = 7;
 
     // Of a live question.
@@ -30,6 +30,7 @@ final class OpenQuestions extends SlotTable<Querier> {
     static final int SECOND_HALF = 10;
     static final int KEY_HIGH = 10;
     static final int KEY_LOW = 12;
+    static final int WAITER = 14;
 
     OpenQuestions() {
         super(4);
@@ -52,6 +53,10 @@ final class OpenQuestions extends SlotTable<Querier> {
 
     boolean isLookup() {
         return getInt(KIND) == AnswerCache.LOOKING_UP;
+    }
+
+    boolean isPrivateLookup() {
+        return isLookup() && getLong(WAITER) != QuestionDispatcher.SHARED;
     }
 
     /** Returns whether the question is about the prover's own leaf, which speaks for the subjects without one. */

@@ -83,10 +83,14 @@ final class OutcomeWriter {
         wakeWaiters(cache, end, isProvider && !questions.isAboutOwnLeaf() ? Waiters.PROVIDER : Waiters.CHANGED);
     }
 
+    /** While the end has a live question, its paths go on waiting for that, and learn of the miss if it fails. */
     void writeMiss(boolean isAwaited) {
         AnswerCache cache = questions.getOwner().cache();
-        int outcome = isAwaited ? Waiters.AWAITED : Waiters.MISSED;
-        wakeWaiters(cache, closeQuestion(cache), questions.isCurrent(log.getDirectory()) ? outcome : Waiters.CHANGED);
+        int end = closeQuestion(cache);
+        boolean isCurrent = questions.isCurrent(log.getDirectory());
+        boolean keepsWaiters = questions.isPrivateLookup() || (isCurrent && cache.hasFlag(end, AnswerCache.ASKING));
+        int outcome = !isCurrent ? Waiters.CHANGED : isAwaited ? Waiters.AWAITED : Waiters.MISSED;
+        wakeWaiters(cache, keepsWaiters ? AnswerCache.NO_END : end, outcome);
     }
 
     /** A question whose link tokens were refused is repeated without them, and its paths go on waiting. */
@@ -108,7 +112,7 @@ final class OutcomeWriter {
         if (isCurrent || reason != Reason.BAD_PROOF) {
             storeFailure(cache, end, isRefused && questions.isAboutOwnLeaf() ? Reason.NO_COMMITMENT : reason);
         }
-        wakeWaiters(cache, end, Waiters.CHANGED);
+        wakeWaiters(cache, end, isCurrent ? Waiters.MISSED : Waiters.CHANGED);
     }
 
     void storeFailure(AnswerCache cache, int end, Reason reason) {
@@ -127,7 +131,7 @@ final class OutcomeWriter {
         cache.setFailureMillis(end, (int) log.getNowMillis());
     }
 
-    /** Returns the question's end. A lookup that another has superseded may find its link evicted. */
+    /** Returns the question's end. A private lookup may find its link evicted. */
     private int closeQuestion(AnswerCache cache) {
         int end = cache.findEnd(questions.getInt(OpenQuestions.PROVER), questions.getInt(OpenQuestions.SUBJECT));
         if (!questions.isLookup()) {
@@ -137,13 +141,16 @@ final class OutcomeWriter {
             return end;
         }
         counters.openLookupCount--;
-        if (end != AnswerCache.NO_END && cache.getLookupHash(end) == questions.getInt(OpenQuestions.TOKEN_HASH)) {
+        if (!questions.isPrivateLookup()) {
             cache.setFlags(end, AnswerCache.LOOKING_UP, false);
         }
         return end;
     }
 
     private void wakeWaiters(AnswerCache cache, int end, int outcome) {
+        if (questions.isPrivateLookup()) {
+            waiters.wakeWaiter(questions.getLong(OpenQuestions.WAITER), outcome);
+        }
         questions.freeSlot();
         if (end != AnswerCache.NO_END) {
             cache.removeWaiters(end, removedWaiters);

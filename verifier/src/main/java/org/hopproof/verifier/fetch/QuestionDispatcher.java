@@ -17,6 +17,9 @@ import org.hopproof.verifier.cache.LinkEnd;
  * caller holds the lock of the querier's cache, except in {@link #sendLookups}. Confined to that event loop.
  */
 public final class QuestionDispatcher {
+    /** In place of the waiter of a lookup: the lookup is that of its end, which is {@link AnswerCache#LOOKING_UP}. */
+    public static final long SHARED = 0;
+
     /** Bounds the memory of the questions in flight, whatever the transport accepts. */
     private static final int MAX_QUESTION_COUNT = 1 << 16;
 
@@ -76,14 +79,13 @@ public final class QuestionDispatcher {
         return index < directory.getSize() ? sender.getRoundTripMillis(directory, index) : 0;
     }
 
-    /** Queues the lookup of the sealed answer of {@code end} for {@link #sendLookups}. */
-    public void addLookup(Querier querier, int end, long firstHalf, long secondHalf, int halvesHash) {
-        questions.addQuestion(querier, end, AnswerCache.LOOKING_UP, halvesHash, log.getDirectory());
+    /** Queues the lookup of the sealed answer of {@code end} for {@link #sendLookups}. Its miss reaches only {@code waiter}, unless that is {@link #SHARED}. */
+    public void addLookup(Querier querier, int end, long firstHalf, long secondHalf, long waiter) {
+        questions.addQuestion(querier, end, AnswerCache.LOOKING_UP, 0, log.getDirectory());
+        questions.setLong(OpenQuestions.WAITER, waiter);
         questions.setLong(OpenQuestions.FIRST_HALF, firstHalf);
         questions.setLong(OpenQuestions.SECOND_HALF, secondHalf);
         unsentLookups.add(questions.getSlot());
-        querier.cache().setFlags(end, AnswerCache.LOOKING_UP, true);
-        querier.cache().setLookupHash(end, halvesHash);
         counters.openLookupCount++;
     }
 

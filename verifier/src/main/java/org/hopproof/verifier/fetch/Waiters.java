@@ -5,10 +5,10 @@ public interface Waiters {
     /** The end has answered provider, so its hop needs no further question. */
     int PROVIDER = 0;
 
-    /** Another answer, a failure, a new epoch or the end of a search: a further question may follow. */
+    /** Another answer, a new epoch or the end of a search: a further question may follow. */
     int CHANGED = 1;
 
-    /** A lookup got no valid answer. */
+    /** A lookup got no valid answer, or a live question has failed. */
     int MISSED = 2;
 
     /** A lookup was for a bundle that the relay still awaits. */
