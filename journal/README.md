@@ -28,6 +28,7 @@ the [manual](../docs/README.md) describes the present.
 - [log-library](log-library.md): MicroRaft, not Ratis.
 - [log-recovery](log-recovery.md): A replica with a possibly old disk recovers before it votes. Its recovery at every start is **superseded** by [log-restart](log-restart.md).
 - [log-restart](log-restart.md): A marker in memory lets a restarted process rejoin at once.
+- [log-replay](log-replay.md): A restarted replica builds one directory for all stored entries.
 - [log-fan-out](log-fan-out.md): Only the receiving replica verifies a signature.
 - [snapshot-digest](snapshot-digest.md): A second replica confirms a snapshot.
 - [directory-hosts](directory-hosts.md): Host slots, fences, routes and relays in the directory.

@@ -271,9 +271,28 @@ The machine sizes, faults and limits are those of run 4. The recorder is the cha
 - The bursts of late results are gone, which supports the recorder as their cause.
 - **The log's slow restart is not fixed, and the compiler was not its cause.** The replicas had recovered 6 s after the restart, but the log served only after 19 s. Each new
   leader went silent for 3 to 6 s and was replaced, up to term 9. The mixed federation's log, on the same machines, caused no `stale_log` in either run.
-  A guess, untested: work for the reconnecting clients blocks the leader's Raft thread.
+  A guess, untested: work for the reconnecting clients blocks the leader's Raft thread. It was wrong; [log-replay.md](log-replay.md) has the cause and the later fix.
 - Every change that was not atomic or not fenced went to a host of 0.2.0. So did the six stale reads that the report prints; the other 24 were not inspected.
   One lacked a change of 32 s before, on a host of 0.2.0 that had been cut off from the log.
 - The mixed federation sealed after its upgrade.
 
 Not checked in runs 4 and 5: rotations, blocks, lowered limits, G2, G5, lying members, non-members on routes, real routers, and a disk lost while it has the only copy of a change.
+
+### Review of the committed client
+
+A fourth model, which wrote none of `promises/`, read the checker and the recorder.
+
+| Subject | Judgement | Now |
+|---|---|---|
+| The last hop needs only the verifier's answer | Sound: that answer selects the procedure, and the neighbor's cannot change the verdict. The manual did not say so, and no test removed that answer | Both do |
+| The recorder's writer thread and stalls | As strict. Times are taken before the queue, latency runs from the scheduled time, and a stall excuses nothing | Tested |
+| Log reads at the lowest priority | Weaker. A read's interval includes a JVM's start, about 3 s in run 4, so a replica that is stale for less passes | Left. `RandomFaultsTest` reads in its own process |
+| `sealing enable` only when all hosts report it as disabled | Right for upgrades. Nothing checks that sealed answers were in use | Left |
+| Whether each check can fail | 9 of the 36 conditions failed in no test | Each does |
+| A history without proofs, a spent budget or an answered guess at a peering | It passed P3, P5 and G1 without testing them | It fails as `COVERAGE` |
+| `unknown` on a path with a dropped link | It counted as decided even if its citations proved a leak | Only if they prove each hop, and neither verdict |
+
+Updates to a failed machine are exempt, so this client does not check the 1 s in which its routers get verdicts again.
+
+The stricter checker found no violation in two runs of `promises/run-local` on 7ed8e57, each with about 295,000 results: the scheduled faults, whose worst tolerated period had 99.977%, and seed 4111.
+The reviewer also wrote that commit's fixes of the log's replay and the relay's fill, so these runs are not independent of them.

@@ -441,7 +441,7 @@ Commit 896ac7d, one site. The plan was 697 hosts and 300 relays of 2 cores each,
 
 **The first layout failed.** With 300 relays of 1 core, after 100 s most relays had 270 to 298 of their 299 links and some under 100. The few that were looked at had under 3,000 bundles.
 One of them had no idle time, lost 24% to the hypervisor, and had 356 half-closed sockets. The likely cause is a reconnection storm: a saturated relay misses its peers' timeouts, and they retry every 200 ms without a backoff,
-each time with a TLS handshake. The network's tunnels also open on demand at this size, on the same core. It was not traced, and the run was abandoned.
+each time with a TLS handshake. The network's tunnels also open on demand at this size, on the same core. It was not traced, and the run was abandoned. [A later trial](#a-relay-that-is-short-of-cpu) found another cause.
 
 **The second layout** reused the machines: 110 relays of 2 cores, 587 hosts of 2 and 300 of 1. 89 relays filled in 88 to 140 s. The others had not when the readiness timeout of 150 s ended, and one had only 3,553 bundles, probably for the same reason.
 Its hosts used their other relay. All machines reported, and no verdict was wrong.
@@ -460,6 +460,29 @@ The hosts made 64,000,000 lookups and questions, of which the relays answered 8,
 which keeps them saturated. The fix is the one that starved hosts need: treat a relay that is behind as back pressure, and refuse updates instead of asking live. It is not built.
 
 The phases with failures and with live questions were left out for lack of machine time.
+
+## A relay that is short of CPU
+
+One relay ran on one core, with the shipped options and `-XX:MaxRAM=4g`. Another process played 299 relays over TLS: they announced 40,000 bundles of 22 KB within 40 s, served them at once, and read
+each back once. Signals stopped the relay for 50 of every 70 ms, in place of the hypervisor and the tunnels. That harness is not in the repository.
+
+This gave the symptom of the first layout: all links up, and almost no bundle after 100 s. No link closed, so it needs no reconnection storm, and memory sufficed. There were two causes.
+
+1. Chunks shared one fair queue with all peers' offers, each of which needs a signature check. They waited past their deadline of 5 s, so the relay suspended honest sources and discarded the chunks.
+2. Each tick scanned all fetches. That took 27% of the CPU, and the frames got 15%.
+
+| Build, three runs side by side | Bundles after about 100 s | Source faults | Full after, s | CPU, s |
+|---|---|---|---|---|
+| Before | 210, 394, 492 | 24,523 to 90,114 | 192, 206, 181 | 56, 57, 53 |
+| Chunks have their own queue | 15,270, 17,035, 17,558 | 0 | 154, 206, 146 | 46, 48, 45 |
+| A tick checks 512 fetches | 920, 10,411, 9,626 | 5,750 to 7,869 | 147, 149, 135 | 44, 44, 41 |
+| Both | 17,656, 17,461, 18,600 | 0 | 134, 138, 136 | 41, 41, 40 |
+
+Without the stops, on a core that other builds shared, the fill took 52 to 63 s before and 53 to 69 s after, and only the 349 to 862 faults went away.
+The price is that a fill with 40,000 open fetches notices a silent parent up to 8 s later.
+
+The old relay did finish here, since its peers were fast. Among real relays each also waits for starved parents; that this explains the whole failure is an inference, and 300 relays were not run again.
+Reconnections still have no backoff.
 
 ## Two open results of release 0.2.0
 
