@@ -55,6 +55,17 @@ class ConcurrentLookupTest extends SimulationTestBase {
         assertThat(readCount.get() / pathCount).as("reads of each path").isLessThan(20);
     }
 
+    @Test
+    void tokensThatWereRefusedDuringABlockOpenThePeeringAfterIt() {
+        assertThat(router.verifyUpdate(createPath(PEERING_PATH)).lacksLinkToken).isTrue();
+        federation.provers.values().forEach(prover -> prover.behavior = Behavior.BLOCKS);
+        assertThat(router.verifyUpdate(createTaggedPath(PEERING_PATH)).verdict).isEqualTo(Verdict.UNKNOWN);
+        federation.provers.values().forEach(prover -> prover.behavior = Behavior.ANSWERS);
+        federation.advanceTime(11_000);
+
+        assertThat(router.verifyUpdate(createTaggedPath(PEERING_PATH)).verdict).isEqualTo(Verdict.VALID);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void answerOfARevokedMemberIsNotUsed(boolean isSealed) {

@@ -14,6 +14,7 @@ import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.core.policy.Relation;
+import org.hopproof.core.verdict.Answer;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.core.verdict.Verdict;
@@ -74,8 +75,10 @@ class RandomTrafficTest {
                 clients.get(random.nextInt(clients.size())).sendBatch();
                 federation.advanceTime(random.nextInt(random.nextInt(20) == 0 ? 400 : 4));
             }
+            federation.isLogReachable = hasOnlyBudgetFaults || random.nextInt(3) > 0;
             federation.advanceTime(MAX_RETRACTION_MILLIS);
             clients.forEach(Client::checkRoutes);
+            federation.isLogReachable = true;
             removeFaults();
             // The refusal of a question about an own leaf is cached for 30 s.
             federation.advanceTime(36_000);
@@ -83,8 +86,11 @@ class RandomTrafficTest {
             clients.forEach(client -> client.compareRoutes(reference));
             assertThat(violations).isEmpty();
         }
+        federation.provers.get(1).behavior = Behavior.STALLS;
+        verifier.evictAnswers();
+        clients.forEach(Client::sendBatch);
         clients.forEach(client -> client.session.close());
-        federation.advanceTime(2_000);
+        federation.advanceTime(3_000);
 
         assertThat(federation.isIdle()).isTrue();
         for (String counter : List.of(
@@ -118,7 +124,7 @@ class RandomTrafficTest {
     private void injectFault(NetworkVerifier verifier) {
         int asn = 1 + random.nextInt(MEMBER_COUNT);
         SimulatedProver prover = federation.provers.get(asn);
-        switch (random.nextInt(8)) {
+        switch (random.nextInt(10)) {
             case 0 -> prover.behavior = Behavior.values()[random.nextInt(Behavior.values().length)];
             case 1 -> prover.behavior = Behavior.ANSWERS;
             case 2 -> prover.roundTripMillis = ROUND_TRIPS_MILLIS[random.nextInt(ROUND_TRIPS_MILLIS.length)];
@@ -129,6 +135,8 @@ class RandomTrafficTest {
                 federation.relay.answerFilter = answer -> random.nextInt(100) < missPercent ? null : answer;
                 federation.relay.isAwaited = random.nextBoolean();
             }
+            case 6 -> federation.relay.windowSize = random.nextBoolean() ? random.nextInt(3) : Integer.MAX_VALUE;
+            case 7 -> federation.relay.isConnected = random.nextInt(3) > 0;
             default -> federation.commitPolicy(createPolicy(asn));
         }
         if (hasOnlyBudgetFaults) {
@@ -138,12 +146,14 @@ class RandomTrafficTest {
             prover.roundTripMillis = 2;
             federation.transportWindowSize = Integer.MAX_VALUE;
             federation.relay.isAwaited = false;
+            federation.relay.windowSize = Integer.MAX_VALUE;
         }
     }
 
     private void removeFaults() {
         federation.transportWindowSize = Integer.MAX_VALUE;
         federation.relay.isAwaited = false;
+        federation.relay.windowSize = Integer.MAX_VALUE;
         for (SimulatedProver prover : federation.provers.values()) {
             prover.behavior = Behavior.ANSWERS;
             prover.roundTripMillis = 2;
@@ -226,7 +236,7 @@ class RandomTrafficTest {
                 }
                 case 1, 2 -> {
                     pendingRequests.put(--lastRequestId, request);
-                    session.verify(lastRequestId, update, random.nextInt(5) == 0);
+                    session.verify(lastRequestId, update, lastRequestId % 5 == -1);
                 }
                 default -> {
                     routes.put(routeId, request);
@@ -274,6 +284,16 @@ class RandomTrafficTest {
                             || List.of(Reason.BUDGET_EXCEEDED, Reason.OVERLOADED, Reason.TIMEOUT)
                                     .contains(result.reason))) {
                 addViolation("undecided despite its tokens", request, result);
+            }
+            long citationCount = IntStream.range(0, result.hopCount)
+                    .mapToLong(hop -> (result.getSenderAnswer(hop) == Answer.NONE ? 0 : 1)
+                            + (result.getReceiverAnswer(hop) == Answer.NONE ? 0 : 1))
+                    .sum();
+            if (request != null
+                    && requestId % 5 == -1
+                    && citationCount > 0
+                    && result.evidence.size() != citationCount) {
+                addViolation("a citation has no proof", request, result);
             }
             checkResult(requestId, request, result);
         }

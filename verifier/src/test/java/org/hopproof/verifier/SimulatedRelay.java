@@ -15,6 +15,8 @@ final class SimulatedRelay implements SealedAnswerSource.Factory {
     /** Applied to each sealed answer. Null is a miss. */
     UnaryOperator<byte[]> answerFilter = UnaryOperator.identity();
 
+    boolean isConnected = true;
+    int windowSize = SealedAnswerSource.MAX_WINDOW_SIZE;
     boolean isAwaited;
     int lookupCount;
     private final SimulatedFederation federation;
@@ -29,17 +31,28 @@ final class SimulatedRelay implements SealedAnswerSource.Factory {
 
     @Override
     public SealedAnswerSource createSource(EventLoop eventLoop, SealedAnswerSource.Listener listener) {
-        return (prover, epoch, idHigh, idLow, tag) -> {
-            lookupCount++;
-            byte[] answer = findAnswer(
-                    prover,
-                    epoch,
-                    ByteBuffer.allocate(SealedAnswerCipher.ID_LENGTH)
-                            .putLong(idHigh)
-                            .putLong(idLow)
-                            .array());
-            eventLoop.schedule(() -> deliverOutcome(listener, tag, answer), 1, TimeUnit.MILLISECONDS);
-            return true;
+        return new SealedAnswerSource() {
+            @Override
+            public int getWindowSize() {
+                return windowSize;
+            }
+
+            @Override
+            public boolean requestSealedAnswer(int prover, int epoch, long idHigh, long idLow, int tag) {
+                if (!isConnected) {
+                    return false;
+                }
+                lookupCount++;
+                byte[] answer = findAnswer(
+                        prover,
+                        epoch,
+                        ByteBuffer.allocate(SealedAnswerCipher.ID_LENGTH)
+                                .putLong(idHigh)
+                                .putLong(idLow)
+                                .array());
+                eventLoop.schedule(() -> deliverOutcome(listener, tag, answer), 1, TimeUnit.MILLISECONDS);
+                return true;
+            }
         };
     }
 

@@ -115,6 +115,10 @@ public final class AnswerCache {
         return details.outcomeCount;
     }
 
+    public void countOutcome() {
+        details.outcomeCount++;
+    }
+
     /** Returns the end of {@code prover} on its link to {@code subject}, or {@link #NO_END}. */
     public int findEnd(int prover, int subject) {
         int entry = findEntry(table, getKey(prover, subject));
@@ -227,7 +231,7 @@ public final class AnswerCache {
 
     /** Counts an outcome at {@code end}, and moves its waiters to {@code target}, newest first. */
     public void removeWaiters(int end, LongArrayList target) {
-        details.outcomeCount++;
+        countOutcome();
         details.removeWaiters(getDetailsId(end), target);
     }
 

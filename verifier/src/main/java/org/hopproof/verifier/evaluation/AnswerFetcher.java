@@ -98,8 +98,8 @@ final class AnswerFetcher {
     }
 
     /**
-     * Returns whether the path has link tokens for {@code hop} that the link's last questions did not carry and that
-     * may be valid. It may make the evaluation wait for a search of them.
+     * Returns whether the path has link tokens for {@code hop} that may open its withheld claims.
+     * It may make the evaluation wait for a search of them.
      */
     boolean hasNewLinkTokens(int hop) {
         Querier querier = evaluation.getOwner().querier;
@@ -108,7 +108,9 @@ final class AnswerFetcher {
         for (int side = 0; side < 2 && senderEnd != AnswerCache.NO_END; side++) {
             int end = senderEnd ^ side;
             int tokenHash = loadCandidates(cache, 2 * hop + side, end);
-            if (evaluation.getTokenHalf(2 * hop + side, 0) != 0 && tokenHash != cache.getTokenHash(end)) {
+            // Refused tokens are searched again, because the prover may only have blocked this querier for a while.
+            boolean mayBeValid = evaluation.mayWait || tokenHash != cache.getTokenHash(end);
+            if (evaluation.getTokenHalf(2 * hop + side, 0) != 0 && mayBeValid) {
                 if (!evaluation.mayWait || !needsSearch(cache, end)) {
                     return true;
                 }
@@ -254,6 +256,8 @@ final class AnswerFetcher {
     private TokenSearcher.@Nullable Search awaitSearch(Querier querier, int endIndex, int end) {
         TokenSearcher.Search search = dispatcher.searcher.continueSearch(querier, end, candidates);
         if (search.isFinished()) {
+            // Keeps the paths that lack a token retried, also with no other traffic, until the search has expired.
+            querier.cache().countOutcome();
             return search;
         }
         if (!search.isInFlight()) {

@@ -77,7 +77,8 @@ final class OutcomeWriter {
         storeAnswer(cache, end, answer, bytes, offset, openingLength);
         cache.setAnswerToken(end, answerToken);
         cache.setTokenHash(end, questions.getInt(OpenQuestions.TOKEN_HASH));
-        if (!isProvider && !questions.isAboutOwnLeaf() && getAnswer(cache, end ^ 1) != Answer.PROVIDER) {
+        boolean hasOtherMember = !questions.isAboutOwnLeaf() && questions.getInt(OpenQuestions.SUBJECT_EPOCH) != 0;
+        if (!isProvider && hasOtherMember && getAnswer(cache, end ^ 1) != Answer.PROVIDER) {
             addClaim(cache, end, bytes, offset - AnswerListener.PEER_FIELDS_LENGTH);
         }
         wakeWaiters(cache, end, isProvider && !questions.isAboutOwnLeaf() ? Waiters.PROVIDER : Waiters.CHANGED);
