@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
@@ -52,6 +53,9 @@ public final class NodeDaemon implements Closeable {
 
     /** Decrypting and splitting an update costs about half as much as a verdict from cached answers. */
     private static final int VERIFIER_LOOPS_PER_STREAM_LOOP = 2;
+
+    /** A busy stream loop collects updates for this long, since it divides them among all verifier loops. */
+    private static final Duration STREAM_POLL_INTERVAL = Duration.ofMillis(4);
 
     /** A host of more networks needs its cores to build their trees, and warms up fully afterwards. */
     private static final int MAX_EARLY_WARM_UP_NETWORK_COUNT = 16;
@@ -115,7 +119,10 @@ public final class NodeDaemon implements Closeable {
         Transport streamTransport = host.getTransport();
         if (threadCount >= 2 * VERIFIER_LOOPS_PER_STREAM_LOOP) {
             streamTransport = Transport.createPaced(
-                    "stream", threadCount / VERIFIER_LOOPS_PER_STREAM_LOOP, environment.interceptor());
+                    "stream",
+                    threadCount / VERIFIER_LOOPS_PER_STREAM_LOOP,
+                    STREAM_POLL_INTERVAL,
+                    environment.interceptor());
             resources.push(streamTransport);
         }
         streamServer = StreamServer.start(streamTransport, config.streamListen, identity, new HostAuthenticator(host));

@@ -41,7 +41,10 @@ public final class BenchOptions {
             description = "A lab gets the sites and round trips of five continents; a deployment must have them.")
     private boolean spansContinents;
 
-    @Option(names = "--load-threads", paramLabel = "N", description = "Load generator threads (default: cores / 4).")
+    @Option(
+            names = "--load-threads",
+            paramLabel = "N",
+            description = "Load generator threads (default: by cores and rate).")
     private int loadThreadCount;
 
     @Option(

@@ -21,7 +21,6 @@ final class LoadSession implements AutoCloseable {
     /** Above every index of a plan, so that pushed verdicts of warm-up routes can be told apart. */
     static final long FIRST_WARM_UP_ROUTE_ID = 1L << 32;
 
-    private static final int CORES_PER_THREAD = 4;
     private static final int WARM_UP_RATE_PER_THREAD = 6_250;
 
     /** Few, so that the warm-up leaves the provers' caches cold. */
@@ -36,9 +35,11 @@ final class LoadSession implements AutoCloseable {
     /** Opens a session for each verifier of {@code traffic}. */
     LoadSession(BenchRun run, List<Traffic> traffic) throws IOException {
         this.run = run;
-        threadCount = run.parameters.loadThreadCount > 0
-                ? run.parameters.loadThreadCount
-                : Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_PER_THREAD);
+        double rate = traffic.stream()
+                .mapToDouble(part -> part.getSize() / part.durationSeconds())
+                .sum();
+        threadCount =
+                run.parameters.loadThreadCount > 0 ? run.parameters.loadThreadCount : LoadDriver.countThreads(rate);
         warmUpPlan = planWarmUp(run, (int) (run.parameters.warmUpSeconds * WARM_UP_RATE_PER_THREAD * threadCount));
         traffic.forEach(part -> part.plan().getVerifiers().forEach(measuredAsns::add));
         driver = LoadDriver.connect(
@@ -47,10 +48,7 @@ final class LoadSession implements AutoCloseable {
                         .flatMap(List::stream)
                         .toList(),
                 threadCount,
-                traffic.stream()
-                                .mapToDouble(part -> part.getSize() / part.durationSeconds())
-                                .sum()
-                        / Math.max(1, measuredAsns.size()),
+                rate / Math.max(1, measuredAsns.size()),
                 LoadDriver.DEFAULT_TIMEOUT,
                 Duration.ofNanos((long) (1e6 * run.parameters.sendIntervalMillis)));
     }

@@ -28,7 +28,7 @@ public final class LoadDriver implements AutoCloseable {
     static final long START_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     /** One thread, and one TLS connection, carry this many updates a second with time to spare. */
-    private static final int MAX_SESSION_RATE = 750_000;
+    private static final int MAX_SESSION_RATE = 760_000;
 
     /** A router with several sessions sends this many consecutive route ids on each. */
     private static final int ROUTE_BLOCK_SIZE = 256;
@@ -108,6 +108,12 @@ public final class LoadDriver implements AutoCloseable {
     /** Returns the number of sessions, each with a thread, that {@code routerRate} updates a second need. */
     public static int countSessions(double routerRate) {
         return (int) Math.max(1, Math.ceil(routerRate / MAX_SESSION_RATE));
+    }
+
+    /** Returns a thread for every eighth core, or for every fourth if {@code rate} needs it. Fewer make larger batches. */
+    public static int countThreads(double rate) {
+        int coreCount = Runtime.getRuntime().availableProcessors();
+        return Math.max(1, countSessions(rate) <= coreCount / 8 ? coreCount / 8 : coreCount / 4);
     }
 
     public int getSessionsPerRouter() {

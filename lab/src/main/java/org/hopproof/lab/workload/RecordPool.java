@@ -3,8 +3,10 @@ package org.hopproof.lab.workload;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.gateway.client.ResultCodec;
@@ -24,6 +26,27 @@ final class RecordPool {
     }
 
     private final List<ByteBuf> chunks = new ArrayList<>();
+    private final Queue<ByteBuf> spareChunks;
+
+    RecordPool() {
+        this(new ArrayDeque<>());
+    }
+
+    /** Uses the chunks of {@link #allocateChunks} before it allocates any. */
+    RecordPool(Queue<ByteBuf> spareChunks) {
+        this.spareChunks = spareChunks;
+    }
+
+    /** Adds chunks for {@code byteCount} bytes of records to {@code target}, with their pages faulted in. */
+    static void allocateChunks(long byteCount, Queue<ByteBuf> target) {
+        for (long remaining = byteCount; remaining > 0; remaining -= CHUNK_BYTES - MAX_RECORD_BYTES) {
+            target.add(allocateChunk());
+        }
+    }
+
+    private static ByteBuf allocateChunk() {
+        return Unpooled.wrappedBuffer(ByteBuffer.allocateDirect(CHUNK_BYTES)).clear();
+    }
 
     /** Returns the record's location. {@code update} must have passed {@link UpdateCodec#checkSize}. */
     long addUpdate(Update update) {
@@ -67,8 +90,8 @@ final class RecordPool {
     /** A location is a chunk's index and an offset in it. The four bytes before that offset hold the record's end. */
     private long beginRecord() {
         if (chunks.isEmpty() || chunks.get(chunks.size() - 1).writableBytes() < MAX_RECORD_BYTES) {
-            chunks.add(Unpooled.wrappedBuffer(ByteBuffer.allocateDirect(CHUNK_BYTES))
-                    .clear());
+            ByteBuf spare = spareChunks.poll();
+            chunks.add(spare != null ? spare : allocateChunk());
         }
         int chunkIndex = chunks.size() - 1;
         return (long) chunkIndex << 32 | chunks.get(chunkIndex).writeInt(0).writerIndex();

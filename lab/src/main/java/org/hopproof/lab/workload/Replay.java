@@ -24,8 +24,7 @@ public final class Replay {
     private static final int MIN_WARM_UP_SIZE = 20_000;
 
     private static final long MIN_RATE_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
-    private static final int THREAD_COUNT =
-            Math.max(1, Math.min(8, Runtime.getRuntime().availableProcessors() / 4));
+    private static final int MAX_THREAD_COUNT = 8;
 
     /**
      * @param defaultVerifier the verifier of updates that name none, or 0
@@ -61,6 +60,7 @@ public final class Replay {
                     .flatMap(List::stream)
                     .toList();
             ReplayOutput output = new ReplayOutput(recorded);
+            output.reserveMemory();
             try (OutputStream file = Files.newOutputStream(options.outputFile())) {
                 if (recorded.getSize() >= MIN_WARM_UP_SIZE) {
                     ResultInspector discarded = new ReplayOutput(recorded).createInspector();
@@ -125,8 +125,10 @@ public final class Replay {
         // A file without times has no rate, and keeps the order of each verifier's updates.
         double routerRate =
                 durationNanos < MIN_RATE_INTERVAL_NANOS ? 0 : 1e9 * workload.getSize() / durationNanos / routerCount;
+        int threadCount = Math.min(
+                MAX_THREAD_COUNT, LoadDriver.countThreads(1e9 * workload.getSize() / Math.max(1, durationNanos)));
         try (LoadDriver driver = LoadDriver.connect(
-                profiles, THREAD_COUNT, routerRate, LoadDriver.DEFAULT_TIMEOUT, LoadDriver.DEFAULT_SEND_INTERVAL)) {
+                profiles, threadCount, routerRate, LoadDriver.DEFAULT_TIMEOUT, LoadDriver.DEFAULT_SEND_INTERVAL)) {
             LOG.info(
                     "sending {} updates in {} sessions over {} ms",
                     workload.getSize(),

@@ -1,10 +1,13 @@
 package org.hopproof.lab.workload;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.hopproof.core.path.Asn;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
@@ -17,6 +20,10 @@ import org.hopproof.lab.workload.EventPlayer.Acknowledgement;
  * Each driver thread records through its own inspector.
  */
 final class ReplayOutput {
+    /** The record of a result with five hops, and some slack. */
+    private static final int BYTES_PER_RESULT = 100;
+
+    private final Queue<ByteBuf> spareChunks = new ConcurrentLinkedQueue<>();
     private final RecordedWorkload workload;
     private final List<Recorder> recorders = new ArrayList<>();
 
@@ -25,13 +32,18 @@ final class ReplayOutput {
     }
 
     /** The results of one driver thread, in order of arrival, so that no two threads write to one cache line. */
-    private static final class Recorder implements ResultInspector {
-        final RecordPool pool = new RecordPool();
+    private final class Recorder implements ResultInspector {
+        final RecordPool pool = new RecordPool(spareChunks);
 
         @Override
         public void onResult(int index, Result result, long latencyNanos) {
             pool.addResult(index, latencyNanos, result);
         }
+    }
+
+    /** Takes the page faults of the results' memory out of the timed run. */
+    void reserveMemory() {
+        RecordPool.allocateChunks((long) BYTES_PER_RESULT * workload.getSize(), spareChunks);
     }
 
     ResultInspector createInspector() {
