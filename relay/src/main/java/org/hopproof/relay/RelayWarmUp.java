@@ -31,6 +31,7 @@ final class RelayWarmUp {
     private static final int SEALED_LENGTH = 608;
     private static final int ENTRY_COUNT = 64;
     private static final int MESSAGES_IN_FLIGHT = 4;
+    private static final int LOOKUP_FRAMES_PER_MESSAGE = 2;
     private static final int MAX_SHORT_MESSAGE_LENGTH = 2048;
 
     private RelayWarmUp() {}
@@ -87,28 +88,20 @@ final class RelayWarmUp {
         private final ByteBuf frame = Unpooled.wrappedBuffer(new byte[Frames.MAX_LENGTH]);
 
         private final Bundle bundle;
-        private boolean hasPendingLookups;
 
         EchoHost(Channel channel, QueueBudget budget, Bundle bundle) {
             super(channel, budget);
             this.bundle = bundle;
         }
 
-        @Override
-        protected void handleBundleFrame(ByteBuf received) throws IOException {
-            hasPendingLookups &= received.getByte(Frames.TYPE) != Frames.LOOKUP_RESULTS;
-            super.handleBundleFrame(received);
-        }
-
-        /** Every eighth is a miss. */
+        /** Every eighth is a miss. Most frames are short, because the compiler counts calls and not their work. */
         private void sendLookups(ThreadLocalRandom random) {
             Frames.beginFrame(frame.clear(), Frames.LOOKUPS, 0);
-            for (int index = random.nextInt(ENTRY_COUNT); index >= 0; index--) {
+            for (int index = random.nextInt(random.nextInt(16) == 0 ? ENTRY_COUNT : 3); index >= 0; index--) {
                 long idLow = index % 8 == 0 ? 0 : bundle.getIdLow(index);
                 LookupFrames.writeLookup(
                         frame, index, bundle.getHeader().getProver(), 1, bundle.getIdHigh(index), idLow);
             }
-            hasPendingLookups = true;
             sendControl(Frames.endFrame(frame, 0));
         }
 
@@ -129,7 +122,7 @@ final class RelayWarmUp {
             frame.setIndex(0, random.nextInt(Frames.HEADER_LENGTH, maxLength));
             Frames.setTarget(frame, Frames.QUESTIONS, 0, target, 0, target % RELAY_COUNT);
             sendFrame(channel.eventLoop(), target, frame);
-            if (!hasPendingLookups) {
+            for (int count = 0; count < LOOKUP_FRAMES_PER_MESSAGE; count++) {
                 sendLookups(random);
             }
         }
