@@ -39,8 +39,13 @@ final class LookupQueue {
     private int headPosition;
     private int tailPosition;
 
-    /** The link's round trip when the queue was last empty. Later pongs wait behind this queue's own results. */
     private int roundTripMillis;
+
+    /** The longest recent wait. It decays with a time constant of one tick. */
+    private int peakWaitMillis;
+
+    /** Decays like {@link #peakWaitMillis}. */
+    private int recentResultCount;
 
     /** The times of the latest results, in a ring whose oldest entry is at {@link #oldestResultIndex}. */
     private final int[] resultMillis = new int[MIN_PROGRESS_COUNT];
@@ -53,6 +58,7 @@ final class LookupQueue {
     LookupQueue(LookupClock clock, int flag) {
         this.clock = clock;
         this.flag = flag;
+        Arrays.fill(resultMillis, -Timing.REPLY_TIMEOUT_MILLIS);
     }
 
     @SuppressWarnings("ReferenceEquality")
@@ -76,7 +82,26 @@ final class LookupQueue {
     }
 
     int getRoundTripMillis() {
-        return link != null && getSize() == 0 ? link.getRoundTripMillis() : roundTripMillis;
+        return roundTripMillis;
+    }
+
+    /**
+     * Pongs wait behind queued results. So unless the event loop {@code isIdle}, a longer round trip counts only if the
+     * window cannot explain it. It never extends the timeout of a relay without progress.
+     */
+    void updateDelays(int elapsedMillis, boolean isIdle) {
+        int sampleMillis = link == null ? 0 : link.getRoundTripMillis();
+        boolean mayRise = isIdle || sampleMillis > 2 * (Timing.RETRY_MILLIS + roundTripMillis);
+        if (sampleMillis < roundTripMillis || (mayRise && (getSize() == 0 || hasProgress()))) {
+            roundTripMillis = sampleMillis;
+        }
+        recentResultCount = recentResultCount * (Timing.TICK_MILLIS - elapsedMillis) / Timing.TICK_MILLIS;
+        peakWaitMillis =
+                Math.max(getWaitMillis(), peakWaitMillis * (Timing.TICK_MILLIS - elapsedMillis) / Timing.TICK_MILLIS);
+    }
+
+    int getPeakWaitMillis() {
+        return peakWaitMillis;
     }
 
     /** Returns how long the oldest unanswered lookup has waited. */
@@ -88,11 +113,15 @@ final class LookupQueue {
 
     /** Returns whether a lookup of {@code ageMillis} has timed out here. The relay's progress restarts the timeout. */
     boolean isExpired(int ageMillis) {
-        int timeoutMillis = clock.timeoutMillis + roundTripMillis;
-        return ageMillis > Timing.REPLY_TIMEOUT_MILLIS
-                || (ageMillis > timeoutMillis
-                        && Integer.compareUnsigned(clock.nowMillis - resultMillis[oldestResultIndex], timeoutMillis)
-                                > 0);
+        return ageMillis > Timing.REPLY_TIMEOUT_MILLIS || (ageMillis > getTimeoutMillis() && !hasProgress());
+    }
+
+    private int getTimeoutMillis() {
+        return clock.timeoutMillis + roundTripMillis;
+    }
+
+    private boolean hasProgress() {
+        return Integer.compareUnsigned(clock.nowMillis - resultMillis[oldestResultIndex], getTimeoutMillis()) <= 0;
     }
 
     /** Returns whether a result is due from a relay that has not timed out. */
@@ -119,20 +148,21 @@ final class LookupQueue {
                 && getWaitMillis() <= Timing.RETRY_MILLIS + getRoundTripMillis() + other.getWaitMillis();
     }
 
-    private int getLatencyMillis() {
-        return Math.max(getRoundTripMillis(), getWaitMillis());
-    }
-
-    /** Both queues must be usable. Between two good relays the shorter wait wins, which follows their bandwidth. */
+    /** Both queues must be usable. Between two good relays the shorter queue wins, which follows their bandwidth. */
     boolean isBetterThan(LookupQueue other) {
         if (isAlternativeTo(other) != other.isAlternativeTo(this)) {
             return isAlternativeTo(other);
         } else if (Math.abs(faultShare - other.faultShare) > MAX_FAULT_SHARE_DIFFERENCE) {
             return faultShare < other.faultShare;
-        } else if (Math.abs(getLatencyMillis() - other.getLatencyMillis()) > Timing.NEAR_MILLIS) {
-            return getLatencyMillis() < other.getLatencyMillis();
+        } else if (Math.abs(getRoundTripMillis() - other.getRoundTripMillis()) > Timing.NEAR_MILLIS) {
+            return getRoundTripMillis() < other.getRoundTripMillis();
         }
-        return getSize() < other.getSize();
+        return getLoad() < other.getLoad();
+    }
+
+    /** Is proportional to the wait of a further lookup. The oldest one's wait would lag, and the choice oscillate. */
+    private float getLoad() {
+        return (float) getSize() / (MIN_PROGRESS_COUNT + recentResultCount);
     }
 
     /** Returns whether the lookup has filled a frame, which has then been sent. */
@@ -160,9 +190,7 @@ final class LookupQueue {
             Frames.beginFrame(frame.clear(), Frames.LOOKUPS, 0);
         }
         int size = getSize();
-        if (size == 0) {
-            roundTripMillis = getRoundTripMillis();
-        } else if (size == entries.length) {
+        if (size == entries.length) {
             entries = Arrays.copyOf(entries, 2 * size);
             System.arraycopy(entries, 0, entries, size, size);
         }
@@ -189,6 +217,7 @@ final class LookupQueue {
     }
 
     void recordResult() {
+        recentResultCount++;
         resultMillis[oldestResultIndex] = clock.nowMillis;
         oldestResultIndex = (oldestResultIndex + 1) % MIN_PROGRESS_COUNT;
     }

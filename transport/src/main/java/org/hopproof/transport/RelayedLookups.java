@@ -241,6 +241,8 @@ final class RelayedLookups implements SealedAnswerSource, LookupFrames.ResultLis
      */
     boolean checkTimeouts(int elapsedMillis, int queueDelayMillis) {
         clock.advanceTime(elapsedMillis, queueDelayMillis);
+        first.updateDelays(elapsedMillis, false);
+        second.updateDelays(elapsedMillis, false);
         if (!ring.isEmpty()) {
             shrinkWindow(ring.getOldest(), elapsedMillis);
         }
@@ -273,23 +275,28 @@ final class RelayedLookups implements SealedAnswerSource, LookupFrames.ResultLis
         int ageMillis = getAgeMillis(sequence);
         LookupQueue queue = getQueue(flags);
         LookupQueue other = getOtherQueue(queue);
-        if (queue.isExpired(ageMillis) && ((flags & other.flag) == 0 || other.isExpired(ageMillis))) {
+        boolean isExpired = queue.isExpired(ageMillis);
+        // The waits at two busy relays fluctuate, and a duplicate costs capacity that both lack.
+        if ((flags & REPEATED) == 0
+                && (isExpired
+                        || ageMillis > Timing.RETRY_MILLIS + queue.getRoundTripMillis() + 2 * other.getPeakWaitMillis())
+                && other.isUsable()
+                && !other.isExpired(ageMillis)) {
+            repeatLookup(other, sequence);
+        } else if (isExpired && ((flags & other.flag) == 0 || other.isExpired(ageMillis))) {
             if ((flags & REPEATED) == 0) {
                 queue.recordFault();
             }
             // Otherwise a relay that trickles would limit the caller to its own rate.
             windowSize = MAX_WINDOW_SIZE;
             completeWithMiss(sequence, flags);
-        } else if ((flags & REPEATED) == 0
-                && ageMillis > Timing.RETRY_MILLIS + queue.getRoundTripMillis() + other.getWaitMillis()
-                && other.isUsable()) {
-            repeatLookup(other, sequence);
         }
     }
 
     void runTick() {
         retryCredit = Math.min(MAX_RETRY_CREDIT, retryCredit + 1);
         for (LookupQueue queue : new LookupQueue[] {first, second}) {
+            queue.updateDelays(0, ring.isEmpty());
             queue.decayFaults();
             queue.sendProbe(ring.getOldest() - 1 - Integer.MAX_VALUE / 2);
         }

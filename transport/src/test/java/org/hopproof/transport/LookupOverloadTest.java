@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import org.hopproof.relay.bundle.LookupFrames;
 import org.hopproof.relay.link.Frames;
+import org.hopproof.relay.link.RoundTripEstimator;
 import org.hopproof.relay.link.Timing;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -45,6 +46,7 @@ class LookupOverloadTest implements SealedAnswerSource.Listener {
 
     private final class RateLimitedRelay implements LookupLink {
         final ArrayDeque<Lookup> queue = new ArrayDeque<>();
+        final RoundTripEstimator pings = new RoundTripEstimator();
         int resultsPerSecond = 1_000_000;
         int roundTripMillis = 2;
         int delayMillis;
@@ -66,10 +68,14 @@ class LookupOverloadTest implements SealedAnswerSource.Listener {
             return false;
         }
 
-        /** A pong waits behind the results. */
         @Override
         public int getRoundTripMillis() {
-            return roundTripMillis + (queue.isEmpty() ? 0 : Math.max(0, nowMillis - queue.peek().dueMillis));
+            return pings.getMillis();
+        }
+
+        /** A pong waits behind the results. */
+        void sendPong() {
+            pings.addSample(roundTripMillis + (queue.isEmpty() ? 0 : Math.max(0, nowMillis - queue.peek().dueMillis)));
         }
 
         @Override
@@ -135,6 +141,9 @@ class LookupOverloadTest implements SealedAnswerSource.Listener {
 
     private void runLoad(int lookupsPerSecond, int durationMillis) throws IOException {
         for (int endMillis = nowMillis + durationMillis; nowMillis < endMillis; ) {
+            if (nowMillis % Timing.REPLY_TIMEOUT_MILLIS == 0) {
+                relays.forEach(RateLimitedRelay::sendPong);
+            }
             offerLookups(lookupsPerSecond / 1000);
             lookups.flushLookups();
             nowMillis++;
@@ -165,6 +174,14 @@ class LookupOverloadTest implements SealedAnswerSource.Listener {
     }
 
     @Test
+    void queuedPongsDoNotLengthenTheWaitInALongOverload() throws IOException {
+        setRates(2_500, 2_500);
+        runLoad(10_000, 60_000);
+
+        assertThat(answerMillis.getAverage()).isLessThan(1.5 * Timing.RETRY_MILLIS);
+    }
+
+    @Test
     void aWholeWindowAtBusyRelaysCausesNoMiss() throws IOException {
         setRates(2_500, 2_500);
         offerLookups(SealedAnswerSource.MAX_WINDOW_SIZE);
@@ -188,10 +205,23 @@ class LookupOverloadTest implements SealedAnswerSource.Listener {
     @Test
     void distantRelaysKeepTheWholeWindow() throws IOException {
         relays.forEach(relay -> relay.roundTripMillis = 100);
+        runLoad(0, Timing.TICK_MILLIS);
         runLoad(19_000, 2_000);
 
         assertThat(refusedCount).isZero();
         assertThat(missMillis.getCount()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {70, 150})
+    void windowFollowsARouteThatBecomesLongerUnderLoad(int roundTripMillis) throws IOException {
+        runLoad(10_000, 100);
+        relays.forEach(relay -> relay.roundTripMillis = roundTripMillis);
+        runLoad(10_000, (RoundTripEstimator.WINDOW_SIZE + 1) * Timing.REPLY_TIMEOUT_MILLIS);
+        long initialCount = answerMillis.getCount();
+        runLoad(10_000, 1_000);
+
+        assertThat(answerMillis.getCount() - initialCount).isGreaterThan(9_900);
     }
 
     @ParameterizedTest

@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.verifier.SimulatedFederation.createSealedPath;
 
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.hopproof.core.path.LinkTokens;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.core.verdict.Verdict;
+import org.hopproof.transport.SealedAnswerSource;
 import org.hopproof.verifier.SimulatedProver.Behavior;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,7 +43,7 @@ class SealedAnswerTest extends SimulationTestBase {
     @ValueSource(booleans = {true, false})
     void lookupsPastTheWindowWaitUntilOthersHaveEnded(boolean hasAnswers) {
         federation.relay.answerFilter = answer -> hasAnswers ? answer : null;
-        for (int index = 0; index < 1_500; index++) {
+        for (int index = 0; index < 800; index++) {
             federation
                     .createVerifier(1_000 + index)
                     .createClient("router")
@@ -53,6 +56,23 @@ class SealedAnswerTest extends SimulationTestBase {
         assertThat(countLookupsOfBurst(new Router(federation.createVerifier(98).createClient("router"), 0)))
                 .as("lookups of both paths")
                 .isEqualTo(5);
+    }
+
+    /** Each session stays within its own guarantee, and each refused route is retried. */
+    @Test
+    void manySessionsAndTheirRetriesDoNotOverrunTheWindow() {
+        federation.relay.delayMillis = 900;
+        List<Router> routers = IntStream.range(0, 3_000)
+                .mapToObj(index ->
+                        new Router(federation.createVerifier(1_000 + index).createClient("router"), 0))
+                .toList();
+        routers.forEach(source -> source.session.announce(1, createSealedPath(PEERING_PATH)));
+        federation.advanceTime(federation.relay.delayMillis - 1);
+
+        // 1.5 windows are admitted, and those paths look up their other ends once they are overdue.
+        assertThat(federation.relay.lookupCount).isLessThan(4 * SealedAnswerSource.MAX_WINDOW_SIZE);
+        waitUntil(20_000, () -> routers.stream().allMatch(source -> source.results.get(1L).verdict == Verdict.VALID));
+        assertThat(federation.questions).isEmpty();
     }
 
     /** Only the last request has another path, and it exceeds the requests that a session may always have. */

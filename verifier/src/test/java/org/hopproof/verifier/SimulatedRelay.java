@@ -10,7 +10,7 @@ import org.hopproof.core.sealed.SealedAnswerCipher;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.transport.SealedAnswerSource;
 
-/** Serves every member's sealed answers of its current epoch, after a millisecond. */
+/** Serves every member's sealed answers of its current epoch. */
 final class SimulatedRelay implements SealedAnswerSource.Factory {
     /** Applied to each sealed answer. Null is a miss. */
     UnaryOperator<byte[]> answerFilter = UnaryOperator.identity();
@@ -18,6 +18,7 @@ final class SimulatedRelay implements SealedAnswerSource.Factory {
     boolean isConnected = true;
     int windowSize = SealedAnswerSource.MAX_WINDOW_SIZE;
     boolean isAwaited;
+    int delayMillis = 1;
     int lookupCount;
     private final SimulatedFederation federation;
 
@@ -50,7 +51,7 @@ final class SimulatedRelay implements SealedAnswerSource.Factory {
                                 .putLong(idHigh)
                                 .putLong(idLow)
                                 .array());
-                eventLoop.schedule(() -> deliverOutcome(listener, tag, answer), 1, TimeUnit.MILLISECONDS);
+                eventLoop.schedule(() -> deliverOutcome(listener, tag, answer), delayMillis, TimeUnit.MILLISECONDS);
                 return true;
             }
         };

@@ -78,8 +78,9 @@ public final class StepScheduler {
         return backgroundCount < MAX_BACKGROUND_COUNT;
     }
 
+    /** A retry is never deferred, so at overloaded relays the retries of all sources share the guarantee of one. */
     public boolean acceptsRetry() {
-        return retryCount < MAX_BACKGROUND_COUNT;
+        return retryCount < (dispatcher.getFreeLookupCount() > 0 ? MAX_BACKGROUND_COUNT : GUARANTEED_PATH_COUNT);
     }
 
     /** Returns whether new paths have lately waited neither for this event loop nor for the window. */
@@ -247,8 +248,9 @@ public final class StepScheduler {
         evaluation.setInt(Evaluation.CHARGED_BYTES, 0);
     }
 
+    /** Without the second condition, the guarantees of many sources would queue lookups without a bound. */
     private boolean isGuaranteed() {
-        return evaluation.getOwner().backlog.size < GUARANTEED_PATH_COUNT;
+        return evaluation.getOwner().backlog.size < GUARANTEED_PATH_COUNT && dispatcher.hasLookupReserve();
     }
 
     private long getBackOffMillis() {
