@@ -41,7 +41,8 @@ final class SortedRoutes {
         block.add(findPosition(block, key), packEntry(key, index));
         lastEntries.set(blockIndex, block.topLong());
         if (block.size() == MAX_BLOCK_SIZE) {
-            blocks.add(blockIndex + 1, new LongArrayList(block.subList(MAX_BLOCK_SIZE / 2, MAX_BLOCK_SIZE)));
+            // Loading the class of a sublist would discard the compiled code of every user of these lists.
+            blocks.add(blockIndex + 1, new LongArrayList(block.elements(), MAX_BLOCK_SIZE / 2, MAX_BLOCK_SIZE / 2));
             block.size(MAX_BLOCK_SIZE / 2);
             lastEntries.add(blockIndex, block.topLong());
         }
