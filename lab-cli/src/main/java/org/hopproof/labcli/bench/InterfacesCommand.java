@@ -56,6 +56,12 @@ final class InterfacesCommand implements Callable<Integer> {
             description = "Measures a node of one network, pinned to N cores and restarted for each interface.")
     private int nodeCoreCount;
 
+    @Option(
+            names = "--delay",
+            paramLabel = "SECONDS",
+            description = "The time from that node's readiness to its table (default: 0).")
+    private int delaySeconds;
+
     @Override
     public Integer call() throws IOException {
         if (routesPerSecond < 0 || routesPerSecond > MAX_RATE) {
@@ -67,6 +73,9 @@ final class InterfacesCommand implements Callable<Integer> {
         }
         if (nodeCoreCount > 0 && run.hostCount == 1) {
             throw new BadInputException("--node-cores needs --hosts 2 or more");
+        }
+        if (delaySeconds < 0 || delaySeconds > 600) {
+            throw new BadInputException("--delay " + delaySeconds + " is outside the range 0 to 600");
         }
         LabOptions options = new LabOptions();
         options.dedicatedCoreCount = nodeCoreCount;
@@ -86,6 +95,7 @@ final class InterfacesCommand implements Callable<Integer> {
                         !isGrouped,
                         routesPerSecond,
                         hopproofCommand)
+                .withDelay(delaySeconds)
                 .runInNewLab(interfaces, options);
         PrintWriter output = spec.commandLine().getOut();
         if (run.isJson) {

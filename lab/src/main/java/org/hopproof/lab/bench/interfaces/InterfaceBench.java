@@ -6,6 +6,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -64,6 +66,7 @@ public final class InterfaceBench {
     private final int routesPerSecond;
     private final List<String> hopproofCommand;
     private final RoutePlanner planner;
+    private int delaySeconds;
 
     /** Network indices; an interface uses the one at its ordinal. */
     private final int[] verifiers;
@@ -82,6 +85,12 @@ public final class InterfaceBench {
             throw new BadInputException("the topology has " + verifiers.length + " members; each interface needs one");
         }
         Shuffles.shufflePrefix(verifiers, Interface.values().length, planner.createRandom(-1, 1));
+    }
+
+    /** Makes each table wait for {@code seconds} after its node is ready. */
+    public InterfaceBench withDelay(int seconds) {
+        delaySeconds = seconds;
+        return this;
     }
 
     /** Starts a lab with {@code options}, whose host configurer is replaced, runs {@code interfaces} and stops it. */
@@ -195,6 +204,9 @@ public final class InterfaceBench {
             lab.restart(hostName);
         }
         double readySeconds = isDedicated ? Math.round((System.nanoTime() - restartNanos) / 1e7) / 1e2 : 0;
+        new CompletableFuture<>()
+                .completeOnTimeout(kind, delaySeconds, TimeUnit.SECONDS)
+                .join();
         transfer.connect();
         ResourceMeter meter = new ResourceMeter(lab);
         meter.start();
