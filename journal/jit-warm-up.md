@@ -77,3 +77,25 @@ Each round of the warm-up now sends a larger spike than the last. The next log h
 
 The lighter warm-up of a [small node](small-node.md) was first used everywhere, with an earlier end. In `mass-reset --rate 1400000` as first traffic, it left 5.2 s of
 compilation against 3.7 s, and 94.6% in time against 98.2% (one clean lab each). Hosts on 4 cores or more have the full load again.
+
+## With the verifier on flat arrays
+
+A log of compilations and class loading in the first traffic of `steady`, `mass-reset`, `single-reset` and `question-flood` showed a host discarding none of its hot code.
+It compiled 4 to 38 small methods, in at most 0.3 CPU seconds. In a table with one large incident, the index of leaks loaded fastutil's sublist class, and that discarded
+ten methods, four of them the verifier's. It now copies the range.
+
+The load generator compiled 84 methods in `steady`, and a relay 101, mostly those that run once in a pass of an event loop. Both now have lower thresholds, and the generator
+runs its citation check in advance. Half of each round of a host's warm-up sends single updates for the same reason.
+
+Three quarters or more of the collector's time in a reset were page faults. A host of many networks therefore allocates and drops 160 KB for each during its warm-up.
+`bench mass-reset --rate 2000000,2500000 --duration 2` at `b4048a5a`, one lab each on 32 Zen 3 cores, with 256 KB:
+
+| Variant | In time, % | Hosts' µs a question | Their pauses, ms | Their compilation, s | Their GiB at the start |
+|---|---|---|---|---|---|
+| No pre-touched heap | 79.2, 52.5 | 11.9, 13.5 | 148, 336 | 2.8, 0.9 | 5.7 |
+| Pre-touched | 85.4, 64.6 | 11.1, 11.6 | 0, 100 | 3.6, 0.7 | 15.4 |
+| Also a poll interval of 4 ms, and 4 generator threads in place of 8 | 93.6, 74.5 | 10.3, 10.4 | 0, 138 | 3.9, 1.5 | 15.6 |
+| Also `PerMethodTrapLimit=1` | 80.3, 75.8 | 11.8, 9.4 | 0, 106 | 15.2, 3.1 | 16.9 |
+
+The first two labs lost 21 CPU seconds each to the VM's neighbors, and the others 6 and 2. The heaps held at most 1.9 GB, hence the smaller amount that ships. Of the third row, the generator's threads and the
+stream loops' interval ship; a saturated verifier loop never waits. The trap limit stays 0: 1 is a tenth faster once compiled again, and loses the first reset.

@@ -73,3 +73,9 @@ in separate processes at the same time. Why `incidents` got slower was not exami
 | `leaks?prefix=8.0.0.0/16` | 13, 16, 11 ms | |
 | `leaks?limit=5000` | 87, 96, 80 ms | |
 | `leaks?neighbor=4`, which scans the whole incident | 223, 225, 108 ms | |
+
+## A mass reset
+
+A host of many networks reaches its limit of 10,000 incidents in a reset. Saving them each second took three quarters of the tracker's time, and formatting the example of each
+new one another tenth. It now saves 500 a second, oldest change first, and formats an example when it is read. A notification still follows its save, so the last of 10,000 waits 20 s.
+The tracker took 0.12 and 0.08 CPU seconds in two phases of 1,200,000 updates, against 0.44 and 0.38.

@@ -72,3 +72,9 @@ Its profile stays flat, with 30% in TLS and socket writes. `-XX:CompileThreshold
 
 A start time chosen in advance either idles every core of a large cluster or comes before a slow machine is ready. Workers now poll one of them.
 There is no barrier before later phases, because a partition would block it.
+
+## One thread for each host
+
+The generator now takes an eighth of the cores as threads, and a quarter above 760,000 updates/s for each. On 32 cores, in phases of 4,000,000 and 5,000,000 updates, 4 threads took 3.7 and
+4.1 CPU seconds and 8 took 5.1 and 5.3 ([one lab each](jit-warm-up.md#with-the-verifier-on-flat-arrays), the first with longer poll intervals in the hosts). That is 2.1 cores at 2,500,000/s.
+One thread sent a `question-flood` of 625,000 updates in 1 s, a quarter of the goal, in 0.56 CPU seconds.

@@ -62,3 +62,25 @@ The node has both a BGP and a BMP listener, which lengthens its warm-up.
 | Stream | 299,000 | 55 | 403 | 19.1 |
 | BMP | 297,000 | 187 | 520 | 19.8 |
 | BGP in strict mode | 245,000 | 928 | 624 | 18.4 |
+
+## Ready in 5 s
+
+Release 0.2.0 took 9 s, so 19 s was a regression. A node of up to 16 networks is now ready 4.4 s after its process starts, if it has synced.
+The warm-up goes on in the background, and ends at 5,000 real requests a second. A new lab still waits for all of it; a restart does not.
+`bench interfaces` used to plan its table after the restart. It now sends at once, or after `--delay`.
+
+Single runs on 2 cores beside other builds (load average 12 to 57). The same variant missed between 98,000 and 386,000 routes, so only large differences count.
+
+| Change | Effect |
+|---|---|
+| 32 private networks in place of 128, with a heap of 256 MB from the start | 51,000 verdicts in four rounds against 10,700; the collector's time 0.2 s against 1.4 s. Not timed apart |
+| Also C2's thresholds at 30,000 calls in place of 1,500, with the full load and one event loop | 159,000 verdicts, and 2.9 s of C2 against 6.9 s. C2 had spent its first seconds on class loading, ASM and ZIP. We ship 20,000 and two loops |
+| The warm-up starts before the node's store opens | Its first round ends 0.2 to 0.6 s earlier |
+| String concatenation without `invokedynamic` | Not timed |
+| A class data archive | The rounds end 0.7 to 1.1 s earlier, and a first table missed 392,000, 101,000 and 66,000 routes against 386,000, 122,000 and 186,000. Dropped: it takes 7 s to write for each jar and JDK |
+| The JVM's thresholds, or low ones for Netty and our packages only | 134,000 to 389,000 missed against 92,000 and 165,000. Dropped |
+| Only sealed announcements in the first rounds (`ede19ba4`); `Tier3DelayOn=200`; no branch profiles | No gain in three or four runs each. Dropped |
+| No warm-up; no warm-up and no C2 | 275,000 and 257,000 missed, with a median of 0.8 and 1.1 s. Dropped |
+
+No option gets a table that arrives at once decided in time: by then the warm-up has had 11,000 to 20,000 verdicts, and C2 has hardly begun on the verifier.
+A missed route is refused as overloaded or times out, and gets its verdict as a change. With the table 18 s later, the p99.9 was 118 and 195 ms, against 138 ms when readiness waited for the warm-up.

@@ -90,3 +90,18 @@ The generator wakes once a millisecond, and that wait counts as latency.
 
 `verify --input` with JSON in and out took 6.6 s and 9.5 s for 1,000,000 routes on the same overloaded machine, start-up
 included. Its profile was JSON parsing on one thread and JSON formatting on another.
+
+## Frames in one array
+
+The server accumulated its decrypted input in a buffer that grew for a whole read loop, and both sides made a checked call on it for each field. Each TLS record is now
+parsed in an array of its thread, and a verifier loop copies a batch in one call. The client's pending requests are primitive, which removes a barrier of the collector
+for each, and it flushes once for a burst.
+
+One profiled `mass-reset` of 1,200,000 updates on one host each, beside other builds. The second also had one generator thread in place of two, so neither gain is isolated.
+
+| µs an update | Before | After |
+|---|---|---|
+| Stream threads | 1.38, with 3,159 page faults; 0.64 in a second phase without the profiler | 0.71, with 62 |
+| Load generator's threads | 1.88 | 1.16 |
+
+Over three quarters of what remains in the stream threads are TLS, the kernel and wake-ups.
