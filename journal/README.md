@@ -55,6 +55,7 @@ the [manual](../docs/README.md) describes the present.
 - [verifier-pipeline](verifier-pipeline.md): The roofline of a sealed answer, each change by itself, and why the verifier was not rewritten.
 - [sealed-lookups](sealed-lookups.md): A lookup is a state of a link's query.
 - [vector-hash](vector-hash.md): Merkle paths are checked in vector lanes.
+- [prover-answer-cost](prover-answer-cost.md): The prover is a tenth of a live question.
 - [verifier-review](verifier-review.md): What a review and a random test found in the verifier on flat arrays.
 - [critical-path](critical-path.md): The gain of each optimization since the baseline.
 - [warm-up-rounds](warm-up-rounds.md): A host warms up on a private federation.
