@@ -57,11 +57,21 @@ final class AttributeTable {
         return entries[id];
     }
 
-    /** Reads what {@link #addReference} will. The caller must keep the result, or the compiler drops the loads. */
-    int prefetchEntry(int guessedId, int hash) {
-        return guessedId == ABSENT
-                ? slots.prefetchSlot(hash)
-                : usages[guessedId] + attributeLengths[guessedId] + (entries[guessedId] == null ? 0 : 1);
+    /** As {@link HashSlots#prefetchSlot}. Thread-safe. */
+    int prefetchSlot(int hash) {
+        return slots.prefetchSlot(hash);
+    }
+
+    /** Reads the state of {@code count} guessed ids. The caller must keep the result, or the compiler drops the loads. */
+    int prefetchIds(int[] guessedIds, int count) {
+        byte[][] table = entries;
+        int sum = 0;
+        for (int position = 0; position < count && idLimit > 0; position++) {
+            // ABSENT becomes 0 without a branch, whose mispredictions would keep the misses from overlapping.
+            int id = guessedIds[position] & ~(guessedIds[position] >> 31);
+            sum += usages[id] + attributeLengths[id] + (table[id] == null ? 0 : 1);
+        }
+        return sum;
     }
 
     /** Counts a route with the bytes of {@code entry}, and returns their id. {@code entry} is kept if they are new. */

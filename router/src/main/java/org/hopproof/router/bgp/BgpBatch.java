@@ -10,6 +10,7 @@ import org.hopproof.formats.bgp.Family;
 import org.hopproof.formats.bgp.MessageHeader;
 import org.hopproof.formats.bgp.UpdateEncoding;
 import org.hopproof.formats.bgp.UpdateParser;
+import org.hopproof.router.session.HashSlots;
 import org.hopproof.router.session.MessageBatch;
 import org.jspecify.annotations.Nullable;
 
@@ -145,11 +146,16 @@ final class BgpBatch extends MessageBatch {
     }
 
     @Override
-    protected void prefetchSlots() {
-        if (state != null) {
-            state.candidates.prefixes.prefetchSlots(routes, 0, routes.getRowCount());
-            attributes.prefetchEntries(state.candidates.attributeTable);
+    protected int prefetchSlots() {
+        if (state == null) {
+            return 0;
         }
+        HashSlots slots = state.candidates.prefixes.getSlots();
+        int sum = attributes.prefetchEntries(state.candidates.attributeTable);
+        for (int row = 0; row < routes.getRowCount(); row++) {
+            sum += slots.prefetchSlot(routes.getPrefixHash(row));
+        }
+        return sum;
     }
 
     @Override

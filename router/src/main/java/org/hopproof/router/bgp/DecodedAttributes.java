@@ -21,6 +21,10 @@ final class DecodedAttributes {
     private final IntArrayList hashes = new IntArrayList();
     private final IntArrayList guessedIds = new IntArrayList();
     private final IntArrayList clusterIds = new IntArrayList();
+
+    /** The positions of the entries that the table lacked. */
+    private final IntArrayList newPositions = new IntArrayList();
+
     private byte[][] entries = {};
     private int resolvedCount;
 
@@ -32,6 +36,7 @@ final class DecodedAttributes {
         hashes.clear();
         guessedIds.clear();
         clusterIds.clear();
+        newPositions.clear();
         // A new array is in the young generation, where a store needs no memory fence.
         entries = new byte[expectedCount][];
         resolvedCount = 0;
@@ -63,7 +68,7 @@ final class DecodedAttributes {
         }
         int sum = 0;
         for (int position = resolvedCount; position < count; position++) {
-            sum += table.prefetchEntry(ABSENT, hashes.getInt(position));
+            sum += table.prefetchSlot(hashes.getInt(position));
         }
         for (int position = resolvedCount; position < count; position++) {
             guessedIds.add(table.guessId(hashes.getInt(position)));
@@ -82,6 +87,7 @@ final class DecodedAttributes {
             if (!output.hasBytes(start, end, entries[position])) {
                 entries[position] = output.copyBytes(start, end);
                 guessedIds.set(position, ABSENT);
+                newPositions.add(position);
             }
         }
         resolvedCount = count;
@@ -89,17 +95,17 @@ final class DecodedAttributes {
         offsets.size(1);
     }
 
-    /** Brings what {@link #addReference} needs into the CPU cache. */
-    void prefetchEntries(AttributeTable table) {
-        int sum = 0;
-        for (int position = 0; position < resolvedCount; position++) {
-            int id = guessedIds.getInt(position);
-            sum += table.prefetchEntry(id, hashes.getInt(position));
-            if (id == ABSENT) {
-                sum += entries[position][entries[position].length - 1];
-            }
+    /** Brings what {@link #addReference} needs into the CPU cache. The caller must keep the result. */
+    int prefetchEntries(AttributeTable table) {
+        int sum = table.prefetchIds(guessedIds.elements(), resolvedCount);
+        for (int index = 0; index < newPositions.size(); index++) {
+            int position = newPositions.getInt(index);
+            sum += table.prefetchSlot(hashes.getInt(position)) + entries[position].length;
         }
-        prefetchedSum = sum;
+        for (int index = 0; index < newPositions.size(); index++) {
+            sum += new ReceivedAttributes(entries[newPositions.getInt(index)]).getLength();
+        }
+        return sum;
     }
 
     /** Counts a route with the resolved entry at {@code position}, and returns the entry's id. */

@@ -12,8 +12,8 @@ import org.hopproof.router.session.RouterConnection;
 /** Writes returned routes to the session on which a router receives them. Batches of them are encoded on
  * any thread, and written in order. Runs on that session's event loop. */
 final class VerdictSender {
-    private static final int BATCH_BYTES = 1 << 17;
-    private static final int MAX_UNWRITTEN_BATCH_COUNT = 16;
+    private static final int BATCH_BYTES = 1 << 18;
+    private static final int MAX_UNWRITTEN_BATCH_COUNT = 8;
 
     final NextHops nextHops;
 

@@ -13,6 +13,7 @@ import org.hopproof.formats.bgp.PathIdDetector;
 import org.hopproof.formats.bgp.RouteDecoder;
 import org.hopproof.formats.bgp.UpdateParser;
 import org.hopproof.router.bmp.BmpSession.PeerKey;
+import org.hopproof.router.session.HashSlots;
 import org.hopproof.router.session.MessageBatch;
 
 /** Decodes the messages of a BMP session, and applies them to its {@link MonitoredPeer peers}. */
@@ -162,12 +163,18 @@ final class BmpBatch extends MessageBatch {
     }
 
     @Override
-    protected void prefetchSlots() {
-        for (int index = 0; index < getMessageCount(); index++) {
-            if (getFirstRow(index) < getFirstRow(index + 1)) {
-                statesByMessage[index].peer().prefetchSlots(routes, getFirstRow(index), getFirstRow(index + 1));
+    protected int prefetchSlots() {
+        HashSlots[] slotsByRow = new HashSlots[routes.getRowCount()];
+        for (int index = 0, row = 0; index < getMessageCount(); index++) {
+            for (int endRow = getFirstRow(index + 1); row < endRow; row++) {
+                slotsByRow[row] = statesByMessage[index].peer().getSlots(routes.getIpVersion(row));
             }
         }
+        int sum = 0;
+        for (int row = 0; row < slotsByRow.length; row++) {
+            sum += slotsByRow[row].prefetchSlot(routes.getPrefixHash(row));
+        }
+        return sum;
     }
 
     @Override

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import org.hopproof.core.path.Asn;
 import org.hopproof.formats.bgp.Family;
 import org.hopproof.router.session.DecodedRoutes;
+import org.hopproof.router.session.HashSlots;
 import org.hopproof.router.session.PrefixIndex;
 import org.hopproof.router.session.RouteStore;
 import org.hopproof.router.session.RouterConnection;
@@ -47,10 +48,9 @@ final class MonitoredPeer {
         return new RouteStore(connection, (index, code, leaker) -> {});
     }
 
-    void prefetchSlots(DecodedRoutes routes, int startRow, int endRow) {
-        routesByFamily[Family.ofIpVersion(routes.getIpVersion(startRow)).ordinal()]
-                .getPrefixes()
-                .prefetchSlots(routes, startRow, endRow);
+    HashSlots getSlots(int ipVersion) {
+        // Family.ofIpVersion has a branch, which a table of mixed families mispredicts.
+        return routesByFamily[(ipVersion - 4) / 2].getPrefixes().getSlots();
     }
 
     /** Applies the rows of one message. */

@@ -2,6 +2,7 @@ package org.hopproof.router.session;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
 import org.hopproof.core.crypto.SecretHash;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
@@ -22,7 +23,6 @@ public final class DecodedRoutes {
     /** The neighbor's ASN above the offset in {@link #contents}. */
     private static final int CONTENT_OFFSET = 4;
 
-    /** The prefix's hash above the caller's detail. */
     private static final int DETAIL = 5;
 
     private static final int ROW_LENGTH = 6;
@@ -33,6 +33,10 @@ public final class DecodedRoutes {
     private static final Role[] ROLES = Role.values();
 
     private long[] rows = new long[ROW_LENGTH];
+
+    /** Apart from the rows, so that a loop over them reads few cache lines. */
+    private int[] prefixHashes = new int[1];
+
     private int rowCount;
     private int[] contents = new int[CONTENT_HEADER_LENGTH];
     private int contentLength;
@@ -54,7 +58,7 @@ public final class DecodedRoutes {
     }
 
     long getByteCount() {
-        return (long) rows.length * Long.BYTES + (long) contents.length * Integer.BYTES;
+        return (long) rows.length * Long.BYTES + ((long) prefixHashes.length + contents.length) * Integer.BYTES;
     }
 
     /**
@@ -90,6 +94,7 @@ public final class DecodedRoutes {
         int offset = ROW_LENGTH * rowCount++;
         if (offset + ROW_LENGTH > rows.length) {
             rows = LongArrays.grow(rows, offset + ROW_LENGTH);
+            prefixHashes = Arrays.copyOf(prefixHashes, rows.length / ROW_LENGTH);
         }
         rows[offset + PREFIX_HIGH] = route.prefixHigh;
         rows[offset + PREFIX_LOW] = route.prefixLow;
@@ -97,7 +102,17 @@ public final class DecodedRoutes {
                 | (kind << 24 | route.role.ordinal() << 16 | route.ipVersion << 8 | route.prefixLength);
         rows[offset + CONTENT_HASH] = lastContentHash;
         rows[offset + CONTENT_OFFSET] = lastContentWord;
-        rows[offset + DETAIL] = (long) PrefixIndex.hashPrefix(route) << 32 | Integer.toUnsignedLong(detail);
+        rows[offset + DETAIL] = detail;
+        prefixHashes[rowCount - 1] = PrefixIndex.hashPrefix(route);
+    }
+
+    /** Reads each cache line of the rows, which another core wrote. The caller must keep the result. */
+    long prefetchRows() {
+        long sum = 0;
+        for (int offset = 0; offset < ROW_LENGTH * rowCount; offset += 8) {
+            sum += rows[offset];
+        }
+        return sum;
     }
 
     /** Sets the prefix of {@code target} and returns it. */
@@ -142,8 +157,8 @@ public final class DecodedRoutes {
         return (int) rows[ROW_LENGTH * row + DETAIL];
     }
 
-    int getPrefixHash(int row) {
-        return (int) (rows[ROW_LENGTH * row + DETAIL] >> 32);
+    public int getPrefixHash(int row) {
+        return prefixHashes[row];
     }
 
     /** Overwrites {@code route} with the content at {@code offset}, which has no prefix. */

@@ -26,10 +26,10 @@ public final class HashSlots {
         return (int) slots[position] - 1;
     }
 
-    /** Reads the first slot of {@code hash}. The caller must keep the result, or the compiler drops the load. */
+    /** Reads the first slots of {@code hash}. The caller must keep the result, or the compiler drops the load. */
     public int prefetchSlot(int hash) {
         long[] table = slots;
-        return (int) table[hash & (table.length - 1)];
+        return (int) (table[hash & (table.length - 1)] + table[(hash + 3) & (table.length - 1)]);
     }
 
     public void setSlot(int position, int hash, int index) {
@@ -50,9 +50,9 @@ public final class HashSlots {
         table[gap] = 0;
     }
 
-    /** Grows until {@code entryCount} entries fill at most three quarters of the slots, which changes their positions. */
+    /** Grows until {@code entryCount} entries fill at most five eighths of the slots, which changes their positions. */
     public void ensureCapacity(int entryCount) {
-        while (entryCount > slots.length / 4 * 3) {
+        while (entryCount > slots.length / 8 * 5) {
             long[] table = new long[2 * slots.length];
             for (long slot : slots) {
                 if (slot != 0) {

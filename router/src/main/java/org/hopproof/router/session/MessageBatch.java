@@ -29,6 +29,10 @@ public abstract class MessageBatch {
     private byte[] bytes = new byte[1 << 10];
     private int length;
 
+    /** Keeps the compiler from dropping the loads. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchedSum;
+
     /** The connection's event loop maintains these three. */
     boolean isDecoded;
 
@@ -50,8 +54,8 @@ public abstract class MessageBatch {
     /** Follows the calls of {@link #decodeMessage}, on their thread. */
     protected void finishDecoding() {}
 
-    /** Loads the table slots of the rows into the CPU cache, in a loop so short that the misses overlap. */
-    protected abstract void prefetchSlots();
+    /** Loads the table slots of the rows into the CPU cache, in a loop so short that the misses overlap. Returns their sum. */
+    protected abstract int prefetchSlots();
 
     /** Applies the rows of a decoded message. Returns false, and has no effect, if they are outdated. */
     protected abstract boolean applyRows(int messageIndex, int startRow, int endRow);
@@ -124,7 +128,7 @@ public abstract class MessageBatch {
 
     /** Applies the messages until the session ends. */
     final void applyMessages(RouterConnection connection) {
-        prefetchSlots();
+        prefetchedSum = routes.prefetchRows() + prefetchSlots();
         for (int index = 0; index < getMessageCount() && !connection.isClosed(); index++) {
             int startRow = getFirstRow(index);
             int endRow = getFirstRow(index + 1);

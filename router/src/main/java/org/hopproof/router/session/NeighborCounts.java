@@ -1,6 +1,7 @@
 package org.hopproof.router.session;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenCustomHashMap;
+import it.unimi.dsi.fastutil.Hash;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.hopproof.core.crypto.SecretHash;
@@ -12,10 +13,13 @@ import org.hopproof.core.path.Role;
  */
 final class NeighborCounts {
     /** An upper estimate of the memory of one neighbor. */
-    private static final int BYTES_PER_NEIGHBOR = 64;
+    private static final int BYTES_PER_NEIGHBOR = 144;
 
-    private final Long2ObjectOpenCustomHashMap<AtomicInteger> counts =
-            new Long2ObjectOpenCustomHashMap<>(SecretHash.LONG_STRATEGY);
+    private record Neighbor(long key, AtomicInteger routeCount) {}
+
+    /** By the 64-bit keyed hash of the key. A map with a hash strategy would make two virtual calls for each route. */
+    private final Long2ObjectOpenHashMap<Neighbor> neighborsByHash =
+            new Long2ObjectOpenHashMap<>(16, Hash.VERY_FAST_LOAD_FACTOR);
 
     private static long createKey(int asn, Role role) {
         return Integer.toUnsignedLong(asn) << Byte.SIZE | role.ordinal();
@@ -23,22 +27,23 @@ final class NeighborCounts {
 
     void addRoute(int asn, Role role) {
         long key = createKey(asn, role);
-        AtomicInteger count = counts.get(key);
-        if (count == null) {
+        long hash = SecretHash.hashLong(key);
+        Neighbor neighbor = neighborsByHash.get(hash);
+        if (neighbor == null) {
             synchronized (this) {
-                counts.put(key, new AtomicInteger(1));
+                neighborsByHash.put(hash, new Neighbor(key, new AtomicInteger(1)));
             }
         } else {
-            count.setOpaque(count.getPlain() + 1);
+            neighbor.routeCount.setOpaque(neighbor.routeCount.getPlain() + 1);
         }
     }
 
     void removeRoute(int asn, Role role) {
-        long key = createKey(asn, role);
-        AtomicInteger count = counts.get(key);
+        long hash = SecretHash.hashLong(createKey(asn, role));
+        AtomicInteger count = neighborsByHash.get(hash).routeCount;
         if (count.getPlain() == 1) {
             synchronized (this) {
-                counts.remove(key);
+                neighborsByHash.remove(hash);
             }
         } else {
             count.setOpaque(count.getPlain() - 1);
@@ -46,11 +51,13 @@ final class NeighborCounts {
     }
 
     long getByteCount() {
-        return (long) counts.size() * BYTES_PER_NEIGHBOR;
+        return (long) neighborsByHash.size() * BYTES_PER_NEIGHBOR;
     }
 
     synchronized void addCountsTo(Map<Long, Long> totalsByKey) {
-        counts.forEach((key, count) -> totalsByKey.merge(key, (long) count.getOpaque(), Long::sum));
+        for (Neighbor neighbor : neighborsByHash.values()) {
+            totalsByKey.merge(neighbor.key, (long) neighbor.routeCount.getOpaque(), Long::sum);
+        }
     }
 
     static RouterStatus.Neighbor createNeighbor(long key, long routeCount) {

@@ -29,8 +29,8 @@ public final class PrefixIndex {
     private static final int LONG_ADDRESSES_PER_PAGE = 64;
     private static final int INITIAL_CAPACITY = 16;
 
-    /** The memory of one unit of capacity: an entry, a long address at most, and two slots on average. */
-    static final int BYTES_PER_ROUTE = (ENTRY_LENGTH + 2 + 2) * Long.BYTES;
+    /** The memory of one unit of capacity: an entry, a long address at most, and three slots at most. */
+    static final int BYTES_PER_ROUTE = (ENTRY_LENGTH + 2 + 3) * Long.BYTES;
 
     private final PagedLongArray entries = new PagedLongArray();
     private final HashSlots slots = new HashSlots();
@@ -38,10 +38,6 @@ public final class PrefixIndex {
 
     /** The two words of each address that the key cannot hold. Few pages exist, since such prefixes are not routed globally. */
     private final PagedArray<long[]> longAddresses = new PagedArray<>();
-
-    /** Keeps the compiler from dropping the loads. */
-    @SuppressWarnings("UnusedVariable")
-    private long loadedSlotSum;
 
     private int capacity;
     private int indexLimit;
@@ -70,13 +66,9 @@ public final class PrefixIndex {
         return slots.getIndex(findPosition(route, hashPrefix(route)));
     }
 
-    /** Brings the slots of the rows from {@code startRow} to {@code endRow}, exclusive, into the CPU cache. */
-    public void prefetchSlots(DecodedRoutes routes, int startRow, int endRow) {
-        long sum = 0;
-        for (int row = startRow; row < endRow; row++) {
-            sum += slots.prefetchSlot(routes.getPrefixHash(row));
-        }
-        loadedSlotSum = sum;
+    /** Returns the slots, for {@link HashSlots#prefetchSlot} only. */
+    public HashSlots getSlots() {
+        return slots;
     }
 
     /** Returns the index of the route, which is added if it is new. {@code hash} is from {@link #hashPrefix}. */
@@ -84,6 +76,7 @@ public final class PrefixIndex {
         if (firstFreeIndex == ABSENT && indexLimit == getCapacity()) {
             growCapacity();
         }
+        slots.ensureCapacity(size + 1);
         int position = findPosition(route, hash);
         int sibling = slots.getIndex(position);
         int index = sibling == ABSENT ? ABSENT : findPathId(sibling, pathId);
@@ -217,6 +210,5 @@ public final class PrefixIndex {
     private void growCapacity() {
         capacity += Math.max(INITIAL_CAPACITY, capacity / 4);
         entries.growTo(ENTRY_LENGTH * capacity);
-        slots.ensureCapacity(capacity);
     }
 }

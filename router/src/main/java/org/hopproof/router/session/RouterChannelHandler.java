@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Its state belongs to the {@link RouterContext#socketLoop}. The connection may call it from its own loop.
  */
 final class RouterChannelHandler extends ChannelInboundHandlerAdapter {
-    private static final WriteBufferWaterMark WRITE_BUFFER = new WriteBufferWaterMark(1 << 18, 1 << 19);
+    private static final WriteBufferWaterMark WRITE_BUFFER = new WriteBufferWaterMark(1 << 19, 1 << 20);
 
     private final RouterConnection connection;
     private final RouterContext routerContext;

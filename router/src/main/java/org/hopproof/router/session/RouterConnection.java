@@ -38,7 +38,7 @@ public abstract class RouterConnection {
     /** The bytes a partition that one turn of the event loop reads, which bounds the delay to other connections. */
     private static final int READ_SIZE = 1 << 16;
 
-    /** The input, the output up to its high water mark and the parser, apart from the longest message. */
+    /** An allowance for the open batch and the unsent output. Batches in use are counted by their size. */
     private static final int BUFFER_BYTES = 1 << 20;
 
     private final ConfiguredRouter router;
