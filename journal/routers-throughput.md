@@ -145,3 +145,50 @@ for three dependent misses and a second hash. It stays because it saves about 30
 attributes was not built, since it would save less than those misses cost. The goal needs a second thread for one session.
 
 `bench interfaces --interface bmp,bgp` at `38812eb` gave 847,000 and 472,000 routes/s, in one run whose CPUs waited 82 s for their host.
+
+## A pipeline for one session
+
+**Roofline.** 2,000,000 routes/s leaves 500 ns a route on each serial stage. A route with link tokens has about 370 bytes, so the session
+carries 740 MB/s, and as much again back in strict mode. Over loopback the kernel took 100 ns a route to read and 110 to 220 ns to write,
+which limits one socket thread to 3 to 5 million routes/s. The table needs two random cache lines a route, about 30 ns when their misses
+overlap, and 70 bytes of new memory. Parsing, hashing and encoding took over half of the old loop, and need no order.
+
+| Stage | Thread | Work |
+|---|---|---|
+| `RouterChannelHandler` | The listener's socket loop | Reads, finds message boundaries, writes |
+| `MessageBatch` | Up to 6 codec threads | Parses one read to flat rows, hashes, finds known attributes and compares their bytes |
+| `RouterConnection` | The listener's table loop | Applies the batches in order, takes verdicts, decides what to return |
+| `PartitionSession` | Up to 8 verifier loops | Reads paths and communities from the batch itself |
+| `OutputBatch` | The codec threads | Encodes returned routes, which are written in order |
+
+On fewer than 4 cores the table loop runs the socket and the codec too, through the same code.
+
+Decoding depends on state: the OPEN messages, and what earlier BMP messages showed about path identifiers. A decoder reads an immutable
+snapshot and changes nothing. The table loop decodes a message again if it changes that state, or if its snapshot is outdated.
+
+| Not built | Why |
+|---|---|
+| A table for each range of prefixes, on its own thread | The limit on unrouted prefixes and End-of-RIB would need agreement among threads. It is the next step if the table loop must go faster |
+| Skipping the parse of known attributes | The verifier needs the path and the tokens of each route, so they would be stored twice over BGP, and for the first time over BMP |
+
+CPU time in ns a route in `benchmarks/run RouterTable`, from async-profiler, in three alternating rounds on a busy machine. Each step
+includes those above it. The last row has its own rounds, with its parent's figures in brackets.
+
+| Step | BGP: table loop | Socket loop | Codec | BMP: table loop | Socket loop | Codec |
+|---|---|---|---|---|---|---|
+| Before (7ed8e57) | 1,479 to 1,646 | | | 706 to 769 | | |
+| Decoding in batches, attributes by id (e0c4952) | 799 to 938 | | 512 to 562 | 379 to 414 | | 290 to 347 |
+| The socket and the encoding off the loop (796fd86) | 306 to 357 | 213 to 237 | 675 to 700 | 267 to 285 | 155 to 185 | 312 to 334 |
+| A prefix in one word (bfb6690) | 264 to 356 | 199 to 277 | 641 to 750 | 231 to 371 | 137 to 221 | 262 to 407 |
+| Prefetch loops without branches, sparser slots, larger output batches | 400 to 412 (388 to 498) | 234 to 300 (249 to 352) | | 264 to 281 (313 to 327) | | |
+
+The sum over all stages fell by a fifth over BGP, and not at all over BMP. The shorter prefix gains no time, and saves 16 bytes a route.
+
+Losers and wrong guesses:
+
+- Prefetching 64 messages ahead in place of a whole read (43643fa), to keep the slots in the TLB: 284 against 288 ns to apply a BGP route, and
+  292 against 289 ns over BMP. Reverted.
+- Queuing returned attributes in an `ArrayList` took 79 ns a route in a lab's profile. A store into `Object[]` checks the class of its
+  element, which is the very miss that the codec threads were to take. The queue is a `byte[][]`.
+- The benchmark counted its own work. Its BGP checker parsed on the thread that read the socket, and its BMP checker polled every 50 ms.
+  The first now records arrival times on another thread, and the second polls every 2 ms.
