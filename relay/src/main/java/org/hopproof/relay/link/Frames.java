@@ -63,7 +63,7 @@ public final class Frames {
     public static final int HEADER_LENGTH = 24;
     public static final int MAX_LENGTH = 32 * 1024;
 
-    /** A frame that is written by itself and is no longer arrives in one TLS record, so its receiver need not reassemble it. */
+    /** The most plaintext in one TLS record. A receiver rarely has to reassemble a frame that is a whole record. */
     public static final int TLS_RECORD_LENGTH = 16 * 1024;
 
     public static final int MAX_SLOT_COUNT = 1024;

@@ -58,6 +58,7 @@ final class Outbox {
     private final QueueBudget budget;
     private final FairQueue backlog;
     private final Runnable flushTask = this::flushFrames;
+    private final Runnable resumeTask = this::resumeReplies;
     private boolean isReplyScheduled;
     private List<ByteBuf> chunks = new ArrayList<>();
     private List<ByteBuf> spareChunks = new ArrayList<>();
@@ -201,7 +202,7 @@ final class Outbox {
             if (canReply() && !isReplyScheduled) {
                 // A scheduled task lets the event loop poll its sockets first, so its links take turns.
                 isReplyScheduled = true;
-                channel.eventLoop().schedule(this::resumeReplies, 0, TimeUnit.NANOSECONDS);
+                channel.eventLoop().schedule(resumeTask, 0, TimeUnit.NANOSECONDS);
             }
         } finally {
             isFlushing = false;

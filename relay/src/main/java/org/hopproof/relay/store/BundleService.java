@@ -228,7 +228,7 @@ public final class BundleService implements AutoCloseable {
                 store.countUnsavedBundles(),
                 store.quota.getUsedBytes(),
                 store.quota.getCapacityBytes(),
-                counters.hits.sum(),
+                counters.hits.get(),
                 counters.misses.sum(),
                 counters.awaitedLookups.sum(),
                 counters.hostBytes.sum(),

@@ -137,6 +137,6 @@ public final class LookupHandler {
             }
         }
         lookups.skipBytes(index * LookupFrames.LOOKUP_LENGTH);
-        counters.hits.add(hitCount);
+        counters.hits.addAndGet(hitCount);
     }
 }
