@@ -66,4 +66,3 @@ variable in every launcher. A relay's limit is its bandwidth anyway: one core an
 ## Not measured
 
 A lookup without its socket.
-The datagram transport stays on the strength of [wide-area.md](wide-area.md#the-transport), which predates sealed answers.

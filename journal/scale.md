@@ -457,7 +457,7 @@ The first traffic's 23 misses were all on one host of 1 core that was still comp
 
 **5,000,000/s collapsed.** It asks 55,000 answers a second of each relay, and twice that at the start, where a VM sends about 50,000. Some misses were certain, but from the second second on only 2% were decided.
 The hosts made 64,000,000 lookups and questions, of which the relays answered 8,500,000 lookups and the provers received 16,400,000 questions. A lookup that waits 80 ms becomes two live questions through the same relays,
-which keeps them saturated. The fix is the one that starved hosts need: treat a relay that is behind as back pressure, and refuse updates instead of asking live. It is not built.
+which keeps them saturated. The fix is the one that starved hosts need: treat a relay that is behind as back pressure, and refuse updates instead of asking live. It was built afterwards ([lookup-overload.md](lookup-overload.md)).
 
 The phases with failures and with live questions were left out for lack of machine time.
 

@@ -51,3 +51,31 @@ Each row is one run on a shared machine, whose load average was about 35 and 18.
 
 An upgraded federation does not seal, so it would have lost this. Unlike in release 0.2.0, a start does not wait for the sessions: among 40,000 hosts they take 250 s, and a table before that may miss.
 The cursor keeps no state for a probe. It returns to each host that has not replied, which also covers restarts.
+
+## Datagrams stay
+
+Two sites of two hosts and two relays each ran in two network namespaces, with 80 ms, 0.1% loss and 1,500-byte packets between them. `deploy bench mass-reset`, 3,000 networks, 12 s a phase,
+three alternating runs, no wrong verdict. Commit b4d4b7b (branch `tcp-only`) has the switch and the scripts. The machine was oversubscribed, with a load average of 34 to 89 on 32 cores.
+
+| Decided in time, % | Datagrams | TCP with BBR | TCP with CUBIC, once |
+|---|---|---|---|
+| Live only, 2,000/s | 99.987, 100, 99.991 | 99.25, 99.54, 98.15 | 87.7 |
+| Live only, 20,000/s | 99.997, 99.965, 98.99 | 96.9, 90.4, 62.3 | 19.5 |
+| Stripped, 2,000/s | 100, 99.995, 99.991 | 99.87, 99.86, 99.91 | |
+| Stripped, 20,000/s | 98.3, 99.999, 99.993 | 87.0, 97.7, 99.2 | |
+
+Datagrams win all twelve pairs. The guess was that sealed answers and BBR had made them unnecessary, but with stripped routes 30% of the questions are live, and one lost packet still delays all behind it.
+
+## Counting the timing constants
+
+The count is of the `static final` fields in the main code of the transport and the relay that set a timeout, an interval or a threshold of time, derived ones included. It leaves out field offsets, the bounds of
+a setting or a wire field, sample counts, work for each tick, and `net`. This lists the candidates: `git grep -E 'static final (Duration|\w+ \w*(MILLIS|NANOS|SECONDS|TICKS))'`.
+
+| Commit | Transport and forwarding | Only for bundles | All |
+|---|---|---|---|
+| d5cba5a, release 0.2.0 | 40 | | 40 |
+| 6cfa418 | 27 | 10 | 37 |
+| 8c7b59c | 20 | 5 | 25 |
+
+**The goal of 20 is met only without the bundles**, which 0.2.0 did not have. The last step deleted no mechanism: it gave constants with one purpose one definition in `Timing`, and changed one value, the
+longest round trip of a bundle's source, from 400 to 500 ms. Those that remain have different values, and most were tuned on separate machines, so they were not merged without a measurement there.
