@@ -41,6 +41,7 @@ the [manual](../docs/README.md) describes the present.
 - [wide-area](wide-area.md): Distant relays exchange datagrams with parity.
 - [graceful-restart](graceful-restart.md): A stopping process completes its questions.
 - [bundle-distribution](bundle-distribution.md): Relays pull bundles along a tree.
+- [lookup-cost](lookup-cost.md): The roofline of a lookup, and each change by itself.
 - [lookup-overload](lookup-overload.md): A busy relay is back pressure.
 - [transport-deletions](transport-deletions.md): Which timers and probes were deleted, and at what cost.
 - [host-cost](host-cost.md): Batching lowers a question's cost outside the verifier. The verifier's prefetching is **superseded** by [verifier-pipeline](verifier-pipeline.md).
