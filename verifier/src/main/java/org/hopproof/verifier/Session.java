@@ -65,7 +65,7 @@ final class Session implements VerifierSession, RouteTable.Listener {
                 withEvidence ? createRequestTable(EvidenceCollector.createQuerier(path, querier)) : requests;
         loop.encoder.encodePath(path, update);
         loop.pipeline.submitPath(
-                target, target.addRequest(requestId, loop.encoder), arrivalMillis, Evaluation.UNCACHED);
+                target, target.addRequest(requestId, loop.encoder), arrivalMillis, Evaluation.FOREGROUND);
         endCall();
     }
 

@@ -52,9 +52,6 @@ public final class Evaluation extends SlotTable<PathSource> {
     /** It has had its result. */
     static final int COMPLETE = 1 << 12;
 
-    /** A foreground evaluation that the cache is unlikely to decide. While the window is full, it is deferred unread. */
-    public static final int UNCACHED = 1 << 13;
-
     /** The flag of an end that is in a list of waiters. */
     static final int END_WAITING = 1;
 
@@ -120,7 +117,7 @@ public final class Evaluation extends SlotTable<PathSource> {
 
     /** Selects the evaluation of {@code pathId} and starts it anew. It goes on waiting for the outcomes of the last one. */
     void start(PathSource source, int pathId, long arrivalMillis, int mode) {
-        int flags = mode == FOREGROUND || mode == UNCACHED ? 0 : mode | BACKGROUND | ADMITTED;
+        int flags = mode == FOREGROUND ? 0 : mode | BACKGROUND | ADMITTED;
         int slot = source.store.getEvaluationSlot(pathId);
         if (slot == 0) {
             allocateSlot(source);

@@ -120,12 +120,6 @@ public final class Pipeline implements Waiters {
      */
     public void submitPath(PathSource source, int pathId, long arrivalMillis, int mode) {
         evaluation.start(source, pathId, arrivalMillis, mode);
-        if (mode == Evaluation.UNCACHED
-                && scheduler.isDeferring()
-                && !scheduler.refuseEvaluation()
-                && scheduler.deferEvaluation()) {
-            return;
-        }
         scheduler.markReady();
         if (scheduler.getReadyCount() >= BATCH_SIZE) {
             runStages();

@@ -89,10 +89,6 @@ public final class StepScheduler {
         return getFreeWindowSize() > 0 && !admission.hasBacklog(log.getNowMillis());
     }
 
-    boolean isDeferring() {
-        return !deferredSlots.isEmpty();
-    }
-
     int getReadyCount() {
         return readySlots.size() - polledCount;
     }

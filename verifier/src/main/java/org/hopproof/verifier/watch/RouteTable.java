@@ -87,13 +87,12 @@ public final class RouteTable extends PathSource {
                     routeId, error != null ? reportMalformedRoute(routeId, update, error) : TABLE_FULL, true);
             return;
         }
-        boolean isNewPath = paths.getRouteCount(pathId) == 0;
         int oldSize = routes.getSize();
         endLeak(routeId, routes.putRoute(routeId, pathId, update));
         watcher.watchedRouteCount += routes.getSize() - oldSize;
         reportMemory();
         if (!paths.hasFlag(pathId, EVALUATING)) {
-            submitPath(pathId, arrivalMillis, isNewPath ? Evaluation.UNCACHED : Evaluation.FOREGROUND);
+            submitPath(pathId, arrivalMillis, Evaluation.FOREGROUND);
         }
     }
 
