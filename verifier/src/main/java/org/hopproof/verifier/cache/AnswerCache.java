@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * the old one sees older facts. The table has what a verdict needs; what only a question needs is in LinkDetails.
  */
 /**
- * One network's verified answers, shared by its event loops. {@link #prefetchLinks}, {@link #loadWords} and {@link
+ * One network's verified answers, shared by its event loops. {@link #loadWords} and {@link
  * #getOutcomeCount} are thread-safe. Every other method needs the {@link CacheLock}.
  *
  * <p>An {@code end} is the position of one end's {@link LinkEnd} word, and {@code end ^ 1} is that of the other end. It
@@ -70,25 +70,6 @@ public final class AnswerCache {
 
     public static long getKey(int asn, int otherAsn) {
         return (long) Math.min(asn, otherAsn) << 32 | Integer.toUnsignedLong(Math.max(asn, otherAsn));
-    }
-
-    /**
-     * Starts loading the entries of a path. With no branch on the data, the cache misses overlap. The caller must
-     * store the result somewhere, or the compiler drops the loads.
-     */
-    public long prefetchLinks(int[] asns, int hopCount) {
-        long sum = 0;
-        for (int hop = 0; hop < hopCount; hop++) {
-            sum += prefetchLink(asns[hop], asns[hop + 1]);
-        }
-        return sum;
-    }
-
-    /** Like {@link #prefetchLinks}, for one link. */
-    public long prefetchLink(int asn, int otherAsn) {
-        long[] entries = table;
-        int entry = getHomeEntry(entries, getKey(asn, otherAsn));
-        return entries[entry] + entries[entry + STRIDE - 1];
     }
 
     /**

@@ -206,19 +206,9 @@ public final class Evaluation extends SlotTable<PathSource> {
         getOwner().store.setEndFlags(getPathId(), endIndex, flags | END_WAITING | (hasFlag(SENT) ? 0 : END_INITIAL));
     }
 
-    /** Starts loading the path of {@code waiter}. The caller must store the result, or the compiler drops the load. */
-    int prefetchPath(long waiter) {
-        selectWaiter(waiter);
-        return getOwner().store.getLength(getPathId());
-    }
-
-    private void selectWaiter(long waiter) {
-        selectSlot((int) (waiter >>> END_INDEX_BITS) & (1 << SLOT_BITS) - 1);
-    }
-
     /** Selects the evaluation of {@code waiter}, and ends its wait with one of the outcomes of {@link Waiters}. */
     void recordOutcome(long waiter, int outcome) {
-        selectWaiter(waiter);
+        selectSlot((int) (waiter >>> END_INDEX_BITS) & (1 << SLOT_BITS) - 1);
         int endIndex = (int) waiter & (1 << END_INDEX_BITS) - 1;
         int missFlags =
                 outcome == Waiters.AWAITED ? END_MISSED | END_AWAITED : outcome == Waiters.MISSED ? END_MISSED : 0;

@@ -6,7 +6,6 @@ import org.hopproof.core.path.NormalizedPath;
 import org.hopproof.core.policy.AspaRecords;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
-import org.hopproof.log.directory.Directory;
 import org.hopproof.verifier.cache.CacheLock;
 import org.hopproof.verifier.fetch.AnswerSources;
 import org.hopproof.verifier.fetch.FetchCounters;
@@ -20,7 +19,6 @@ import org.slf4j.LoggerFactory;
 /*
  * New paths, and those that an outcome or a timer has woken, pass these stages in batches:
  *
- *   prefetch  loads their links and their origins' rows of the directory, so that the cache misses overlap
  *   read      decides each path that the cache decides, or that is refused; it takes no lock
  *   plan      under the cache's lock, chooses the questions of the others and enters them as waiters of those links
  *   request   derives the ids of the lookups and sends them
@@ -63,15 +61,11 @@ public final class Pipeline implements Waiters {
     private final PathEvaluator evaluator;
     private final QuestionPlanner planner;
     private final int[] batch = new int[BATCH_SIZE];
-    private final int[] origins = new int[BATCH_SIZE];
 
     /** Each is a waiter and its outcome. */
     private final LongArrayList messages = new LongArrayList();
 
     private boolean isRunning;
-
-    @SuppressWarnings("unused") // Written so that the compiler keeps the loads.
-    private long prefetchSink;
 
     /** {@code maxWaitingBytes} is the memory of this loop's waiting paths, past which new ones are refused. */
     public Pipeline(
@@ -108,7 +102,6 @@ public final class Pipeline implements Waiters {
 
     /** Returns the reused result of the scratch path if the cache decides it, and otherwise null. */
     public @Nullable Result readScratchPath(PathSource source) {
-        prefetchSink = source.querier.cache().prefetchLinks(evaluation.path.asns, evaluation.path.getHopCount());
         return evaluator.readPath(source) ? evaluator.result : null;
     }
 
@@ -151,7 +144,6 @@ public final class Pipeline implements Waiters {
         try {
             wakePaths();
             for (int count = scheduler.pollBatch(batch); count > 0; count = scheduler.pollBatch(batch)) {
-                prefetchPaths(count);
                 planPaths(readPaths(count));
                 dispatcher.sendLookups();
                 wakePaths();
@@ -162,36 +154,12 @@ public final class Pipeline implements Waiters {
     }
 
     private void wakePaths() {
-        long sum = 0;
-        for (int index = 0; index < messages.size(); index++) {
-            sum += evaluation.prefetchPath(messages.getLong(index) >>> OUTCOME_BITS);
-        }
-        prefetchSink = sum;
         for (int index = 0; index < messages.size(); index++) {
             int outcome = (int) messages.getLong(index) & (1 << OUTCOME_BITS) - 1;
             evaluation.recordOutcome(messages.getLong(index) >>> OUTCOME_BITS, outcome);
             scheduler.handleOutcome(outcome != PROVIDER);
         }
         messages.clear();
-    }
-
-    private void prefetchPaths(int count) {
-        Directory directory = log.getDirectory();
-        long sum = 0;
-        for (int index = 0; index < count; index++) {
-            evaluation.selectSlot(batch[index]);
-            evaluation.loadPath();
-            int[] asns = evaluation.path.asns;
-            sum += evaluation.getOwner().querier.cache().prefetchLinks(asns, evaluation.path.getHopCount());
-            origins[index] = evaluation.hasFlag(Evaluation.SENT) ? 0 : asns[0];
-        }
-        for (int index = 0; index < count; index++) {
-            origins[index] = directory.findIndex(origins[index]);
-        }
-        for (int index = 0; index < count; index++) {
-            sum += origins[index] < 0 ? 0 : directory.getEpoch(origins[index]) + directory.getLeafCount(origins[index]);
-        }
-        prefetchSink = sum;
     }
 
     /** Moves the paths that need questions to the start of the batch, and returns their number. */

@@ -48,9 +48,6 @@ final class OutcomeBatch implements AnswerListener, SealedAnswerSource.Listener 
     private final List<Reason> failureReasons = new ArrayList<>();
     private int size;
 
-    @SuppressWarnings("unused") // Written so that the compiler keeps the loads.
-    private long prefetchSink;
-
     OutcomeBatch(
             EventLoop eventLoop,
             LogReader log,
@@ -158,7 +155,6 @@ final class OutcomeBatch implements AnswerListener, SealedAnswerSource.Listener 
         size = 0;
         log.refresh();
         Directory directory = log.getDirectory();
-        prefetchState(count, directory);
         long validMask = checkOpenings(count, directory);
         try (CacheLock lock = new CacheLock()) {
             for (int index = 0; index < count; index++) {
@@ -168,20 +164,6 @@ final class OutcomeBatch implements AnswerListener, SealedAnswerSource.Listener 
             }
         }
         waiters.runStages();
-    }
-
-    /** Loads each root and each link in a loop of its own, so that the cache misses overlap. */
-    private void prefetchState(int count, Directory directory) {
-        long sum = 0;
-        for (int index = 0; index < count; index++) {
-            questions.selectSlot(tags[index]);
-            sum += directory.getRoot(questions.getInt(OpenQuestions.PROVER_INDEX)).length;
-            sum += questions
-                    .getOwner()
-                    .cache()
-                    .prefetchLink(questions.getInt(OpenQuestions.PROVER), questions.getInt(OpenQuestions.SUBJECT));
-        }
-        prefetchSink = sum;
     }
 
     /** Returns a bit for each answer that matches the root of its prover's current epoch. */

@@ -38,9 +38,6 @@ public final class QuestionDispatcher {
     private final SealedAnswerCipher cipher = new SealedAnswerCipher();
     private final byte[] idAndKey = new byte[SealedAnswerCipher.ID_LENGTH + SealedAnswerCipher.KEY_LENGTH];
 
-    @SuppressWarnings("unused") // Written so that the compiler keeps the loads.
-    private int prefetchSink;
-
     public QuestionDispatcher(LogReader log, AnswerSources sources, Waiters waiters) {
         this.log = log;
         writer = new OutcomeWriter(log, questions, counters, waiters, this::repeatWithoutTokens);
@@ -98,12 +95,6 @@ public final class QuestionDispatcher {
     public void sendLookups() {
         Directory directory = log.getDirectory();
         int count = unsentLookups.size();
-        int sum = 0;
-        for (int index = 0; index < count; index++) {
-            questions.selectSlot(unsentLookups.getInt(index));
-            sum += directory.getRoot(questions.getInt(OpenQuestions.PROVER_INDEX))[Sha256.LENGTH - 1];
-        }
-        prefetchSink = sum;
         for (int index = 0; index < count; index++) {
             questions.selectSlot(unsentLookups.getInt(index));
             if (sendLookup(directory)) {

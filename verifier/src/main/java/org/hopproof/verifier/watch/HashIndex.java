@@ -29,11 +29,6 @@ final class HashIndex {
         return (long) Long.BYTES * slots.length;
     }
 
-    /** Starts loading the slot of {@code key}. The caller must store the result, or the compiler drops the load. */
-    long prefetchSlot(long key) {
-        return slots[hashKey(key) & (slots.length - 1)];
-    }
-
     int findId(long key) {
         return (int) slots[findSlot(key)] - 1;
     }

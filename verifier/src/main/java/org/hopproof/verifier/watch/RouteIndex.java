@@ -19,11 +19,6 @@ final class RouteIndex {
         sparseRoutes = new HashIndex(idsByRoute);
     }
 
-    /** See {@link HashIndex#prefetchSlot}. */
-    long prefetchSlot(long routeId) {
-        return isDense(routeId) ? 0 : sparseRoutes.prefetchSlot(routeId);
-    }
-
     int size() {
         return denseCount + sparseRoutes.getSize();
     }

@@ -182,7 +182,6 @@ public final class RouteTable extends PathSource {
             return WatchedPaths.NO_PATH;
         }
         long key = PathEncoder.hashPath(path, update);
-        routes.prefetchRoute(routeId);
         int pathId = paths.findPath(path, key);
         if (pathId != WatchedPaths.NO_PATH) {
             return pathId;

@@ -35,9 +35,6 @@ final class WatchedRoutes {
     private int allocatedCount;
     private int firstFreeRoute = NO_ROUTE;
 
-    @SuppressWarnings("unused") // Written so that the compiler keeps the load.
-    private long prefetchSink;
-
     WatchedRoutes(WatchedPaths paths, @Nullable PrefixSource prefixSource) {
         this.paths = paths;
         this.prefixSource = prefixSource;
@@ -46,11 +43,6 @@ final class WatchedRoutes {
 
     int getSize() {
         return routesById.size();
-    }
-
-    /** Lets the cache miss of the route's slot overlap with the next one. */
-    void prefetchRoute(long routeId) {
-        prefetchSink = routesById.prefetchSlot(routeId);
     }
 
     boolean containsRoute(long routeId) {
