@@ -11,8 +11,8 @@ import org.slf4j.LoggerFactory;
 /** Sends one connection's frames, counts its buffers, and pauses reading while they are too many. Thread-safe. */
 final class FlowControl {
     private static final Logger LOG = LoggerFactory.getLogger(FlowControl.class);
-    /** 200 ms of 1,000,000 updates a second. The time that an update waits in the socket escapes its deadline. */
-    private static final int MAX_QUEUED_BYTES = 64 << 20;
+    /** 200 ms of what the host can decide, since the time that an update waits in the socket escapes its deadline. */
+    private static final int MAX_QUEUED_BYTES = (Runtime.getRuntime().availableProcessors() < 4 ? 32 : 64) << 20;
 
     private static final int MAX_UNSENT_BYTES = 4 << 20;
 
