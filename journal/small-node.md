@@ -84,3 +84,12 @@ Single runs on 2 cores beside other builds (load average 12 to 57). The same var
 
 No option gets a table that arrives at once decided in time: by then the warm-up has had 11,000 to 20,000 verdicts, and C2 has hardly begun on the verifier.
 A missed route is refused as overloaded or times out, and gets its verdict as a change. With the table 18 s later, the p99.9 was 118 and 195 ms, against 138 ms when readiness waited for the warm-up.
+
+`bench interfaces --node-cores 2 --rate 300000 --interface stream,bmp,bgp` at `af4ede20`, one run on a quiet VM, with the table at once and no wrong verdict.
+Each table is done about 13 s earlier after the start than before.
+
+| Interface | Ready after, s | Routes/s | p99.9, ms | Missed | Resident MiB |
+|---|---|---|---|---|---|
+| Stream | 4.51 | 299,000 | 1,187 | 4.8% | 506 |
+| BMP | 4.54 | 280,000 | 1,056 | 0 | 474 |
+| BGP in strict mode | 4.54 | 207,000 | 1,799 | 0 | 548 |

@@ -22,6 +22,26 @@ Both changes and the warm-up's spikes together, at `38812eb`, with `bench steady
 
 The figures include up to 1 ms in the load generator, which sends once in that time. The hosts still compiled for 0.7 to 1.5 s in each phase; whether that sets the remaining tail is unknown.
 
+## The remaining tail
+
+An update costs about 300 µs of CPU time at this rate, mostly for wake-ups, and six or more threads wake on its way. In a trace of two hosts over 15 s, only two passes of
+their event loops took over 2 ms of CPU time, and they had no collection. A relay's collection takes 2 to 3 ms.
+The rest appears to be the wait of a woken virtual CPU for its host: a C program's chain of 8 sleeping threads had a p99.9 of 1.4 and 4.0 ms on the otherwise idle VM of these runs.
+
+`bench steady --networks 4000 --hosts 4 --rate 20000,20000 --duration 4` at `5641f856`, one lab each. The stolen time hides any gain, so none was kept.
+
+| Variant | p99.9, ms | Stolen, % | Hosts' CPU s |
+|---|---|---|---|
+| Unchanged | 45, 23 | 29, 35 | 22, 22 |
+| `--send-interval 0.1` | 38, 21 | 36, 40 | 21, 22 |
+| No pacing | 8.3, 22 | 0, 12 | 18, 18 |
+| No pacing, and 100 µs of busy polling | 22, 11 | 28, 17 | 33, 32 |
+| `AlwaysPreTouch` | 18, 17 | 32, 15 | 22, 19 |
+| All but the busy polling | 16, 11 | 24, 22 | 24, 23 |
+
+The relays and the generator were [still compiling](jit-warm-up.md#with-the-verifier-on-flat-arrays) in a first phase. With that reduced (`af4ede20`), 10,000 networks and no stolen time,
+three phases had a p99.9 of 8.2, 5.8 and 5.8 ms.
+
 ## One router
 
 `single-reset` refused updates at latencies under 80 ms. With both halves of each token, the client's queue of 8 MiB held 33 ms of one session, and a host of
@@ -35,3 +55,6 @@ The figures include up to 1 ms in the load generator, which sends once in that t
 A thread of `replay` spends about 1.4 µs on an update, so a session now carries 750,000 a second in place of 1,000,000. A file of 1,000,000 routes at
 3,000,000/s then had all in time at `38812eb`, with a p99.9 of 67 ms (one run). Over half of the node's time is now the verifier's, which looks up and evaluates
 a known path again for each route.
+
+With the verifier on flat arrays (`af4ede20`), `benchmarks/replay-table` had all of three tables in time on 32 Zen 3 cores, with a p99.9 of 123, 144 and 147 ms.
+A table lasts 333 ms, and the backlog grows throughout.
