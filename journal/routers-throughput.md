@@ -192,3 +192,32 @@ Losers and wrong guesses:
   element, which is the very miss that the codec threads were to take. The queue is a `byte[][]`.
 - The benchmark counted its own work. Its BGP checker parsed on the thread that read the socket, and its BMP checker polled every 50 ms.
   The first now records arrival times on another thread, and the second polls every 2 ms.
+
+### Result
+
+`bench interfaces --interface bgp,bmp --hosts 2` on 32 cores, cold, with link tokens, as fast as the node reads, alternating, with new seeds. No
+verdict was wrong. The later build also has the new checkers, a pre-touched heap and changes outside the router.
+
+| | Before (7ed8e57) | The pipeline |
+|---|---|---|
+| BGP in strict mode, routes/s | 368,000, 423,000, 436,000 | 981,000, 1,085,000, 1,082,000 |
+| Its p99.9 in ms; first verdicts missed | 245, 142, 143; none | 263, 265, 254; 115, 55, 336 |
+| BMP, routes/s | 709,000, 818,000, 780,000 | 955,000, 1,021,000, 1,051,000 |
+| Its p99.9 in ms; first verdicts missed | 285, 288, 364; 0, 3, 0 | 326, 242, 248; 11, 3, 0 |
+
+**The goal of 2,000,000 is missed.** I expected the table loop to be the limit, and it took 800 ns a route over BGP in a lab on shared cores. But
+a trace showed the verifier's six loops spending 2 to 3 µs on each announcement, and 6 to 10 µs in the first 300 ms. Batches then waited up to 38 ms
+for a loop, and some paths timed out.
+
+So the window of 2,048 new paths now grows only up to three partitions. Halving it for six, in single runs on 16 shared cores:
+
+| Window | BGP routes/s; p99.9 in ms | BMP routes/s; p99.9 in ms | Missed |
+|---|---|---|---|
+| 12,288 | 913,000, 997,000; 245, 182 | 1,280,000, 1,091,000; 289, 269 | 1 |
+| 6,144 | 1,260,000, 1,116,000, 1,329,000; 122, 127, 79 | 1,487,000, 1,040,000, 991,000; 179, 211, 211 | 0 |
+
+Its cost is for a large node far from its relays: at an 80 ms round trip, 141,000 cold paths need at least 1.8 s in place of 0.9 s (computed).
+
+On 2 cores (`--node-cores 2 --rate 300000`, single runs on a busy machine) the goals are missed too, except for BMP's memory. BGP reached 123,000 to
+282,000 routes/s at 537 to 586 MiB, and BMP 174,000 to 177,000 at 471 to 508 MiB. That node now reports itself ready after 4.5 s, so the table meets
+uncompiled code: C2 took about 5 of the 17 CPU seconds of one run, where the goal allows 7.7.

@@ -26,6 +26,9 @@ public abstract class RouterConnection {
     /** Batches wait at this many routes a partition without a first verdict. The routes of one batch can exceed it. */
     public static final int MAX_PENDING_ROUTES = 65_536;
 
+    /** The window grows with this many partitions. Beyond that, routes queue so long that some miss their deadline. */
+    private static final int MAX_WINDOW_PARTITION_COUNT = 3;
+
     /** A route whose path differs from its predecessor's may need questions, and counts as this many routes. */
     public static final byte NEW_PATH_WEIGHT = 32;
 
@@ -263,7 +266,7 @@ public abstract class RouterConnection {
     }
 
     private boolean isWindowOpen() {
-        return pendingWeight < MAX_PENDING_ROUTES * partitions.length;
+        return pendingWeight < MAX_PENDING_ROUTES * Math.min(partitions.length, MAX_WINDOW_PARTITION_COUNT);
     }
 
     final void checkRouteLimit() {
