@@ -51,9 +51,10 @@ the [manual](../docs/README.md) describes the present.
 - [freshness](freshness.md): Only a network's current epoch is used.
 - [questioning](questioning.md): Which end of a hop to ask first.
 - [overload](overload.md): Requests wait for admission, with a deadline from their arrival. Its postponement of refused routes is **superseded** by [verifier-pipeline](verifier-pipeline.md).
-- [verifier-partitions](verifier-partitions.md): One verifier runs on all event loops. Its subject limit is **superseded**.
+- [verifier-partitions](verifier-partitions.md): One verifier runs on all event loops. Its subject limit and its owners of links are **superseded**.
 - [verifier-memory](verifier-memory.md): The memory layout for fewer cache misses.
-- [verifier-pipeline](verifier-pipeline.md): The roofline of a sealed answer, each change by itself, and why the verifier was not rewritten.
+- [verifier-pipeline](verifier-pipeline.md): The roofline of a sealed answer, and each change by itself. Its decision against a rewrite is **superseded** by [batch-pipeline](batch-pipeline.md).
+- [batch-pipeline](batch-pipeline.md): The verifier runs stages over flat arrays, and paths wait on links.
 - [sealed-lookups](sealed-lookups.md): A lookup is a state of a link's query.
 - [vector-hash](vector-hash.md): Merkle paths are checked in vector lanes.
 - [prover-answer-cost](prover-answer-cost.md): The prover is a tenth of a live question.
