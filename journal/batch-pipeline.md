@@ -61,6 +61,7 @@ Commit aaf8424 (branch `pipeline-variants`) has them as `-Dthreads=N` and `-Dvar
 
 One variant differs by more between runs than these do from each other. So commit 5b6a480 switches prefetching every 17 ms within one process: the stages took 5.61 µs for an answer with it and
 5.74 µs without, and it won 19 of 30 samples. That is 1% of a question. I had expected flat arrays to make prefetching pay.
+`benchmarks/run WarmVerdict` gave 3.2 to 4.3 million paths/s with it and 3.4 to 3.8 million without, in twelve iterations each.
 A hash table of one array for paths and routes was not timed by itself.
 
 ## Timing constants

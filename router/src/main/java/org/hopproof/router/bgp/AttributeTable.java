@@ -1,13 +1,13 @@
 package org.hopproof.router.bgp;
 
-import static org.hopproof.router.session.HashSlots.ABSENT;
+import static org.hopproof.core.HashSlots.ABSENT;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.Objects;
-import org.hopproof.router.session.HashSlots;
+import org.hopproof.core.HashSlots;
 import org.hopproof.router.session.RouterConnection;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,7 @@
 package org.hopproof.router.bgp;
 
 import java.util.Objects;
+import org.hopproof.core.HashSlots;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.formats.bgp.AttributeType;
@@ -10,7 +11,6 @@ import org.hopproof.formats.bgp.Family;
 import org.hopproof.formats.bgp.MessageHeader;
 import org.hopproof.formats.bgp.UpdateEncoding;
 import org.hopproof.formats.bgp.UpdateParser;
-import org.hopproof.router.session.HashSlots;
 import org.hopproof.router.session.MessageBatch;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,6 @@
 package org.hopproof.router.bgp;
 
-import static org.hopproof.router.session.HashSlots.ABSENT;
+import static org.hopproof.core.HashSlots.ABSENT;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;

@@ -2,6 +2,7 @@ package org.hopproof.router.bmp;
 
 import java.util.Map;
 import java.util.function.IntPredicate;
+import org.hopproof.core.HashSlots;
 import org.hopproof.core.crypto.Sha256;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
@@ -13,7 +14,6 @@ import org.hopproof.formats.bgp.PathIdDetector;
 import org.hopproof.formats.bgp.RouteDecoder;
 import org.hopproof.formats.bgp.UpdateParser;
 import org.hopproof.router.bmp.BmpSession.PeerKey;
-import org.hopproof.router.session.HashSlots;
 import org.hopproof.router.session.MessageBatch;
 
 /** Decodes the messages of a BMP session, and applies them to its {@link MonitoredPeer peers}. */

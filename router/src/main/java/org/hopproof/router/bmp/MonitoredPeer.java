@@ -1,10 +1,10 @@
 package org.hopproof.router.bmp;
 
 import java.util.Arrays;
+import org.hopproof.core.HashSlots;
 import org.hopproof.core.path.Asn;
 import org.hopproof.formats.bgp.Family;
 import org.hopproof.router.session.DecodedRoutes;
-import org.hopproof.router.session.HashSlots;
 import org.hopproof.router.session.PrefixIndex;
 import org.hopproof.router.session.RouteStore;
 import org.hopproof.router.session.RouterConnection;

@@ -1,6 +1,7 @@
 package org.hopproof.router.session;
 
 import java.util.Objects;
+import org.hopproof.core.HashSlots;
 import org.hopproof.core.crypto.SecretHash;
 import org.hopproof.core.path.Update;
 

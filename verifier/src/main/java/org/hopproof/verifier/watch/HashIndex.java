@@ -1,20 +1,15 @@
 package org.hopproof.verifier.watch;
 
 import java.util.function.IntToLongFunction;
+import org.hopproof.core.HashSlots;
 import org.hopproof.core.crypto.SecretHash;
 
-/**
- * Finds the id of a record by a key that the record holds. A slot has the key's secret hash and the id, so an absent key
- * costs one cache miss where a map with two arrays costs two, and growth reads no record. Not thread-safe.
- */
+/** Finds the id of a record by the secret hash of a key that the record holds. Not thread-safe. */
 final class HashIndex {
-    static final int NO_ID = -1;
+    static final int NO_ID = HashSlots.ABSENT;
 
     private final IntToLongFunction keysById;
-
-    /** A hash (upper half) and an id plus one; 0 is empty. At most three quarters are in use. */
-    private long[] slots = new long[4];
-
+    private final HashSlots slots = new HashSlots();
     private int size;
 
     HashIndex(IntToLongFunction keysById) {
@@ -25,40 +20,32 @@ final class HashIndex {
         return size;
     }
 
+    /** Returns the memory of the slots at their lowest load. */
     long getByteCount() {
-        return (long) Long.BYTES * slots.length;
+        return 26L * size;
     }
 
     int findId(long key) {
-        return (int) slots[findSlot(key)] - 1;
+        return slots.getIndex(findPosition(key, hashKey(key)));
     }
 
     /** Returns the id that {@code id} has replaced, or {@link #NO_ID}. */
     int putId(long key, int id) {
-        if (4 * (size + 1) > 3 * slots.length) {
-            growSlots();
-        }
-        int slot = findSlot(key);
-        int replacedId = (int) slots[slot] - 1;
-        slots[slot] = (long) hashKey(key) << 32 | (id + 1);
+        slots.ensureCapacity(size + 1);
+        int hash = hashKey(key);
+        int position = findPosition(key, hash);
+        int replacedId = slots.getIndex(position);
+        slots.setSlot(position, hash, id);
         size += replacedId == NO_ID ? 1 : 0;
         return replacedId;
     }
 
     /** Returns the removed id, or {@link #NO_ID}. */
     int removeId(long key) {
-        int gap = findSlot(key);
-        int removedId = (int) slots[gap] - 1;
+        int position = findPosition(key, hashKey(key));
+        int removedId = slots.getIndex(position);
         if (removedId != NO_ID) {
-            int mask = slots.length - 1;
-            for (int slot = (gap + 1) & mask; slots[slot] != 0; slot = (slot + 1) & mask) {
-                // An entry moves into the gap unless its home slot lies after the gap.
-                if (((slot - (int) (slots[slot] >> 32)) & mask) >= ((slot - gap) & mask)) {
-                    slots[gap] = slots[slot];
-                    gap = slot;
-                }
-            }
-            slots[gap] = 0;
+            slots.clearSlot(position);
             size--;
         }
         return removedId;
@@ -68,28 +55,13 @@ final class HashIndex {
         return (int) SecretHash.hashLong(key);
     }
 
-    /** Returns the slot of {@code key}, or the empty one at which it belongs. */
-    private int findSlot(long key) {
-        int hash = hashKey(key);
-        for (int slot = hash & (slots.length - 1); ; slot = (slot + 1) & (slots.length - 1)) {
-            long entry = slots[slot];
-            if (entry == 0 || ((int) (entry >> 32) == hash && keysById.applyAsLong((int) entry - 1) == key)) {
-                return slot;
+    /** Returns the position of {@code key}, or the empty one at which it belongs. */
+    private int findPosition(long key, int hash) {
+        for (int position = slots.findPosition(hash, hash); ; position = slots.findPosition(hash, position + 1)) {
+            int id = slots.getIndex(position);
+            if (id == NO_ID || keysById.applyAsLong(id) == key) {
+                return position;
             }
         }
-    }
-
-    private void growSlots() {
-        long[] grown = new long[2 * slots.length];
-        for (long entry : slots) {
-            if (entry != 0) {
-                int slot = (int) (entry >> 32) & (grown.length - 1);
-                while (grown[slot] != 0) {
-                    slot = (slot + 1) & (grown.length - 1);
-                }
-                grown[slot] = entry;
-            }
-        }
-        slots = grown;
     }
 }

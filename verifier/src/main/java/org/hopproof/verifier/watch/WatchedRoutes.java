@@ -24,8 +24,8 @@ final class WatchedRoutes {
 
     private static final int PREFIX_LOW = 4;
 
-    /** A hash map slot has 8 bytes, and the map is at least three eighths full. */
-    private static final int MAX_INDEX_BYTES_PER_ROUTE = 22;
+    /** A hash map slot has 8 bytes, and the map is at least five sixteenths full. */
+    private static final int MAX_INDEX_BYTES_PER_ROUTE = 26;
 
     private final WatchedPaths paths;
     final @Nullable PrefixSource prefixSource;

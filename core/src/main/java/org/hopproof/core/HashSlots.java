@@ -1,4 +1,4 @@
-package org.hopproof.router.session;
+package org.hopproof.core;
 
 /**
  * A linear-probing table from hashes to the indices of entries that its owner stores. A slot has the hash above the index
