@@ -1,6 +1,5 @@
 package org.hopproof.daemon;
 
-import java.lang.ref.Reference;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -28,6 +27,5 @@ final class HeapPreTouch {
         while (chunks.size() < byteCount / CHUNK_BYTES) {
             chunks.add(new byte[CHUNK_BYTES]);
         }
-        Reference.reachabilityFence(chunks);
     }
 }
