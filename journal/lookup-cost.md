@@ -40,3 +40,19 @@ Three more were compared between processes, which cannot show less than about 10
 - Reads of 256 KB, and glibc's tunables for huge pages and `rep movsb`: no gain.
 
 **The guess that more prefetching helps was wrong.** The unrolled `ByteBuffer` loads gained 85 ns in one run without `PerMethodTrapLimit=0` and `PerBytecodeTrapLimit=0`, so those options probably make each bounds check too long for the misses to overlap.
+
+## The kept changes together
+
+Commit 6d398b4 (branch `lookup-candidate`) against 556a667 (`lookup-baseline`), which reverts them. Three alternating runs on a quiet VM of 32 Zen 3 threads.
+The lab is `bench mass-reset --networks 10000 --hosts 4 --rate 2000000,2000000 --duration 2`, with a new seed for each run; its rows have the median and range of six phases.
+
+| µs | Before | After |
+|---|---|---|
+| `LookupMeasurement`, batches of 256: host | 0.91, 0.84, 0.79 | 0.83, 0.68, 0.70 |
+| Relay | 1.42, 1.39, 1.39 | 1.32, 1.05, 1.17 |
+| Batches of 64: host | 1.55, 1.62, 1.56 | 1.63, 1.30, 1.48 |
+| Relay | 2.07, 2.16, 2.12 | 2.12, 1.70, 1.88 |
+| The lab's relays, for a question | 1.64 (1.59 to 1.71) | 1.50 (1.43 to 1.52) |
+| The lab's hosts, all work | 9.7 (9.5 to 11.3) | 10.2 (9.6 to 10.5) |
+
+**The relay misses its goal, and the host meets its own only with full batches.** The lab's hosts show no gain: their median is higher, within ranges that overlap.
