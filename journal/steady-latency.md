@@ -42,6 +42,10 @@ The rest appears to be the wait of a woken virtual CPU for its host: a C program
 The relays and the generator were [still compiling](jit-warm-up.md#with-the-verifier-on-flat-arrays) in a first phase. With that reduced (`af4ede20`), 10,000 networks and no stolen time,
 three phases had a p99.9 of 8.2, 5.8 and 5.8 ms.
 
+I then suspected pacing, because a stall starts it. With 4,000 networks and no stolen time (`9abe4d9d`, one lab each), the p99.9 was 8.8, 5.5 and 5.7 ms unchanged, and 8.0, 6.3 and 5.6 ms
+with pacing only after 10 ms of work above 35% of the time. Adding `--send-interval 0.25` cut the median from 1.2 to 0.8 ms, and left 7.9, 5.1 and 5.7 ms. Neither was kept.
+The hosts still compile for 1.5 to 2.6 s in the first phase. The cause of the later phases' tail is not established.
+
 ## One router
 
 `single-reset` refused updates at latencies under 80 ms. With both halves of each token, the client's queue of 8 MiB held 33 ms of one session, and a host of
