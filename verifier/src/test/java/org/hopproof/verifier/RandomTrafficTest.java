@@ -81,7 +81,7 @@ class RandomTrafficTest {
             federation.isLogReachable = true;
             removeFaults();
             // The refusal of a question about an own leaf is cached for 30 s.
-            federation.advanceTime(36_000);
+            federation.advanceTime(29_800);
             Client reference = new Client(federation.createVerifier(100 + round), 0);
             clients.forEach(client -> client.compareRoutes(reference));
             assertThat(violations).isEmpty();
