@@ -52,4 +52,4 @@ With that fixed, the two relays' waits swung between 10 and 100 ms, so a third o
 ## Limits
 
 Two relays that both send just over 400 results a second cannot be told from overloaded ones, and hold an event loop to that rate. They could throttle its live questions as well.
-A route that becomes 30 to 60 ms longer under load keeps a small window until the load pauses. The first burst of an overload can still fill the whole window. The run on 1,000 machines was not repeated.
+A route that becomes 30 to 60 ms longer under load keeps a small window until the load pauses: of 10,000 lookups/s, 6,115 are answered at 35 ms and 2,493 at 60 ms. The test of longer routes fails at 60 ms, and covers only 70 and 150 ms. The first burst of an overload can still fill the whole window. The run on 1,000 machines was not repeated.

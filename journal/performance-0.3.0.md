@@ -1,8 +1,24 @@
 # Performance of 0.3.0 against earlier versions
 
-[performance.md](../docs/reference/performance.md) has the machine, the method and the other figures of `896ac7d`. Cells list every run, and bold figures miss their goal.
+[performance.md](../docs/reference/performance.md) has the machine, the method and the other figures of `3e015ca`. Cells list every run, and bold figures miss their goal.
 
-## Against 0.2.0
+## The batch pipeline against 0.2.0 and the first version
+
+`./hopproof bench mass-reset --rate 1400000,1700000,2000000,3000000 --duration 3`, three alternating labs each, with no wrong verdict. The VM's CPUs waited 77, 19 and 1 s
+for their host in the labs of `3e015ca`, and 126, 106 and 46 s in those of `d5cba5a`, which favors the former.
+
+| Updates/s | `3e015ca`: in time, % | µs a question | `d5cba5a`: in time, % | µs a question |
+|---|---|---|---|---|
+| 1,400,000 | 98.8, 99.986, 100 | 13.7, 13.3, 13.4 | 52.0, 46.7, 79.7 | 22.3, 24.8, 18.0 |
+| 1,700,000 | 99.5, 99.1, 99.7 | 12.5, 12.5, 12.2 | 39.6, 0, 75.0 | 22.8, 29.7, 15.4 |
+| 2,000,000 | 35.6, 54.5, 96.6 | 19.6, 14.7, 11.9 | 34.5, 26.2, 48.8 | 23.0, 22.3, 19.5 |
+| 3,000,000 | 4.5, 20.7, 50.2 | 18.5, 13.7, 12.3 | 15.0, 6.8, 28.8 | 28.3, 30.2, 19.6 |
+
+Two labs of `3e015ca` fell far below their peak in the last two phases. The cause was not traced. By then the hosts may have outgrown the part of the heap that their warm-up faults in.
+
+`b1c188d` ran `mass-reset --link-tokens --rate 1000000 --duration 3`, alternating with the live-only labs of `3e015ca`. It decided 0, 20.5 and 4.4% in time, against 99.5, 99.984 and 99.0%.
+
+## `896ac7d`, before the pipeline, against 0.2.0
 
 `./hopproof bench mass-reset --rate 1200000,1400000,3000000 --duration 3`, three alternating labs each, with no wrong verdict.
 The first pair ran on a contended VM: its CPUs waited 17 s (`896ac7d`) and 38 s (`d5cba5a`) for their host, and under 3 s in the other runs.
@@ -20,7 +36,7 @@ The first pair ran on a contended VM: its CPUs waited 17 s (`896ac7d`) and 38 s 
 `896ac7d` decides more in time near capacity in every pair, though its CPU time for each question is only 1 to 6% lower in the uncontended pairs.
 At 3,000,000/s it decides less than 0.2.0 in every pair. These runs were not profiled.
 
-## Against the first version
+## `896ac7d` against the first version
 
 `./hopproof bench mass-reset --rate 1000000 --duration 3`, with `--link-tokens` for `b1c188d`. Three alternating labs each, on a heavily contended VM, with no wrong verdict.
 
@@ -30,6 +46,71 @@ At 3,000,000/s it decides less than 0.2.0 in every pair. These runs were not pro
 | p99.9, ms | **350, 373**, 131 | **3,279, 2,966, 1,354** |
 | CPU for each question, µs | 19.6, 25.8, 17.2 | 30.0, 31.8, 21.1 |
 | Time that the VM's CPUs waited for their host, s | 2,445, 209, 215, each over four labs | 868, 174, 0.2 |
+
+## Figures of 896ac7d
+
+### Many routers reset
+
+`./hopproof bench mass-reset --rate RATES --duration 3`, three labs for each command. Live-only rows add `--condition live-only`.
+
+| Answers, `--rate` | Updates/s | In time | p99.9, ms | CPU for each question, µs |
+|---|---|---|---|---|
+| Sealed, `1200000,1400000,3000000` | 1,200,000 | **93.6%**, 99.978%, 100% | **226**, 159, 158 | 19.0, 17.1, 16.3 |
+| | 1,400,000 | **84.0%, 97.5%, 97.8%** | **219**, 195, 194 | 18.8, 16.3, 16.0 |
+| | 3,000,000 | **7.4%, 19.9%, 26.7%** | **512, 565, 391** | **50.9, 24.8, 21.1** |
+| Live only, `1000000,1200000,1500000` | 1,000,000 | **85.0%**, 100%, 100% | **229**, 125, 141 | 23.2, 19.8, 19.7 |
+| | 1,200,000 | **72.7%, 99.06%, 98.3%** | **274**, 198, 200 | 23.1, 18.1, 18.1 |
+| | 1,500,000 | **56.8%, 85.2%, 88.6%** | **297, 216, 211** | 23.5, 17.4, 16.5 |
+
+The first lab of each command ran on a contended VM, whose CPUs waited 17 s for their host, against under 3 s in the others.
+The other two passed at 1,200,000/s sealed and 1,000,000/s live only. The goals of 3,000,000/s sealed, 1,500,000/s live only and 6 µs for each question are **missed**.
+So is the goal of staying within 10% of the peak past capacity: at 3,000,000/s, **223,000, 597,000 and 800,000** updates/s were in time, against 1,176,000, 1,365,000 and 1,369,000 at 1,400,000/s.
+
+### Other load
+
+These labs ran in three rounds on a contended VM, whose CPUs together waited 2,445, 209 and 215 s in rounds of 365, 271 and 280 s. The last three commands ran once, in that order, one in each round.
+
+| `./hopproof bench` | Goal | Result |
+|---|---|---|
+| `mass-reset --rate 1000000 --duration 3` | 99.9% in time | **90.0%, 68.4%**, 100% |
+| Its questions at provers | 0.1% | **0.316%** in the second round |
+| `single-reset --variant shuffled --rate 2000000,3000000`, first phase | 99.9% in time | **64.2%, 99.8%**, 100% |
+| Second phase | 99.9% in time | **20.2%, 81.0%, 98.5%** |
+| `question-flood --variant all-links --rate 2500000,5000000 --duration 1`, first phase | 99.9% in time | **25.9%, 99.86%**, 100% |
+| Second phase | 99.9% in time | **16.6%, 64.6%, 71.0%** |
+| Its verified answers | 5,000,000 in 1 s | **1.11, 2.82, 3.09 million** in 1.15 to 1.19 s |
+| `steady --rate 20000,20000,20000 --duration 4` | p99.9 of 5 ms | **13.2, 10.5, 9.9 ms**; 100% in time |
+| `overload --rate 1000000 --duration 3` | 800,000/s in time, of 3,000,000 | 1,111,000/s; 99.93% in the next second |
+| `steady --hosts 64 --rate 20000 --duration 5` | 99.9% in time | 100%; p99.9 of 31 ms |
+
+### Router interfaces
+
+`./hopproof bench interfaces --interface bgp,bmp,http,mrt` sends a table of 1,160,000 routes. One lab, with no missed verdict, on a contended VM (527 s of waiting in 148 s).
+The goal for BGP and BMP is 2,000,000 routes/s.
+
+| Interface | Routes/s | p99.9, ms |
+|---|---|---|
+| BGP in strict mode | **345,000** | 179 |
+| BMP; latency is that of its leaks | **715,000** | 140 |
+| HTTP batch | 397,000 | |
+| MRT, after 3.5 s of start-up | 268,000 | |
+
+### Warm verdicts
+
+`benchmarks/run WarmVerdict` gives **3.76, 3.53, 2.61, 2.86 and 2.81 million** paths/s on one core in the five iterations of one run, also contended (103 s in 82 s).
+The goal is to beat OpenBGPD's plaintext check, which did 9.1 million in an earlier, separate run.
+
+### A node on 2 cores
+
+`./hopproof bench interfaces --node-cores 2 --rate 300000 --interface stream,bmp,bgp`, one run of `38812eb`. With BGP and BMP listeners, the node is ready after **18 to 20 s**; the goal is 5 s.
+
+| Interface | Routes/s, of 300,000 offered | Resident MiB; the goal is 512 MB |
+|---|---|---|
+| Stream | 299,000; p99.9 of 55 ms | 403 |
+| BMP | 297,000; p99.9 of 187 ms | **520** |
+| BGP in strict mode | **245,000; p99.9 of 928 ms** | **624** |
+
+Failover, many leaks and `benchmarks/node-start` were not timed on `896ac7d`. The journal has their figures for earlier builds.
 
 ## Figures of 6530279
 

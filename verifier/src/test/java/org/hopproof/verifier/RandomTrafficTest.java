@@ -80,7 +80,7 @@ class RandomTrafficTest {
             clients.forEach(Client::checkRoutes);
             federation.isLogReachable = true;
             removeFaults();
-            // The refusal of a question about an own leaf is cached for 30 s.
+            // With the deadline of the reference, just under the 30 s of P4.
             federation.advanceTime(29_800);
             Client reference = new Client(federation.createVerifier(100 + round), 0);
             clients.forEach(client -> client.compareRoutes(reference));
