@@ -296,3 +296,52 @@ Updates to a failed machine are exempt, so this client does not check the 1 s in
 
 The stricter checker found no violation in two runs of `promises/run-local` on 7ed8e57, each with about 295,000 results: the scheduled faults, whose worst tolerated period had 99.977%, and seed 4111.
 The reviewer also wrote that commit's fixes of the log's replay and the relay's fill, so these runs are not independent of them.
+
+### Run 6, on 71b163ed
+
+A fifth model, which wrote neither the product nor `promises/`, ran the stricter checker once. Eight virtual machines: four for hosts and three for a replica
+and a relay, with 3 cores each, and the recorder with 5. One federation of 0.3.0 took 1,250 updates a second for 640 s. That rate was fixed beforehand, as 2,000 scaled
+from 41 cores to 26. Run 5 had a second federation beside it, so this load is lighter. The 15 faults were rebuilt from run 4's table, and no limit changed.
+Near the end the median machine was 25% busy, and the recorder's 71%. Speeds vary between such machines.
+
+**No violation** in 829,143 results, 922,560 proofs, 631 log reads and 2,692 changes, of which 1,942 were acknowledged. Two networks spent all 8 charges.
+Each relay ended with 8 bundles. All 16 periods without a fault had 100%, also the one that failed in runs 4 and 5.
+
+| Fault | Share | Misses |
+|---|---|---|
+| Power loss; hosts cut off; both one-way partitions; old disks and bundles; cut off, then power loss; both restarts | 100% | |
+| All host machines cut off from each other for 33 s | 99.943% | 35 `no_commitment` |
+| Pause of a host machine and a log machine for 35 s | 99.991% | 4 `timeout`, 1 `unreachable` |
+| Power loss of both with empty disks | 99.995% | 1 `timeout` |
+| 300 ms of delay and 10% loss on a log machine (no promise) | 99.522% | 155 `timeout` |
+| Power loss of all replicas and relays for 18 s (no promise) | 83.2% | 7,118 `unreachable`, 133 `timeout` |
+| Power loss of everything (no promise) | Not measured | |
+| Two halves for 30 s (no promise) | 99.959% | 13 `unreachable` |
+
+**The mixed run failed, and was not repeated.** It was `promises/run-local` with 0.2.0 on one host machine and one log machine. Its 296,552 results have no wrong verdict, lost change or exceeded budget.
+
+- **One stale read on a host of 0.3.0, not fixed.** About 0.15 s after a pause of 35 s, `GET policy` returned epoch 21. Epoch 22 had been acknowledged, as not replicated,
+  30.7 s before the request, and the log was at 40. The next read, 0.2 s later, returned 40. The manual says that a host answers nothing that it lacks.
+- 94 changes were not atomic. All were sent to a host of 0.2.0, as in the earlier runs.
+- 8 periods failed the availability check, the worst with 56%. Other work took the machine's load average to 113 on 32 cores, which is the likely cause but is unproven.
+  So the availability of a mixed federation is not shown for this commit.
+
+Two rehearsals on eae3cef0, with all processes on 6 cores and no faults, served to size the machines. The first failed to enroll before the log had a leader. The second, of 45 s, had 86% in time and spent no budget.
+
+Promised, but not checked by this client: G2, G3's expectation, G5, a failover in 1 s, a rolling restart without any undecided update at the restarted host, the 25 s limits
+(it allows 30 s), verdicts from sealed answers while all hosts of a network are down, rotations, blocks, and the design's floods, hub changes and coalitions at scale.
+
+### Review of the tests that changed since 6cfa4181
+
+| Test | Judgement |
+|---|---|
+| `LookupOverloadTest`, the longer route | **Eased** from 60 to 70 ms because 60 failed. On 3e015ca5, of 10,000 lookups a second, 6,115 are answered at 35 ms, 2,808 at 50 and 2,493 at 60, and as few 120 s later. At 30 and 65 ms all are |
+| `RandomTrafficTest`, 36 s to recover | Looser than P4, and needless: 300 seeds pass with 29.8 s |
+| `RandomTrafficTest`, 186 ms | Sound. The promise is 200 ms |
+| `SealedAnswerTest`, 800 verifiers for 1,500 | It still fails if lookups stay counted or are never counted. A small session's guarantee now ends at 1.5 windows. The new test's bound of 4 windows is loose |
+| `AnswerCacheTest` | Fewer bytes for each link, but 98,000 links are no longer limited to 12 MiB |
+| `PathStoreTest` for `WatchedPathsTest` | Half the seeds, and no assertion that a repeated path gets the same id |
+| `BmpSessionTest`, mutations | Skips terminations and messages under 6 bytes |
+| `BgpSessionTest`, flow control | Reading stops 16 batches later. The verifier's window is asserted, and the memory bound is stricter |
+| `UpdateParserTest` | One test was removed with its class |
+| All others | As strict or stricter |
