@@ -25,3 +25,8 @@ A rolling restart on machines of 2 cores left 17 of 121,918 updates undecided fo
 
 `EndpointTest` covers both on real relays. The lab's `restart` and `bench rolling-restart` still kill their processes, which is the
 harder case and does not use the drain. The run on separate machines was not repeated.
+
+## An unexplained failure
+
+At 71b163e, `DifferentialTest` failed once on FRR 10.3, on a machine whose load average reached 113. After a router's graceful restart, one IPv6 prefix, which had a leak and two other routes,
+was missing from its kernel and its announcements for the 180 s of the test. The routers' state was not kept, and the cause is unknown.
