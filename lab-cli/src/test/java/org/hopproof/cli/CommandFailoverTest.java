@@ -50,6 +50,11 @@ class CommandFailoverTest {
                 profile.save(file);
                 profileTarget.append(" --profile ").append(file);
             }
+            lab.kill("log-0");
+            assertThat(runCommand("policy show" + labTarget).err())
+                    .containsSubsequence("cannot catch up", "trying the network's other hosts", "cannot catch up");
+            lab.restart("log-0");
+
             lab.pause(lab.getHostName(1));
             awaitOutput("verify --json 2" + labTarget, 0, "\"verdict\":\"valid\"");
             awaitOutput("policy show" + labTarget, 0, "Policy of AS1");

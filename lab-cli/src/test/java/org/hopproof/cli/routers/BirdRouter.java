@@ -2,6 +2,7 @@ package org.hopproof.cli.routers;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.ArrayList;
 import java.util.List;
 
 /** A {@link BorderRouter} that runs BIRD. */
@@ -111,8 +112,12 @@ final class BirdRouter extends BorderRouter {
     }
 
     @Override
-    void restartGracefully() throws IOException {
+    void killBgpDaemon() throws IOException {
         namespace.stopProgram(pid, "KILL");
+    }
+
+    @Override
+    void recoverBgpDaemon() throws IOException {
         startDaemon("-R");
     }
 
@@ -129,6 +134,18 @@ final class BirdRouter extends BorderRouter {
     @Override
     String getNodeSessionQuery(boolean isStandby) {
         return CLIENT + "show protocols hopproof" + (isStandby ? "_standby" : "");
+    }
+
+    @Override
+    List<String> listDiagnosticScripts(List<String> prefixes) {
+        List<String> scripts = new ArrayList<>(List.of(CLIENT + "show status", CLIENT + "show protocols"));
+        List<String> sessions = new ArrayList<>(List.of("hopproof", "hopproof_standby"));
+        listOtherRouters().forEach(other -> sessions.add("router" + other));
+        for (String prefix : prefixes) {
+            scripts.add(CLIENT + "show route " + prefix + " all");
+            sessions.forEach(session -> scripts.add(CLIENT + "show route " + prefix + " export " + session));
+        }
+        return scripts;
     }
 
     @Override

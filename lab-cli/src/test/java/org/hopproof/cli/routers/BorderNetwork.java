@@ -17,6 +17,8 @@ final class BorderNetwork implements AutoCloseable {
     /** A link token of AS64510 as BIRD prints it. */
     static final Pattern TOKEN = Pattern.compile(" ?\\(64510, 3[89]\\d{8}, \\d+\\)");
 
+    private static final int MAX_DIAGNOSED_PREFIX_COUNT = 3;
+
     final RouterKind kind;
     final NetworkSpec spec;
     final Neighbors neighbors;
@@ -84,6 +86,20 @@ final class BorderNetwork implements AutoCloseable {
             }
         }
         return state;
+    }
+
+    /** Returns the routers' and the node's state for the first prefixes among {@code keys}, which are keys of {@link #readState}. */
+    String readDiagnostics(RouterLab lab, List<String> keys) throws IOException {
+        List<String> prefixes = keys.stream()
+                .map(key -> key.split(" ", 2)[0])
+                .distinct()
+                .limit(MAX_DIAGNOSED_PREFIX_COUNT)
+                .toList();
+        StringBuilder output = new StringBuilder("\n\nState of " + directory.getFileName() + " for " + prefixes);
+        for (BorderRouter router : routers) {
+            output.append(router.readDiagnostics(prefixes));
+        }
+        return output + neighbors.readDiagnostics(prefixes) + (spec.isPlain() ? "" : lab.readDiagnostics(prefixes));
     }
 
     /** BIRD also installs its routes to the attached networks, which have no gateway. */

@@ -1,6 +1,5 @@
 package org.hopproof.cli.routers;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.cli.routers.Neighbor.CUSTOMER;
 import static org.hopproof.cli.routers.Neighbor.LINK_LOCAL_CUSTOMER;
 import static org.hopproof.cli.routers.Neighbor.PROVIDER;
@@ -150,11 +149,9 @@ abstract class BorderNetworkTestBase {
                 return actual.equals(expected);
             });
         } catch (IOException timeout) {
-            assertThat(actual.entrySet())
-                    .as("%s: the routes that are not as expected", network.kind)
-                    .filteredOn(entry -> !entry.getValue().equals(expected.get(entry.getKey())))
-                    .isEmpty();
-            throw timeout;
+            StateDifference difference = new StateDifference(actual, expected);
+            throw new AssertionError(
+                    network.kind + ": " + difference + network.readDiagnostics(lab, difference.listKeys()), timeout);
         }
     }
 

@@ -1,6 +1,7 @@
 package org.hopproof.cli.routers;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -26,8 +27,15 @@ abstract class BorderRouter {
 
     abstract void start(RouterLab lab) throws IOException;
 
-    /** Kills the BGP daemon and starts it again for a graceful restart. */
-    abstract void restartGracefully() throws IOException;
+    abstract void killBgpDaemon() throws IOException;
+
+    /** Starts the killed BGP daemon for a graceful restart. */
+    abstract void recoverBgpDaemon() throws IOException;
+
+    final void restartGracefully() throws IOException {
+        killBgpDaemon();
+        recoverBgpDaemon();
+    }
 
     /** Returns a script that lists the routes that the router holds from the node or its standby. */
     abstract String getNodeRouteQuery(boolean isStandby);
@@ -35,8 +43,24 @@ abstract class BorderRouter {
     /** Returns a script whose output has "Established" while the session with the node or its standby is. */
     abstract String getNodeSessionQuery(boolean isStandby);
 
+    /** Returns scripts that print the sessions, the next hops, and the received, selected and sent routes of {@code prefixes}. */
+    abstract List<String> listDiagnosticScripts(List<String> prefixes);
+
     /** Adds a session with the standby. */
     abstract void connectStandby() throws IOException;
+
+    /** Returns the daemons' and the kernel's state for {@code prefixes}, and the end of each log. */
+    final String readDiagnostics(List<String> prefixes) throws IOException {
+        List<String> scripts = new ArrayList<>(listDiagnosticScripts(prefixes));
+        scripts.add("ip route show table all" + formatLineFilter(prefixes));
+        scripts.addAll(List.of("ip nexthop", "ss --tcp --numeric", "date; tail -n 30 *.log"));
+        return namespace.runDiagnosticScripts("router " + index, scripts);
+    }
+
+    /** Returns the end of a pipeline that keeps the lines with one of {@code prefixes}. */
+    static String formatLineFilter(List<String> prefixes) {
+        return " | grep -F -e " + String.join(" -e ", prefixes);
+    }
 
     final List<Integer> listOtherRouters() {
         return IntStream.range(0, spec.topology().routerCount)

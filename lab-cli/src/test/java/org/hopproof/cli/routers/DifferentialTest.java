@@ -11,7 +11,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -85,6 +84,7 @@ class DifferentialTest {
         }
     }
 
+    private RouterLab lab;
     private int routerCount;
     private final Random random = new Random(SEED);
     private final Random tieFreeRandom = new Random(~SEED);
@@ -113,7 +113,7 @@ class DifferentialTest {
     @EnumSource
     void routesAsIfTheLeaksWereNeverAnnounced(Scenario scenario, @TempDir Path directory) throws Exception {
         routerCount = scenario.spec.topology().routerCount;
-        RouterLab lab = addResource(new RouterLab(directory, scenario.labOptions));
+        lab = addResource(new RouterLab(directory, scenario.labOptions));
         List<String> hostNames = lab.findHostNames(64510);
         boolean hasStandby = hostNames.size() > 1;
         if (hasStandby) {
@@ -241,6 +241,14 @@ class DifferentialTest {
         }
     }
 
+    /** Returns the keys of the kernel routes of {@code markers} that {@code state} lacks. */
+    private List<String> listMissingMarkers(List<Announcement> markers, Map<String, String> state) {
+        return markers.stream()
+                .flatMap(marker -> IntStream.range(0, routerCount).mapToObj(index -> marker.prefix() + " at " + index))
+                .filter(key -> !state.containsKey(key))
+                .toList();
+    }
+
     /** Returns once both networks have every marker and have been equal and unchanged over two reads. */
     private void waitForEqualStates(
             RouterKind kind, List<Announcement> markers, Set<String> ignoredPrefixes, String step) throws IOException {
@@ -253,29 +261,23 @@ class DifferentialTest {
                 states.forEach(state -> state.keySet().removeIf(key -> ignoredPrefixes.contains(key.split(" ", 2)[0])));
                 return states.get(0).equals(states.get(1))
                         && states.get(0).equals(previous)
-                        && markers.stream()
-                                .allMatch(marker -> IntStream.range(0, routerCount)
-                                        .allMatch(index -> previous.containsKey(marker.prefix() + " at " + index)));
+                        && listMissingMarkers(markers, previous).isEmpty();
             });
         } catch (IOException timeout) {
-            List<String> differences = states.stream()
-                    .flatMap(state -> state.keySet().stream())
-                    .distinct()
-                    .sorted()
-                    .filter(key -> !Objects.equals(
-                            states.get(0).get(key), states.get(1).get(key)))
-                    .map(key -> key + ": " + states.get(0).get(key) + ", expected "
-                            + states.get(1).get(key))
+            StateDifference difference = new StateDifference(states.get(0), states.get(1));
+            List<String> missingMarkers = listMissingMarkers(markers, states.get(0));
+            List<String> keys = Stream.concat(difference.listKeys().stream(), missingMarkers.stream())
                     .toList();
             List<String> routes = announcements.values().stream()
-                    .filter(route ->
-                            !differences.isEmpty() && differences.get(0).startsWith(route.prefix()))
+                    .filter(route -> !keys.isEmpty() && keys.get(0).startsWith(route.prefix()))
                     .map(route -> route.neighbor().getLinkName(route.routerIndex()) + ": " + route.path() + " "
                             + route.statements())
                     .toList();
             throw new AssertionError(
-                    "%s, seed %d, %s: %d differences, the first for a prefix with the routes %s: %s"
-                            .formatted(kind, SEED, step, differences.size(), routes, differences),
+                    "%s, seed %d, %s: %s, missing markers %s; the first prefix has the routes %s"
+                                    .formatted(kind, SEED, step, difference, missingMarkers, routes)
+                            + networks.get(kind).readDiagnostics(lab, keys)
+                            + references.get(kind).readDiagnostics(lab, keys),
                     timeout);
         }
     }

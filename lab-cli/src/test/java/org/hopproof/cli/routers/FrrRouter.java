@@ -67,6 +67,12 @@ final class FrrRouter extends BorderRouter {
                             Topology.getLoopbackAddress(4, other),
                             topology.isClient(index, other) ? "CLIENTS" : "INTERNAL",
                             Topology.getLoopbackAddress(4, index)));
+            if (spec.hasGracefulRestart() && index < other) {
+                // After a connection collision of two starting routers, FRR miscounts End-of-RIB and defers selection
+                // for 360 s.
+                config.append("router bgp 64510\n neighbor %s passive\nexit\n"
+                        .formatted(Topology.getLoopbackAddress(4, other)));
+            }
         }
     }
 
@@ -129,7 +135,7 @@ final class FrrRouter extends BorderRouter {
                 router bgp 64510
                  neighbor %1$s peer-group HOPPROOF
                  neighbor %1$s port 1792
-                 neighbor %1$s graceful-restart-helper
+                 neighbor %1$s graceful-restart-disable
                 exit
                 """.formatted(RouterLab.STANDBY_ADDRESS);
     }
@@ -166,10 +172,16 @@ final class FrrRouter extends BorderRouter {
     }
 
     @Override
-    void restartGracefully() throws IOException {
+    void killBgpDaemon() throws IOException {
         // Zebra compares whole seconds, and never removes a stale route that bgpd sent in the second of its exit.
         namespace.runScript("kill -STOP " + bgpPid + "; sleep 2");
         namespace.stopProgram(bgpPid, "KILL");
+    }
+
+    @Override
+    void recoverBgpDaemon() throws IOException {
+        // The other routers do not connect to one that is restarting.
+        namespace.runScript("sed -i '/ passive$/d' frr.conf");
         bgpPid = startBgpDaemon(namespace, kind, kind.isCurrent() ? "--graceful_restart" : "");
     }
 
@@ -188,6 +200,28 @@ final class FrrRouter extends BorderRouter {
     @Override
     String getNodeSessionQuery(boolean isStandby) {
         return formatShellScript("show bgp neighbors " + getNodeAddress(isStandby)) + " | grep 'BGP state'";
+    }
+
+    @Override
+    List<String> listDiagnosticScripts(List<String> prefixes) {
+        List<String> scripts = new ArrayList<>(List.of(
+                formatShellScript("show bgp summary"),
+                formatShellScript("show bgp neighbors") + " | grep -E '^BGP neighbor|End-of-RIB re|Last reset'",
+                formatShellScript("show bgp nexthop", "show ip nht", "show ipv6 nht")));
+        for (String prefix : prefixes) {
+            boolean isIpv6 = prefix.contains(":");
+            scripts.add(formatShellScript(
+                    "show bgp %s unicast %s".formatted(isIpv6 ? "ipv6" : "ipv4", prefix),
+                    "show %s route %s".formatted(isIpv6 ? "ipv6" : "ip", prefix)));
+        }
+        List<String> addresses = new ArrayList<>(List.of(getNodeAddress(false), getNodeAddress(true)));
+        listOtherRouters().forEach(other -> addresses.add(Topology.getLoopbackAddress(4, other)));
+        for (String address : addresses) {
+            String query = " neighbors " + address + " advertised-routes wide";
+            scripts.add(
+                    formatShellScript("show bgp ipv4" + query, "show bgp ipv6" + query) + formatLineFilter(prefixes));
+        }
+        return scripts;
     }
 
     @Override

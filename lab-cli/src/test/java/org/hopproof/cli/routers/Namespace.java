@@ -75,6 +75,17 @@ final class Namespace implements AutoCloseable {
         return readOutput(createProcess(script));
     }
 
+    /** Returns each script and its output, even if it fails. One that runs for 20 s is killed, since its daemon may hang. */
+    String runDiagnosticScripts(String label, List<String> scripts) throws IOException {
+        StringBuilder output = new StringBuilder();
+        for (String script : scripts) {
+            output.append("\n[%s] %s\n".formatted(label, script));
+            output.append(runScript(
+                    "timeout -s KILL 20 sh -c '%s' || echo exit status $?".formatted(script.replace("'", "'\\''"))));
+        }
+        return output.toString();
+    }
+
     /** Starts a program whose output goes to {@code name.log}, and returns its process id in this namespace. */
     String startProgram(String name, String command) throws IOException {
         return runScript(command + " >>" + name + ".log 2>&1 </dev/null & echo $!")

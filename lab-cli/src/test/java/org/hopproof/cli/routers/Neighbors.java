@@ -3,11 +3,16 @@ package org.hopproof.cli.routers;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.hopproof.formats.bgp.ByteWriter;
+import org.hopproof.formats.bgp.Family;
+import org.hopproof.formats.bgp.MessageHeader;
+import org.hopproof.formats.bgp.OpenMessage;
 
 /** One BIRD in a namespace of its own that plays every {@link Neighbor}, with separate tables for each session. */
 final class Neighbors implements AutoCloseable {
@@ -132,6 +137,26 @@ final class Neighbors implements AutoCloseable {
         };
     }
 
+    /**
+     * Connects to router 0 as {@code neighbor}, whose own session must be disabled. The session offers graceful restart
+     * for both families and hold time 0, and sends neither a route nor End-of-RIB.
+     */
+    void startIdleSession(Neighbor neighbor) throws IOException {
+        OpenMessage open = new OpenMessage();
+        open.asn = neighbor.asn;
+        open.routerId = neighbor.hostNumber;
+        open.families = Family.ALL_MASK;
+        open.sendsEndOfRib = true;
+        ByteWriter messages = new ByteWriter();
+        open.write(messages);
+        MessageHeader.finishMessage(messages, MessageHeader.startMessage(messages, MessageHeader.KEEPALIVE));
+        namespace.writeFile("idle.sh", """
+                while sleep 0.5; do (exec 3<>/dev/tcp/198.51.100.%d/179; printf '%s' >&3; cat <&3 >/dev/null); done
+                """.formatted(
+                neighbor.hostNumber + 1, HexFormat.of().withPrefix("\\x").formatHex(messages.copyBytes())));
+        namespace.startProgram("idle", "bash idle.sh");
+    }
+
     /** Returns the AS path and the communities of each received route, by "prefix to session". */
     Map<String, String> readReceivedRoutes() throws IOException {
         Map<String, String> routes = new TreeMap<>();
@@ -150,6 +175,15 @@ final class Neighbors implements AutoCloseable {
             }
         }
         return routes;
+    }
+
+    /** Returns the state of each session, and the sent and received routes of {@code prefixes}. */
+    String readDiagnostics(List<String> prefixes) throws IOException {
+        return namespace.runDiagnosticScripts(
+                "neighbors",
+                List.of(
+                        CLIENT + "show protocols | grep BGP",
+                        CLIENT + "show route table all" + BorderRouter.formatLineFilter(prefixes)));
     }
 
     /** Returns the announcements and withdrawals that all sessions have received since they were established. */

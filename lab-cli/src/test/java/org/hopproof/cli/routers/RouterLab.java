@@ -82,6 +82,21 @@ final class RouterLab implements AutoCloseable {
                 .readAll();
     }
 
+    /** Returns the status of the node of AS64510, its rejected routes for {@code prefixes}, and the end of each host's log. */
+    String readDiagnostics(List<String> prefixes) throws IOException {
+        StringBuilder output = new StringBuilder("\n[node] status and rejected routes\n");
+        try {
+            output.append(runHopproof("status --as 64510"));
+            readJsonLines("enforcement routes").stream()
+                    .filter(route -> prefixes.contains(route.path("prefix").asText()))
+                    .forEach(route -> output.append(route).append('\n'));
+        } catch (IOException e) {
+            // Some tests stop the node.
+            output.append(e.getMessage());
+        }
+        return output + namespace.runDiagnosticScripts("node", List.of("tail -n 40 lab/control/host-*.log"));
+    }
+
     void revokeMember(int asn) throws IOException {
         runCommand(namespace, "federation revoke --federation lab/log-0/federation.toml " + asn);
     }

@@ -192,18 +192,29 @@ class SingleRouterTest {
     /** Returns the events of {@link #announceRoutes}, once there are three. */
     private static List<JsonNode> waitForLeaks(int number) throws IOException {
         List<JsonNode> leaks = new ArrayList<>();
-        Polling.waitUntil("three leak events", Namespace.TIMEOUT, () -> {
-            leaks.clear();
-            for (String line : lab.runHopproof("events --as 64510 --recent 1000 --json")
-                    .lines()
-                    .toList()) {
-                JsonNode event = Json.MAPPER.readTree(line);
-                if (formatLeakedPrefixes(number).contains(event.path("prefix").asText())) {
-                    leaks.add(event);
+        try {
+            Polling.waitUntil("three leak events", Namespace.TIMEOUT, () -> {
+                leaks.clear();
+                for (String line : lab.runHopproof("events --as 64510 --recent 1000 --json")
+                        .lines()
+                        .toList()) {
+                    JsonNode event = Json.MAPPER.readTree(line);
+                    if (formatLeakedPrefixes(number)
+                            .contains(event.path("prefix").asText())) {
+                        leaks.add(event);
+                    }
                 }
-            }
-            return leaks.size() >= 3;
-        });
+                return leaks.size() >= 3;
+            });
+        } catch (IOException timeout) {
+            List<String> prefixes = formatLeakedPrefixes(number);
+            throw new AssertionError(
+                    "leak events: " + leaks
+                            + lab.namespace.runDiagnosticScripts(
+                                    "router", List.of("ss --tcp --all --numeric --processes", "date; tail -n 30 *.log"))
+                            + neighbors.readDiagnostics(prefixes) + lab.readDiagnostics(prefixes),
+                    timeout);
+        }
         assertThat(leaks)
                 .map(leak -> leak.path("prefix").asText())
                 .containsExactlyInAnyOrderElementsOf(formatLeakedPrefixes(number));

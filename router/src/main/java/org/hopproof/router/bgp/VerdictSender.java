@@ -24,6 +24,13 @@ final class VerdictSender {
     private final Channel channel;
     private final Runnable writeListener;
     private final int families;
+
+    /**
+     * Empty unless the session offers graceful restart. FRR acts on End-of-RIB from any session: if the node's precedes
+     * the neighbors' sessions, it ends its graceful restart and deletes all BGP routes from the kernel.
+     */
+    private final int endOfRibFamilies;
+
     private final int maxMessageLength;
     private final ArrayDeque<OutputBatch> unwrittenBatches = new ArrayDeque<>();
     private final ArrayDeque<OutputBatch> spareBatches = new ArrayDeque<>();
@@ -37,6 +44,7 @@ final class VerdictSender {
         this.nextHops = nextHops;
         isStrict = (routerOpen.addPathSendFamilies & routerOpen.families) == 0;
         families = routerOpen.families & routerOpen.addPathReceiveFamilies;
+        endOfRibFamilies = routerOpen.sendsEndOfRib ? families : 0;
         maxMessageLength = routerOpen.hasExtendedMessages
                 ? MessageHeader.MAX_EXTENDED_MESSAGE_LENGTH
                 : MessageHeader.MAX_MESSAGE_LENGTH;
@@ -71,11 +79,11 @@ final class VerdictSender {
         addRow(route, pathId, OutputBatch.WITHDRAWAL, ReceivedAttributes.EMPTY_ENTRY, 0);
     }
 
-    /** Writes End-of-RIB for those of the set {@code markedFamilies} that the router receives. */
+    /** Writes End-of-RIB for those of the set {@code markedFamilies} that are in {@link #endOfRibFamilies}. */
     void writeEndOfRib(int markedFamilies) {
         Update marker = new Update();
         for (Family family : Family.values()) {
-            if (family.isIn(markedFamilies & families)) {
+            if (family.isIn(markedFamilies & endOfRibFamilies)) {
                 marker.ipVersion = family.ipVersion;
                 addRow(marker, 0, OutputBatch.END_OF_RIB, ReceivedAttributes.EMPTY_ENTRY, 0);
             }

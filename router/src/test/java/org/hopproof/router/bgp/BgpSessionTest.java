@@ -207,6 +207,11 @@ class BgpSessionTest {
     }
 
     @Test
+    void sendsNoEndOfRibInASessionWithoutGracefulRestart() {
+        assertThat(exchange(establish(ALL, ALL), LEAK + ROUTE + END_OF_RIB)).containsExactly(ALTERNATIVE, REJECTION);
+    }
+
+    @Test
     void sendsEndOfRibAtOnceToARestartingRouter() {
         OpenMessage open = createOpen(ASN, ALL, ALL);
         open.sendsEndOfRib = true;

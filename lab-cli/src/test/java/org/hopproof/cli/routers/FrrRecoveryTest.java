@@ -1,0 +1,143 @@
+package org.hopproof.cli.routers;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.hopproof.cli.routers.Neighbor.CUSTOMER;
+import static org.hopproof.cli.routers.Neighbor.PEER;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.ResourceLock;
+
+/** Forces the orders of events in which FRR's defaults leave wrong routes, which otherwise need an overloaded router. */
+@ResourceLock("FrrRecoveryTest")
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class FrrRecoveryTest extends BorderNetworkTestBase {
+    @BeforeAll
+    void startNetworks(@TempDir Path directory) throws Exception {
+        startNetworks(
+                directory,
+                "--hosts 1",
+                new NetworkSpec(NetworkSpec.Source.SHIPPED, Topology.FULL_MESH, false, true),
+                RouterKind.listAvailableKinds().stream()
+                        .filter(kind -> !kind.isBird())
+                        .toList());
+    }
+
+    /** Router 0 selects a leak of router 1, which withdraws it before router 0 has sent anything or got a copy. */
+    @Test
+    void announcesARouteThatIsSelectedAgainWhileItsWithdrawalIsQueued() throws IOException {
+        lab.runHopproof("enforcement mode report-only --as 64510");
+        // FRR otherwise sends all routes again 5 s after it has loaded the route maps.
+        configureRouter(0, "bgp route-map delay-timer 0");
+        List<String> prefixes = announceValidRoutes();
+        checkRoutes();
+        configureRouter(0, "router bgp 64510", "neighbor INTERNAL advertisement-interval 15");
+
+        // These routes start the interval's timer, and are sent after the queued withdrawals.
+        expected.clear();
+        List<String> markers = createPrefixes();
+        announce(markers, 0, PEER, "64501 64500");
+        checkForwardingLink(markers, PEER.getLinkName(0));
+        announce(prefixes, 1, CUSTOMER, LEAK);
+        checkForwardingLink(prefixes, "internal");
+        Parallel.runForEach(
+                networks,
+                network -> lab.runHopproof(
+                        "enforcement mode enforce --as 64510 --router " + network.routers.get(1).managementAddress));
+        checkForwardingLink(prefixes, PEER.getLinkName(0));
+
+        lab.runHopproof("enforcement mode enforce --as 64510");
+        expectRoute(markers, PEER, "64501 64500");
+        waitForExpectedState();
+        // The node's copy at router 1 would hide a lost original for 2 s.
+        announcements.removeIf(route -> route.path().equals(LEAK));
+        sendAnnouncements();
+        for (BorderNetwork network : networks) {
+            BorderRouter router = network.routers.get(1);
+            router.namespace.waitForOutput(
+                    router.getNodeRouteQuery(false) + BorderRouter.formatLineFilter(prefixes) + " --count", "^0");
+        }
+        expectRoute(prefixes, PEER, "64501 64500");
+        waitForExpectedState();
+    }
+
+    /** Runs last, because it leaves sessions disabled. */
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void keepsKernelRoutesInAGracefulRestartWhileTheNodeConnectsAndReconnects() throws Exception {
+        List<String> prefixes = announceValidRoutes();
+        checkRoutes();
+        Parallel.runForEach(networks, network -> {
+            FrrRouter router = (FrrRouter) network.routers.get(0);
+            // The restart loads the saved configuration, which has another order of neighbors.
+            router.namespace.runScript(router.formatShellScript("show running-config") + " | sed '1,/^!/d' >frr.conf");
+            router.killBgpDaemon();
+        });
+        configureRouter(1, "router bgp 64510", "neighbor INTERNAL shutdown");
+        Parallel.runForEach(networks, network -> {
+            for (Neighbor neighbor : Neighbor.values()) {
+                network.neighbors.controlSession("disable", 0, neighbor);
+            }
+            network.routers.get(0).recoverBgpDaemon();
+            network.waitForNodeSessions(false);
+        });
+        checkRetainedRoutes(prefixes, "the node's session was the first");
+
+        Parallel.runForEach(networks, network -> {
+            FrrRouter router = (FrrRouter) network.routers.get(0);
+            network.neighbors.startIdleSession(PEER);
+            waitForSession(router, PEER);
+            router.namespace.runScript(router.formatShellScript("clear bgp " + router.getNodeAddress(false)));
+            network.waitForNodeSessions(false);
+            network.neighbors.controlSession("enable", 0, CUSTOMER);
+            waitForSession(router, CUSTOMER);
+        });
+        checkRetainedRoutes(prefixes, "the node's session was reset before a neighbor's End-of-RIB");
+    }
+
+    private static void waitForSession(FrrRouter router, Neighbor neighbor) throws IOException {
+        router.namespace.waitForOutput(
+                router.formatShellScript("show bgp neighbors " + neighbor.getAddress(router.index)),
+                "BGP state = Established");
+    }
+
+    /** No event shows that the routes stay, so this gives zebra 3 s to delete them. */
+    private void checkRetainedRoutes(List<String> prefixes, String description) throws Exception {
+        Thread.sleep(3000);
+        for (BorderNetwork network : networks) {
+            for (String prefix : prefixes) {
+                assertThat(network.readState().get(prefix + " at 0"))
+                        .as("%s: the link of %s after %s", network.kind, prefix, description)
+                        .isEqualTo(PEER.getLinkName(0));
+            }
+        }
+    }
+
+    /** Runs configuration commands on one router of each network. */
+    private void configureRouter(int routerIndex, String... commands) throws IOException {
+        for (BorderNetwork network : networks) {
+            FrrRouter router = (FrrRouter) network.routers.get(routerIndex);
+            router.namespace.runScript(router.formatShellScript("configure", String.join("\n", commands)));
+        }
+    }
+
+    private List<String> announceValidRoutes() {
+        List<String> prefixes = createPrefixes();
+        announce(prefixes, 0, PEER, "64501 64500");
+        expectRoute(prefixes, PEER, "64501 64500");
+        return prefixes;
+    }
+
+    /** Sends the announcements, and waits until router 0 forwards {@code prefixes} over {@code linkName}. */
+    private void checkForwardingLink(List<String> prefixes, String linkName) throws IOException {
+        prefixes.forEach(prefix -> expected.put(prefix + " at 0", linkName));
+        checkRoutes();
+    }
+}
