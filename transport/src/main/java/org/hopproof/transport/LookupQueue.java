@@ -86,13 +86,12 @@ final class LookupQueue {
     }
 
     /**
-     * Pongs wait behind queued results. So unless the event loop {@code isIdle}, a longer round trip counts only if the
-     * window cannot explain it. It never extends the timeout of a relay without progress.
+     * Pongs wait behind queued results. So a longer round trip counts only if the event loop {@code isDrained}, so that its
+     * own lookups cannot be the cause. It never extends the timeout of a relay without progress.
      */
-    void updateDelays(int elapsedMillis, boolean isIdle) {
+    void updateDelays(int elapsedMillis, boolean isDrained) {
         int sampleMillis = link == null ? 0 : link.getRoundTripMillis();
-        boolean mayRise = isIdle || sampleMillis > 2 * (Timing.RETRY_MILLIS + roundTripMillis);
-        if (sampleMillis < roundTripMillis || (mayRise && (getSize() == 0 || hasProgress()))) {
+        if (sampleMillis < roundTripMillis || (isDrained && (getSize() == 0 || hasProgress()))) {
             roundTripMillis = sampleMillis;
         }
         recentResultCount = recentResultCount * (Timing.TICK_MILLIS - elapsedMillis) / Timing.TICK_MILLIS;
@@ -120,7 +119,7 @@ final class LookupQueue {
         return clock.timeoutMillis + roundTripMillis;
     }
 
-    private boolean hasProgress() {
+    boolean hasProgress() {
         return Integer.compareUnsigned(clock.nowMillis - resultMillis[oldestResultIndex], getTimeoutMillis()) <= 0;
     }
 

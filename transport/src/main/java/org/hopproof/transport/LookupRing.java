@@ -20,6 +20,11 @@ final class LookupRing {
     private int mask;
     private int oldest;
     private int next;
+    private int pendingCount;
+
+    int getPendingCount() {
+        return pendingCount;
+    }
 
     boolean isEmpty() {
         return oldest == next;
@@ -46,6 +51,7 @@ final class LookupRing {
         states[STATE_STRIDE * index + TAG] = tag;
         states[STATE_STRIDE * index + START_MILLIS] = nowMillis;
         states[STATE_STRIDE * index + FLAGS] = 0;
+        pendingCount++;
         return next++;
     }
 
@@ -102,6 +108,7 @@ final class LookupRing {
         int offset = STATE_STRIDE * (sequence & mask) + TAG;
         int tag = states[offset];
         states[offset] = COMPLETE;
+        pendingCount--;
         while (oldest != next && states[STATE_STRIDE * (oldest & mask) + TAG] == COMPLETE) {
             oldest++;
         }

@@ -11,16 +11,12 @@ import org.jspecify.annotations.Nullable;
  * as well if the first lags behind that one, closes the link, skips the lookup or lacks the answer. The first answer wins.
  *
  * A miss costs live questions through the same relays, so overload must not cause misses. A lookup times out only at a
- * relay that makes no progress. While lookups queue, the window decays with the time constant T = RETRY_MILLIS plus the
- * round trip, and each result adds 1. So it settles at the results of T, and a lookup waits about T.
- * See journal/lookup-overload.md.
+ * relay that makes no progress. At a busy relay the LookupWindow limits the queue. See journal/lookup-overload.md.
  */
 /** The {@link SealedAnswerSource} of one event loop. Confined to it. */
 final class RelayedLookups implements SealedAnswerSource, LookupFrames.ResultListener {
     /** Bounds the plain misses that are repeated at the other relay in vain. Each tick grants one more. */
     static final int MAX_RETRY_CREDIT = 1_024;
-
-    private static final int MIN_WINDOW_SIZE = 2 * LookupQueue.MIN_PROGRESS_COUNT;
 
     /** The lookup was sent to both relays. The two lower flags are those of the queues. */
     private static final int REPEATED = 4;
@@ -34,6 +30,7 @@ final class RelayedLookups implements SealedAnswerSource, LookupFrames.ResultLis
     private final byte[] resultBytes;
     private final LookupClock clock = new LookupClock();
     private final LookupRing ring = new LookupRing();
+    private final LookupWindow window = new LookupWindow(clock);
     private final LookupQueue first = new LookupQueue(clock, 1);
     private final LookupQueue second = new LookupQueue(clock, 2);
     private @Nullable Listener listener;
@@ -46,7 +43,6 @@ final class RelayedLookups implements SealedAnswerSource, LookupFrames.ResultLis
 
     private boolean isBatchEndDue;
     private int retryCredit = MAX_RETRY_CREDIT;
-    private int windowSize = MAX_WINDOW_SIZE;
 
     /**
      * @param flushScheduler has {@link #flushLookups} called after the current pass, and starts the timer of {@link #checkTimeouts}
@@ -80,7 +76,7 @@ final class RelayedLookups implements SealedAnswerSource, LookupFrames.ResultLis
 
     @Override
     public int getWindowSize() {
-        return windowSize;
+        return window.getSize();
     }
 
     @Override
@@ -167,7 +163,7 @@ final class RelayedLookups implements SealedAnswerSource, LookupFrames.ResultLis
             return false;
         }
         sourceQueue.recordResult();
-        windowSize = Math.min(MAX_WINDOW_SIZE, windowSize + 1);
+        window.recordResult(sourceQueue.getWaitMillis(), sourceQueue.getRoundTripMillis());
         return true;
     }
 
@@ -241,10 +237,10 @@ final class RelayedLookups implements SealedAnswerSource, LookupFrames.ResultLis
      */
     boolean checkTimeouts(int elapsedMillis, int queueDelayMillis) {
         clock.advanceTime(elapsedMillis, queueDelayMillis);
-        first.updateDelays(elapsedMillis, false);
-        second.updateDelays(elapsedMillis, false);
+        first.updateDelays(elapsedMillis, window.isPersistentlyLate());
+        second.updateDelays(elapsedMillis, window.isPersistentlyLate());
         if (!ring.isEmpty()) {
-            shrinkWindow(ring.getOldest(), elapsedMillis);
+            updateWindow(ring.getOldest(), elapsedMillis);
         }
         for (int sequence = ring.getOldest(), end = ring.getNext(); sequence != end; sequence++) {
             int flags = ring.getFlags(sequence);
@@ -263,12 +259,12 @@ final class RelayedLookups implements SealedAnswerSource, LookupFrames.ResultLis
         return clock.nowMillis - ring.getStartMillis(sequence);
     }
 
-    private void shrinkWindow(int oldestSequence, int elapsedMillis) {
-        int targetMillis =
-                Timing.RETRY_MILLIS + getQueue(ring.getFlags(oldestSequence)).getRoundTripMillis();
-        if (getAgeMillis(oldestSequence) > targetMillis) {
-            windowSize = Math.max(MIN_WINDOW_SIZE, windowSize - windowSize * elapsedMillis / targetMillis);
+    private void updateWindow(int oldestSequence, int elapsedMillis) {
+        LookupQueue queue = getQueue(ring.getFlags(oldestSequence));
+        if (queue.hasProgress()) {
+            window.decaySize(elapsedMillis, getAgeMillis(oldestSequence), queue.getRoundTripMillis());
         }
+        window.updateBaseDelay(elapsedMillis, ring.getPendingCount());
     }
 
     private void checkTimeout(int sequence, int flags) {
@@ -287,8 +283,7 @@ final class RelayedLookups implements SealedAnswerSource, LookupFrames.ResultLis
             if ((flags & REPEATED) == 0) {
                 queue.recordFault();
             }
-            // Otherwise a relay that trickles would limit the caller to its own rate.
-            windowSize = MAX_WINDOW_SIZE;
+            window.recordTimeout();
             completeWithMiss(sequence, flags);
         }
     }

@@ -213,7 +213,7 @@ class LookupOverloadTest implements SealedAnswerSource.Listener {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {70, 150})
+    @ValueSource(ints = {20, 35, 40, 50, 60, 65, 70, 80, 100, 150})
     void windowFollowsARouteThatBecomesLongerUnderLoad(int roundTripMillis) throws IOException {
         runLoad(10_000, 100);
         relays.forEach(relay -> relay.roundTripMillis = roundTripMillis);
