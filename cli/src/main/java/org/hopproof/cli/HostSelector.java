@@ -1,6 +1,7 @@
 package org.hopproof.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -32,6 +33,22 @@ final class HostSelector {
 
     ClientProfile selectHttpHost(List<ClientProfile> profiles) {
         return selectHost(profiles, ClientProfile::httpAddress, HostSelector::probeHttp);
+    }
+
+    /** Sends a GET to the selected host, and to the next one after status 503, with which a host that is behind refuses. */
+    <T> T readResource(List<ClientProfile> profiles, String path, Class<T> responseType) throws IOException {
+        ClientProfile profile = selectHttpHost(profiles);
+        try {
+            return new ApiClient(profile).get(path, responseType);
+        } catch (ApiException e) {
+            List<ClientProfile> remaining = profiles.subList(profiles.indexOf(profile) + 1, profiles.size());
+            if (remaining.isEmpty() || e.getStatusCode() != HttpResponseStatus.SERVICE_UNAVAILABLE.code()) {
+                throw e;
+            }
+            warnings.accept("warning: the host at " + profile.httpAddress() + " refused (" + e.getMessage()
+                    + "); trying the network's other hosts");
+            return readResource(remaining, path, responseType);
+        }
     }
 
     ClientProfile selectStreamHost(List<ClientProfile> profiles) {

@@ -92,6 +92,11 @@ public final class TargetOptions {
         return new ApiClient(selector.selectHttpHost(loadProfiles(requireAsn())));
     }
 
+    /** Returns the response to a GET from the first host that responds with another status than 503. */
+    public <T> T readResource(String path, Class<T> responseType) throws IOException {
+        return selector.readResource(loadProfiles(requireAsn()), path, responseType);
+    }
+
     /** Returns the profiles of any member of the lab, or the profile files if they are those of {@code asn}. */
     private List<ClientProfile> loadProfiles(int asn) throws IOException {
         LabTarget openLab = findLab();

@@ -28,8 +28,11 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** WEST and EAST peer and have no providers. ORIGIN buys from WEST, VERIFIER from EAST, and LEAKER from both. */
+@Execution(ExecutionMode.CONCURRENT)
 class HostTest {
     private static final int ORIGIN = (int) 4_200_000_000L;
     private static final int WEST = 10;

@@ -14,7 +14,9 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.hopproof.core.path.Role;
+import org.hopproof.core.path.Update;
 import org.hopproof.core.policy.Policy;
+import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.core.verdict.Verdict;
 import org.hopproof.log.client.LogClient;
@@ -39,7 +41,7 @@ import org.hopproof.transport.RelaySettings;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Verdicts through a network whose former committer holds another tree for the log's epoch. */
+/** Verdicts through a network with a host that cannot ask the log whether its pending tree was accepted or voided. */
 class VoidedTreeTest {
     private static final int ORIGIN = 1;
     private static final int PROVIDER = 2;
@@ -88,7 +90,7 @@ class VoidedTreeTest {
                         new SharedSettings(settings.dataDirectory(), Clock.SYSTEM)));
     }
 
-    private Host addStandby(TestFederation federation, Path dataDirectory) throws Exception {
+    private Host addStandby(TestFederation federation, Path dataDirectory, LogClient log) throws Exception {
         HostSettings first = federation.getSettings(0);
         HostSettings second =
                 new HostSettings(dataDirectory, Identity.generate(), RelaySettings.LOOPBACK, 2, BudgetSettings.DEFAULT);
@@ -102,7 +104,7 @@ class VoidedTreeTest {
                 .save(getRejoinFile(second));
         RejoinFile.restoreIfEmpty(
                 getRejoinFile(second), dataDirectory, dataDirectory.resolve("host.pem"), Transport.Interceptor.NONE);
-        Host standby = Host.start(second, federation.log, Environment.SYSTEM);
+        Host standby = Host.start(second, log, Environment.SYSTEM);
         federation.hosts.add(standby);
         startReplication(standby, second);
         standby.whenReady().get(60, TimeUnit.SECONDS);
@@ -112,21 +114,54 @@ class VoidedTreeTest {
         return standby;
     }
 
-    @Test
-    void everyColdVerifierGetsValid(@TempDir Path directory) throws Exception {
+    private static TestFederation createFederation(Path directory) throws Exception {
         List<Policy> others = IntStream.concat(
                         IntStream.of(PROVIDER, OTHER_PROVIDER),
                         IntStream.range(FIRST_VERIFIER, FIRST_VERIFIER + VERIFIER_COUNT))
                 .mapToObj(asn -> asn < FIRST_VERIFIER ? withProviders(asn) : withProviders(asn, PROVIDER))
                 .toList();
-        try (TestFederation federation =
-                new TestFederation(directory, List.of(List.of(withProviders(ORIGIN, PROVIDER)), others))) {
+        return new TestFederation(directory, List.of(List.of(withProviders(ORIGIN, PROVIDER)), others));
+    }
+
+    private static void assertValidInSecondEpoch(TestFederation federation) throws Exception {
+        federation.hosts.get(1).getMirror().syncNow().join();
+        for (int asn = FIRST_VERIFIER; asn < FIRST_VERIFIER + VERIFIER_COUNT; asn++) {
+            Result result = new TestRouter(federation, asn).verifyPath(Role.PROVIDER, PROVIDER, ORIGIN);
+            assertThat(result.verdict)
+                    .as("the verdict of AS%d, with reason %s", asn, result.reason)
+                    .isEqualTo(Verdict.VALID);
+            assertThat(result.getSenderEpoch(0)).isEqualTo(2);
+        }
+    }
+
+    @Test
+    void standbyWithoutTheLogAnswersFromThePendingTreeThatTheLogAccepted(@TempDir Path directory) throws Exception {
+        try (TestFederation federation = createFederation(directory)) {
+            FailingLog standbyLog = new FailingLog(federation.log);
+            Prover standby = addStandby(federation, directory.resolve("standby"), standbyLog)
+                    .findNode(ORIGIN)
+                    .getProver();
+
+            standbyLog.failsSyncs = true;
+            Prover committer = federation.hosts.get(0).findNode(ORIGIN).getProver();
+            committer.setPolicy(withProviders(ORIGIN, PROVIDER, OTHER_PROVIDER));
+            waitUntil(() -> committer.getStatus().epoch() == 2 && standby.findCommitted(2) != null);
+            federation.stopHost(0);
+
+            assertValidInSecondEpoch(federation);
+            assertThat(standby.getStatus().epoch()).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void everyColdVerifierGetsValid(@TempDir Path directory) throws Exception {
+        try (TestFederation federation = createFederation(directory)) {
             FailingLog committerLog = new FailingLog(federation.log);
             federation.stopHost(0);
             federation.hosts.set(0, Host.start(federation.getSettings(0), committerLog, Environment.SYSTEM));
             federation.hosts.get(0).whenReady().get(60, TimeUnit.SECONDS);
             Prover committer = federation.hosts.get(0).findNode(ORIGIN).getProver();
-            Prover standby = addStandby(federation, directory.resolve("standby"))
+            Prover standby = addStandby(federation, directory.resolve("standby"), federation.log)
                     .findNode(ORIGIN)
                     .getProver();
 
@@ -138,17 +173,20 @@ class VoidedTreeTest {
             assertThat(standby.setPolicy(withProviders(ORIGIN, PROVIDER, OTHER_PROVIDER))
                             .join())
                     .isEqualTo(2);
-            federation.hosts.get(1).getMirror().syncNow().join();
 
-            for (int asn = FIRST_VERIFIER; asn < FIRST_VERIFIER + VERIFIER_COUNT; asn++) {
-                Result result = new TestRouter(federation, asn).verifyPath(Role.PROVIDER, PROVIDER, ORIGIN);
-                assertThat(result.verdict)
-                        .as("the verdict of AS%d, with reason %s", asn, result.reason)
-                        .isEqualTo(Verdict.VALID);
-                assertThat(result.getSenderEpoch(0)).isEqualTo(2);
-            }
+            assertValidInSecondEpoch(federation);
             assertThat(committer.findCommitted(2).policy()).isEqualTo(withProviders(ORIGIN, OTHER_PROVIDER));
-            assertThat(committer.getReceivedQuestionCount()).isPositive();
+
+            // Verifiers prefer the host with the shorter round trip, so only now must they ask the former committer.
+            federation.stopHost(2);
+            long previousQuestionCount = committer.getReceivedQuestionCount();
+            TestRouter coldRouter = new TestRouter(federation, OTHER_PROVIDER);
+            waitUntil(() -> {
+                Result result = coldRouter.verifyOnce(Update.of(Role.CUSTOMER, PROVIDER, ORIGIN), false);
+                assertThat(result.reason).isIn(Reason.TIMEOUT, Reason.UNREACHABLE);
+                return result.reason == Reason.UNREACHABLE
+                        && committer.getReceivedQuestionCount() > previousQuestionCount;
+            });
         }
     }
 

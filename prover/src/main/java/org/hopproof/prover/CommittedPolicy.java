@@ -17,6 +17,7 @@ import org.hopproof.prover.store.CommitmentMetadata;
 import org.hopproof.prover.store.ProviderClaim;
 import org.hopproof.prover.store.StoredCommitment;
 import org.hopproof.transport.BundlePublisher;
+import org.hopproof.transport.Question;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -149,6 +150,10 @@ public final class CommittedPolicy implements OwnCommitment {
 
     int findIndex(int subject) {
         return directory.findIndex(subject);
+    }
+
+    boolean hasRootPrefix(long rootPrefix) {
+        return Question.getRootPrefix(root) == rootPrefix;
     }
 
     /** Returns whether this host has seen the root in the log. */

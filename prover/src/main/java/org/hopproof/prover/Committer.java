@@ -60,7 +60,8 @@ final class Committer {
     private final Runnable wakeUp;
     private volatile @Nullable BundlePublisher publisher;
     private boolean hasPublisher;
-    private Directory directory;
+    private LogView roundView;
+    private volatile LogView appliedView;
     private KeyDirectory keyDirectory;
     private long dataVersion = -1;
     private long nextScanNanos;
@@ -73,7 +74,9 @@ final class Committer {
         this.host = host;
         this.clock = clock;
         provers.forEach(prover -> networks.put(prover.getAsn(), new NetworkState(prover)));
-        directory = Directory.createEmpty(mirror.getClient().getFederation());
+        Directory directory = Directory.createEmpty(mirror.getClient().getFederation());
+        roundView = LogView.createUnsynced(directory);
+        appliedView = roundView;
         keyDirectory = new KeyDirectory(directory, provers.size());
         nextScanNanos = clock.getMonotonicNanos();
     }
@@ -86,6 +89,11 @@ final class Committer {
 
     void failRequests(String cause) {
         networks.values().forEach(network -> network.getRequests().failAll(cause));
+    }
+
+    /** Returns the view that the provers reflect, which trails the mirror's. May be called on any thread. */
+    LogView getAppliedView() {
+        return appliedView;
     }
 
     /** May be called on any thread. */
@@ -145,6 +153,10 @@ final class Committer {
         if (!stopIfExcluded()) {
             reconcileNetworks(round);
         }
+        copies.stream()
+                .map(copy -> networks.get(copy.asn()))
+                .filter(Objects::nonNull)
+                .forEach(network -> network.getProver().recordMerge(sender));
     }
 
     private void saveNetworks(Map<NetworkState, StoredNetwork> rows) throws IOException {
@@ -187,7 +199,7 @@ final class Committer {
         LogView view = mirror.getView();
         Directory newest = view.directory();
         long nowNanos = clock.getMonotonicNanos();
-        if (!newest.sharesNetworks(directory)) {
+        if (!newest.sharesNetworks(roundView.directory())) {
             keyDirectory = keyDirectory.update(newest);
             nextScanNanos = nowNanos;
         }
@@ -199,9 +211,9 @@ final class Committer {
             nextScanNanos = nowNanos + SCAN_INTERVAL_NANOS;
             active.addAll(networks.values());
         }
-        directory = newest;
+        roundView = view;
         return new Round(
-                directory,
+                newest,
                 keyDirectory,
                 host,
                 view.syncSendMonotonicNanos(),
@@ -234,6 +246,7 @@ final class Committer {
             }
             return step == Step.NONE && !network.isUnsaved() && !network.hasFinishedRequests();
         });
+        appliedView = roundView;
         return tasks;
     }
 

@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
 import org.hopproof.core.policy.Policy;
@@ -48,6 +49,7 @@ public final class Prover {
     private volatile boolean isOutdated;
     private volatile @Nullable Fingerprint committerHost;
     private volatile List<Partner> partners;
+    private volatile List<Fingerprint> mergedHosts = List.of();
     private volatile boolean isLastChangeReplicated;
     private @Nullable NetworkSecrets appliedSecrets;
 
@@ -214,15 +216,13 @@ public final class Prover {
 
     /**
      * Returns the tokens that the network's routers should attach. They have second halves only while sealing is
-     * enabled, because a verifier that sees both halves sends a lookup before it asks live.
+     * enabled, because a verifier that sees both halves sends a lookup before it asks live. Raises {@link
+     * ProverUnavailableException} if the host lacks the committed policy, which lists the neighbors.
      */
     public LinkTokenList exportLinkTokens() {
-        CommittedPolicy committed = current;
+        boolean hasPolicy = status.state() != ProverStatus.State.NO_POLICY;
         return getBudget()
-                .exportLinkTokens(
-                        committed == null
-                                ? network.isSealingEnabled()
-                                : committed.getMetadata().isSealingEnabled());
+                .exportLinkTokens(hasPolicy && getCurrent().getMetadata().isSealingEnabled());
     }
 
     /**
@@ -352,10 +352,7 @@ public final class Prover {
         NetworkSecrets secrets = network.secrets();
         if (!isBehindLog && !secrets.equals(appliedSecrets)) {
             getBudget().setState(BudgetState.decode(secrets.budgetState()));
-            getBudget()
-                    .setShare(
-                            Math.max(0, secrets.findHostPosition(partnerTable.getLocalFingerprint())),
-                            Math.max(1, secrets.hosts().size()));
+            applyShare(getBudget());
             appliedSecrets = secrets;
         }
         if (isOutdated != isBehindLog) {
@@ -366,6 +363,23 @@ public final class Prover {
 
     boolean isOutdated() {
         return isOutdated;
+    }
+
+    List<Partner> getPartners() {
+        return partners;
+    }
+
+    /** Records that a copy from {@code sender} is merged. For the committer's thread. */
+    void recordMerge(Fingerprint sender) {
+        if (!mergedHosts.contains(sender)) {
+            mergedHosts = Stream.concat(mergedHosts.stream(), Stream.of(sender)).toList();
+        }
+    }
+
+    /** Returns whether a copy from each other host was merged since this host started. */
+    boolean hasMergedAllPartners() {
+        return partners.stream()
+                .allMatch(partner -> mergedHosts.contains(partner.getHost().fingerprint()));
     }
 
     boolean hasPartners() {
@@ -403,7 +417,17 @@ public final class Prover {
     }
 
     void setBudget(Budget budget) {
+        if (!isOutdated) {
+            applyShare(budget);
+        }
         this.budget = budget;
+    }
+
+    private void applyShare(Budget target) {
+        NetworkSecrets secrets = network.secrets();
+        target.setShare(
+                Math.max(0, secrets.findHostPosition(partnerTable.getLocalFingerprint())),
+                Math.max(1, secrets.hosts().size()));
     }
 
     /** {@code newAnswerable} includes {@code newCurrent}, so a reader between the two writes finds either epoch. */

@@ -72,6 +72,7 @@ public final class ProverGroup implements QuestionHandler, Closeable {
     private final AtomicLong credentialVersion = new AtomicLong();
     private final Queue<Delivery> deliveries = new ConcurrentLinkedQueue<>();
     private final Responder responder;
+    private final ReadBarrier readBarrier;
     private final Queue<ChangeRequest> requests = new ConcurrentLinkedQueue<>();
     private final Semaphore wakeups = new Semaphore(0);
     private final Consumer<LogView> syncListener = this::wakeCommitter;
@@ -113,6 +114,7 @@ public final class ProverGroup implements QuestionHandler, Closeable {
         provers.forEach(prover -> proverByAsn.put(prover.getAsn(), prover));
         committer = new Committer(provers, store, mirror, host, clock, wakeups::release);
         responder = new Responder(mirror, questionCounters);
+        readBarrier = new ReadBarrier(mirror, host, new LocalNetworks());
         lock = DataDirectoryLock.acquire(dataDirectory);
     }
 
@@ -194,6 +196,10 @@ public final class ProverGroup implements QuestionHandler, Closeable {
                 && (view.isUsable(clock) || !(prover.hasPartners() || mirror.isDenied()));
     }
 
+    public ReadBarrier getReadBarrier() {
+        return readBarrier;
+    }
+
     /** Returns the budgets, or null before the first log sync. */
     public @Nullable BudgetGroup findBudgets() {
         return budgets;
@@ -233,7 +239,9 @@ public final class ProverGroup implements QuestionHandler, Closeable {
     @Override
     public void handleQuestions(Question[] questions, int count, AnswerWriter writer) {
         // Without the log, this host cannot know of a revocation, a move or a change of the secrets.
-        boolean isUsable = mirror.getView().isUsable(clock);
+        LogView view = mirror.getView();
+        LogView applied = committer.getAppliedView();
+        boolean isUsable = (view.directory().sharesNetworks(applied.directory()) ? view : applied).isUsable(clock);
         @Nullable Prover[] batch = new Prover[count];
         for (int index = 0; isUsable && index < count; index++) {
             batch[index] = proverByAsn.get(questions[index].prover);
@@ -311,8 +319,8 @@ public final class ProverGroup implements QuestionHandler, Closeable {
         hasLoggedLedger = loggedCheckpoint > 0;
         BudgetGroup group = BudgetGroup.open(
                 dataDirectory.resolve(LEDGER_DIRECTORY), clock, specs, loggedCheckpoint, this::updateBudgetState);
-        budgets = group;
         provers.forEach(prover -> prover.setBudget(group.getBudget(prover.getAsn())));
+        budgets = group;
         group.startCheckpoints(mirror, host, this::findSigner);
     }
 

@@ -159,7 +159,7 @@ final class Responder {
             writer.writeRefusal(question.id, Refusal.UNAVAILABLE);
             return null;
         }
-        if (isVoidable(prover, committed)) {
+        if (isVoidable(prover, committed, question)) {
             if (canWaitForLog && !state.queue.isFull(question.querier)) {
                 Question copy = question.copy();
                 state.queue.submitTask(
@@ -188,9 +188,9 @@ final class Responder {
         return null;
     }
 
-    /** Returns whether another host may have committed another tree as this epoch, which is all that a question names. */
-    private boolean isVoidable(Prover prover, CommittedPolicy committed) {
-        if (committed.isLogged() || !prover.hasPartners()) {
+    /** Returns whether {@code question} may be about another tree, which another host has committed as this epoch. */
+    private boolean isVoidable(Prover prover, CommittedPolicy committed, Question question) {
+        if (committed.isLogged() || !prover.hasPartners() || committed.hasRootPrefix(question.rootPrefix)) {
             return false;
         }
         LoggedNetwork logged = LoggedNetwork.find(mirror.getView().directory(), prover.getAsn());

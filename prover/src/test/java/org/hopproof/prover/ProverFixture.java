@@ -157,8 +157,8 @@ final class ProverFixture implements AutoCloseable {
         volatile Function<List<Command>, CompletableFuture<List<Outcome>>> appender = log::append;
         volatile IOException syncFailure;
         Replicator.Settings replication;
-        ProverGroup group;
-        private LogMirror mirror;
+        volatile ProverGroup group;
+        LogMirror mirror;
 
         TestHost(int number) {
             dataDirectory = rootDirectory.resolve("host" + number);

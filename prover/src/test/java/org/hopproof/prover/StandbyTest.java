@@ -16,14 +16,20 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.NetworkKeys;
+import org.hopproof.net.Clock;
 import org.hopproof.prover.ProverFixture.TestHost;
 import org.hopproof.prover.ProverStatus.State;
+import org.hopproof.prover.budget.BudgetGroup;
 import org.hopproof.prover.budget.BudgetReport;
 import org.hopproof.prover.budget.BudgetSettings;
+import org.hopproof.prover.budget.BudgetSpec;
+import org.hopproof.prover.budget.BudgetState;
 import org.hopproof.prover.store.Access;
 import org.hopproof.prover.store.SecretsRequest;
 import org.hopproof.transport.Refusal;
@@ -131,6 +137,41 @@ class StandbyTest extends StandbyTestBase {
     }
 
     @Test
+    void hostAnswersNothingWhileItsProversTrailTheMirrorByTheUsableTime() {
+        CompletableFuture<Void> appendStart = new CompletableFuture<>();
+        CompletableFuture<Void> appendEnd = new CompletableFuture<>();
+        second.appender = commands -> {
+            appendStart.complete(null);
+            return appendEnd.thenCompose(unused -> CompletableFuture.failedFuture(new IOException("no leader")));
+        };
+        second.getProver(1).setPolicy(withProviders(1, 3));
+        appendStart.orTimeout(60, TimeUnit.SECONDS).join();
+        setPartitioned(true);
+        first.getProver(1).getBudget().setBlocked(QUERIER, true).join();
+
+        fixture.advanceClock(Duration.ofSeconds(35));
+        second.mirror.syncNow().join();
+        assertThat(second.sendQuestion(1, 2).refusal()).isEqualTo(Refusal.UNAVAILABLE);
+        appendEnd.complete(null);
+    }
+
+    @Test
+    void committerOnAnOldDiskNamesTheHostThatItHasNotHeard() throws IOException {
+        Path oldDisk = copyDisk(first);
+        Policy changed = new Policy(1, new int[] {2}, new int[0], new int[] {9});
+        first.getProver(1).setPolicy(changed).join();
+        waitUntilReplicated();
+        setPartitioned(true);
+        restartOn(first, oldDisk);
+        ReadBarrier barrier = first.group.getReadBarrier();
+        assertThat(barrier.awaitCurrent(first.getProver(1)).join()).hasSize(1);
+
+        setPartitioned(false);
+        waitUntil(() -> barrier.awaitCurrent(first.getProver(1)).join().isEmpty());
+        assertThat(first.getProver(1).getPolicy()).isEqualTo(changed);
+    }
+
+    @Test
     void resetAtAStandbyRefillsEachHostOnceAndOutdatesNoCopy() {
         long firstCount = exhaustBudget(first, 100);
         assertThat(firstCount).isPositive();
@@ -184,6 +225,52 @@ class StandbyTest extends StandbyTestBase {
                         first.getProver(1).getBudget().createReport().queriers());
         for (TestHost host : List.of(first, second)) {
             assertThat(host.sendQuestion(1, 2).refusal()).isEqualTo(Refusal.BUDGET_EXCEEDED);
+        }
+    }
+
+    @Test
+    void firstBudgetReportAfterARestartShowsTheShareOfTheHost() throws IOException {
+        int spentCount = exhaustBudget(first, 100);
+        first.stop();
+        FutureTask<BudgetReport> firstReport = new FutureTask<>(this::pollFirstReport);
+        new Thread(firstReport).start();
+        try {
+            first.start();
+            assertThat(firstReport)
+                    .succeedsWithin(Duration.ofMinutes(1))
+                    .extracting(BudgetReport::spentGuessCount, BudgetReport::effectiveGuessLimit)
+                    .containsExactly(spentCount, BudgetSettings.DEFAULT.guessLimit() / 2);
+        } finally {
+            firstReport.cancel(true);
+        }
+    }
+
+    /** Polls without a delay, because the committer's first round follows the opening of the budget within milliseconds. */
+    private BudgetReport pollFirstReport() throws InterruptedException {
+        while (!Thread.interrupted()) {
+            ProverGroup group = first.group;
+            if (group != null && group.findBudgets() != null) {
+                return group.findProver(1).getBudget().createReport();
+            }
+        }
+        throw new InterruptedException();
+    }
+
+    /** At a start, the committer rebuilds the trees between this call and its first round. */
+    @Test
+    void openedBudgetReportsTheShareOfTheHostBeforeTheFirstRound() throws IOException {
+        Prover prover = first.getProver(1);
+        first.stop();
+        BudgetState state = BudgetState.decode(prover.getNetwork().secrets().budgetState());
+        try (BudgetGroup budgets = BudgetGroup.open(
+                first.dataDirectory.resolve("new-ledger"),
+                Clock.SYSTEM,
+                List.of(new BudgetSpec(1, BudgetSettings.DEFAULT, state, false)),
+                0,
+                (asn, update) -> new CompletableFuture<>())) {
+            prover.setBudget(budgets.getBudget(1));
+            assertThat(prover.getBudget().createReport().effectiveGuessLimit())
+                    .isEqualTo(BudgetSettings.DEFAULT.guessLimit() / 2);
         }
     }
 

@@ -32,8 +32,11 @@ import org.hopproof.prover.replication.SharedSettings;
 import org.hopproof.prover.store.NodeStore;
 import org.hopproof.prover.store.SecretsRequest;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** Hosts of AS1 that replicate over real TLS connections. */
+@Execution(ExecutionMode.CONCURRENT)
 abstract class StandbyTestBase extends ProverTestBase {
     private final List<Channel> channels = new CopyOnWriteArrayList<>();
     private final List<HostRecord> hostList = new ArrayList<>();

@@ -21,6 +21,12 @@ public final class Question {
     /** The length of every encoded question, without its id. */
     public static final int LENGTH = LINK_TOKENS_OFFSET + LINK_TOKEN_COUNT * Long.BYTES;
 
+    /** The slot of the last link token, which version 0.2.0 ignores once a 0 has ended the list. */
+    private static final int ROOT_PREFIX_OFFSET = LENGTH - Long.BYTES;
+
+    private static final int REQUIRES_TOKEN = 1;
+    private static final int HAS_ROOT_PREFIX = 2;
+
     /** Chosen by the transport and repeated in the reply. */
     public int id;
 
@@ -28,6 +34,9 @@ public final class Question {
     public int prover;
     public int subject;
     public int proverEpoch;
+
+    /** The first bytes of the root of {@link #proverEpoch}, or 0. Encoded only beside two link tokens or fewer. */
+    public long rootPrefix;
 
     /** The subject's epoch as the querier knows it, or 0. The peer pads depend on both epochs. */
     public int subjectEpoch;
@@ -40,6 +49,11 @@ public final class Question {
 
     /** Whether the prover refuses, before any charge, unless a link token or the answer token is valid. */
     public boolean requiresToken;
+
+    /** Returns the {@link #rootPrefix} of {@code root}, which is empty for a network without a commitment. */
+    public static long getRootPrefix(byte[] root) {
+        return root.length == 0 ? 0 : (long) LONG.get(root, 0);
+    }
 
     /** Makes {@code token} the only candidate; 0 leaves none. */
     public void setLinkToken(long token) {
@@ -54,10 +68,15 @@ public final class Question {
         INT.set(bytes, offset + 8, subject);
         INT.set(bytes, offset + 12, proverEpoch);
         INT.set(bytes, offset + 16, subjectEpoch);
-        bytes[offset + FLAGS_OFFSET] = (byte) (requiresToken ? 1 : 0);
+        boolean hasRootPrefix = rootPrefix != 0 && linkTokens[LINK_TOKEN_COUNT - 2] == 0;
+        bytes[offset + FLAGS_OFFSET] =
+                (byte) ((requiresToken ? REQUIRES_TOKEN : 0) | (hasRootPrefix ? HAS_ROOT_PREFIX : 0));
         LONG.set(bytes, offset + ANSWER_TOKEN_OFFSET, answerToken);
         for (int index = 0; index < LINK_TOKEN_COUNT; index++) {
             LONG.set(bytes, offset + LINK_TOKENS_OFFSET + index * Long.BYTES, linkTokens[index]);
+        }
+        if (hasRootPrefix) {
+            LONG.set(bytes, offset + ROOT_PREFIX_OFFSET, rootPrefix);
         }
     }
 
@@ -68,10 +87,15 @@ public final class Question {
         subject = (int) INT.get(bytes, offset + 8);
         proverEpoch = (int) INT.get(bytes, offset + 12);
         subjectEpoch = (int) INT.get(bytes, offset + 16);
-        requiresToken = (bytes[offset + FLAGS_OFFSET] & 1) != 0;
+        requiresToken = (bytes[offset + FLAGS_OFFSET] & REQUIRES_TOKEN) != 0;
         answerToken = (long) LONG.get(bytes, offset + ANSWER_TOKEN_OFFSET);
         for (int index = 0; index < LINK_TOKEN_COUNT; index++) {
             linkTokens[index] = (long) LONG.get(bytes, offset + LINK_TOKENS_OFFSET + index * Long.BYTES);
+        }
+        rootPrefix = 0;
+        if ((bytes[offset + FLAGS_OFFSET] & HAS_ROOT_PREFIX) != 0) {
+            rootPrefix = (long) LONG.get(bytes, offset + ROOT_PREFIX_OFFSET);
+            linkTokens[LINK_TOKEN_COUNT - 1] = 0;
         }
     }
 

@@ -194,14 +194,10 @@ public final class FederationCommand {
         for (Path file : requestFiles) {
             admissions.add(Admission.load(file));
         }
-        try (RemoteLogClient client = operator.connect()) {
-            Directory directory = client.sync().join();
-            client.appendAll(Commands.admit(directory, operator.loadKey(), admissions))
-                    .join();
-            String admitted =
-                    admissions.size() == 1 ? Asn.format(admissions.get(0).asn()) : admissions.size() + " networks";
-            printChange(report, client.sync(directory).join(), "Admitted " + admitted + ".");
-        }
+        Directory changed = operator.appendCommands((directory, key) -> Commands.admit(directory, key, admissions));
+        String admitted =
+                admissions.size() == 1 ? Asn.format(admissions.get(0).asn()) : admissions.size() + " networks";
+        printChange(report, changed, "Admitted " + admitted + ".");
     }
 
     @Command(name = "revoke", description = "Removes a member's keys, host and commitment. Its ASN stays listed.")
@@ -211,12 +207,8 @@ public final class FederationCommand {
             @Mixin ReportOptions report)
             throws IOException {
         int asn = Asn.parse(asnText);
-        try (RemoteLogClient client = operator.connect()) {
-            Directory directory = client.sync().join();
-            client.appendAll(List.of(Commands.revoke(directory, operator.loadKey(), asn)))
-                    .join();
-            printChange(report, client.sync(directory).join(), "Revoked " + Asn.format(asn) + ".");
-        }
+        Directory changed = operator.appendCommands((directory, key) -> List.of(Commands.revoke(directory, key, asn)));
+        printChange(report, changed, "Revoked " + Asn.format(asn) + ".");
     }
 
     @Command(name = "add-relay", description = "Lists shared relays, or gives listed ones a new address.")
@@ -233,15 +225,9 @@ public final class FederationCommand {
         for (Path file : relayFiles) {
             relays.add(SetupFiles.loadRelay(file));
         }
-        try (RemoteLogClient client = operator.connect()) {
-            Directory directory = client.sync().join();
-            client.appendAll(List.of(Commands.addRelays(directory, operator.loadKey(), relays)))
-                    .join();
-            printRelays(
-                    report,
-                    client.sync(directory).join(),
-                    "Listed " + relays.size() + (relays.size() == 1 ? " relay." : " relays."));
-        }
+        Directory changed =
+                operator.appendCommands((directory, key) -> List.of(Commands.addRelays(directory, key, relays)));
+        printRelays(report, changed, "Listed " + relays.size() + (relays.size() == 1 ? " relay." : " relays."));
     }
 
     @Command(name = "remove-relay", description = "Removes a relay. Its hosts move to other relays.")

@@ -2,7 +2,11 @@ package org.hopproof.cli.log;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.function.BiFunction;
 import org.hopproof.log.client.RemoteLogClient;
+import org.hopproof.log.directory.Command;
+import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.Federation;
 import org.hopproof.log.directory.SigningKey;
 import org.hopproof.net.Environment;
@@ -32,5 +36,14 @@ final class OperatorOptions {
 
     RemoteLogClient connect() throws IOException {
         return RemoteLogClient.createForOperator(Federation.load(federationFile), loadKey(), Environment.SYSTEM);
+    }
+
+    /** Appends the commands that {@code createCommands} signs for the current directory, and returns the new directory. */
+    Directory appendCommands(BiFunction<Directory, SigningKey, List<Command>> createCommands) throws IOException {
+        try (RemoteLogClient client = connect()) {
+            Directory directory = client.sync().join();
+            client.appendAll(createCommands.apply(directory, loadKey())).join();
+            return client.sync(directory).join();
+        }
     }
 }

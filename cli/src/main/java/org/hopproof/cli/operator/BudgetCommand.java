@@ -80,10 +80,12 @@ public final class BudgetCommand {
 
     private void sendRequest(RequestOptions options, HttpMethod method, String path, @Nullable Object body)
             throws IOException {
-        ApiClient client =
-                method.equals(HttpMethod.GET) ? options.target.createReadClient() : options.target.createClient();
-        BudgetReport report = client.send(method, path, body, BudgetReport.class);
-        if (!method.equals(HttpMethod.GET)) {
+        BudgetReport report;
+        if (method.equals(HttpMethod.GET)) {
+            report = options.target.readResource(path, BudgetReport.class);
+        } else {
+            ApiClient client = options.target.createClient();
+            report = client.send(method, path, body, BudgetReport.class);
             ReplicationWarning.printIfNotReplicated(client, spec.commandLine().getErr());
         }
         PrintWriter output = spec.commandLine().getOut();

@@ -11,7 +11,6 @@ import org.hopproof.core.BadInputException;
 import org.hopproof.formats.input.PolicyReader;
 import org.hopproof.formats.text.PolicyChange;
 import org.hopproof.formats.text.PolicyFile;
-import org.hopproof.formats.text.PolicyJson;
 import org.hopproof.formats.text.PolicyList;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -30,14 +29,14 @@ public final class PolicyCommand {
     @Command(name = "show", description = "Prints the policy as a file that 'policy set' reads back.")
     void showPolicy(@Mixin TargetOptions target, @Option(names = "--json", description = "Prints JSON.") boolean isJson)
             throws IOException {
-        JsonNode policy = target.createReadClient().get("policy", JsonNode.class);
+        JsonNode policy = target.readResource("policy", JsonNode.class);
         PrintWriter output = spec.commandLine().getOut();
         if (isJson) {
             output.println(policy);
         } else {
             output.println("# Policy of AS" + policy.path("asn") + " at epoch " + policy.path("epoch")
                     + ". It is secret. Apply an edited copy with 'hopproof policy set FILE'.");
-            output.print(PolicyFile.format(PolicyJson.read(policy)));
+            output.print(PolicyFile.formatResponse(policy));
             output.flush();
         }
     }
@@ -49,7 +48,7 @@ public final class PolicyCommand {
     void suggestPolicy(
             @Mixin TargetOptions target, @Option(names = "--json", description = "Prints JSON.") boolean isJson)
             throws IOException {
-        JsonNode suggestion = target.createReadClient().get("policy/suggestion", JsonNode.class);
+        JsonNode suggestion = target.readResource("policy/suggestion", JsonNode.class);
         spec.commandLine()
                 .getOut()
                 .println(

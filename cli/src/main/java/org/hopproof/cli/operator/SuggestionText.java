@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.hopproof.formats.text.PolicyFile;
-import org.hopproof.formats.text.PolicyJson;
 
 /** A policy suggestion as a policy file whose comments explain it. */
 final class SuggestionText {
@@ -32,6 +31,6 @@ final class SuggestionText {
                     + RoutesCommand.joinAsns(suggestion.path("absent_neighbors"), "AS"));
         }
         return comments.stream().map(comment -> "# " + comment + "\n").collect(Collectors.joining())
-                + PolicyFile.format(PolicyJson.read(suggestion.path("policy")));
+                + PolicyFile.formatResponse(suggestion.path("policy"));
     }
 }

@@ -69,7 +69,7 @@ public final class TokensCommand {
         if (file != null) {
             checkOutputFile(file);
         }
-        LinkTokenList tokens = target.createReadClient().get("tokens", LinkTokenList.class);
+        LinkTokenList tokens = target.readResource("tokens", LinkTokenList.class);
         String text = switch (options.isJson ? ConfigFormat.JSON : options.format) {
             case BIRD -> TokenConfig.formatBird(tokens);
             case FRR -> TokenConfig.formatFrr(tokens);

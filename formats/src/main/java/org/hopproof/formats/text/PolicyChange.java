@@ -21,6 +21,9 @@ import org.hopproof.net.Json;
  * for peers and customers.
  */
 public final class PolicyChange {
+    /** The field that marks a policy as read while other hosts of its network were unreachable. */
+    public static final String UNREACHABLE_HOSTS = "unreachable_hosts";
+
     private static final int[] EMPTY = {};
 
     private final Map<PolicyList, int[]> replaced = new EnumMap<>(PolicyList.class);
@@ -120,6 +123,13 @@ public final class PolicyChange {
             switch (field.getKey()) {
                 case "asn" -> checkOwner(JsonValues.readAsn("asn", field.getValue()), owner);
                 case "epoch", "member" -> {} // Present in `policy show --json` and in a line of a policies file.
+                case UNREACHABLE_HOSTS -> {
+                    if (object.hasNonNull(PolicyList.CUSTOMERS.getFieldName())) {
+                        throw new BadInputException("the policy was read while a host was unreachable, so setting its"
+                                + " customers could undo a change made there; read it again once that host is back, or"
+                                + " check customers and delete " + UNREACHABLE_HOSTS);
+                    }
+                }
                 default -> change.readList(field.getKey(), field.getValue());
             }
         }

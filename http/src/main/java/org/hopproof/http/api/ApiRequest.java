@@ -4,7 +4,9 @@ import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import java.io.IOException;
+import java.util.List;
 import org.hopproof.core.BadInputException;
+import org.hopproof.net.Address;
 import org.hopproof.net.Json;
 import org.hopproof.node.Node;
 import org.hopproof.prover.store.Access;
@@ -15,12 +17,14 @@ public final class ApiRequest {
     private final Access access;
     private final Query query;
     private final byte[] body;
+    private final List<Address> unreachableHosts;
 
-    ApiRequest(Node node, Access access, Query query, byte[] body) {
+    ApiRequest(Node node, Access access, Query query, byte[] body, List<Address> unreachableHosts) {
         this.node = node;
         this.access = access;
         this.query = query;
         this.body = body;
+        this.unreachableHosts = unreachableHosts;
     }
 
     public Node getNode() {
@@ -38,6 +42,11 @@ public final class ApiRequest {
 
     public byte[] getBody() {
         return body;
+    }
+
+    /** Returns the other hosts of the network that the read barrier could not ask. */
+    List<Address> getUnreachableHosts() {
+        return unreachableHosts;
     }
 
     /** Maps the JSON body to {@code type}. Unknown or repeated fields, and an empty body, are bad input. */

@@ -60,7 +60,7 @@ final class BufferedExchange implements Exchange {
     public void onRequestEnd() {
         isHandlerStarted = true;
         connection.cancelTimeout();
-        CompletableFuture.supplyAsync(this::callHandler, workers)
+        CompletableFuture.supplyAsync(() -> callHandler(handler, body.toByteArray()), workers)
                 .thenCompose(stage -> stage)
                 .thenApplyAsync(BufferedExchange::toResponse, workers)
                 .orTimeout(HANDLER_TIMEOUT_SECONDS, TimeUnit.SECONDS)
@@ -82,9 +82,9 @@ final class BufferedExchange implements Exchange {
         connection.sendResponse(response);
     }
 
-    private CompletionStage<?> callHandler() {
+    static CompletionStage<?> callHandler(BodyHandler handler, byte[] body) {
         try {
-            Object value = handler.handleBody(body.toByteArray());
+            Object value = handler.handleBody(body);
             return value instanceof CompletionStage<?> stage ? stage : CompletableFuture.completedFuture(value);
         } catch (IOException e) {
             throw new CompletionException(e);

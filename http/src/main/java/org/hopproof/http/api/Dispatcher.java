@@ -22,8 +22,10 @@ import java.util.stream.Stream;
 import org.hopproof.core.path.Asn;
 import org.hopproof.node.Host;
 import org.hopproof.node.Node;
+import org.hopproof.prover.ProverStatus;
 import org.hopproof.prover.store.Access;
 import org.hopproof.prover.store.Credentials;
+import org.jspecify.annotations.Nullable;
 
 /** Checks a request head, authenticates it and selects its exchange. Thread-safe once the paths are added. */
 final class Dispatcher {
@@ -33,7 +35,11 @@ final class Dispatcher {
         Exchange openExchange(Node node, Access access, Query query, HttpConnection connection) throws ApiException;
     }
 
-    private record Operation(String path, Access access, ExchangeFactory factory) {}
+    private record Operation(
+            String path,
+            Access access,
+            ExchangeFactory factory,
+            @Nullable Endpoint endpoint) {}
 
     static final String METRICS_PATH = "/metrics";
 
@@ -67,20 +73,28 @@ final class Dispatcher {
 
     /** Serves a GET about the whole host, to a credential of any of its networks. */
     void addHostPath(String path, Access access, Endpoint.Handler handler) {
-        hostOperations.put(path, new Operation(path, access, createFactory(handler)));
+        hostOperations.put(path, new Operation(path, access, createFactory(handler), null));
     }
 
     void addEndpoint(Endpoint endpoint) {
-        addOperation(endpoint.method(), endpoint.path(), endpoint.access(), createFactory(endpoint.handler()));
+        addOperation(
+                endpoint.method(),
+                new Operation(endpoint.path(), endpoint.access(), createFactory(endpoint.handler()), endpoint));
     }
 
     private ExchangeFactory createFactory(Endpoint.Handler handler) {
         return (node, access, query, connection) -> new BufferedExchange(
-                connection, workers, body -> handler.handleRequest(new ApiRequest(node, access, query, body)));
+                connection,
+                workers,
+                body -> handler.handleRequest(new ApiRequest(node, access, query, body, List.of())));
     }
 
     void addOperation(HttpMethod method, String path, Access access, ExchangeFactory factory) {
-        operations.computeIfAbsent(path, ignored -> new TreeMap<>()).put(method, new Operation(path, access, factory));
+        addOperation(method, new Operation(path, access, factory, null));
+    }
+
+    private void addOperation(HttpMethod method, Operation operation) {
+        operations.computeIfAbsent(operation.path(), ignored -> new TreeMap<>()).put(method, operation);
     }
 
     /** Returns each operation that needs a credential, as its method and its path template. */
@@ -156,6 +170,49 @@ final class Dispatcher {
     private Exchange openOperation(
             Operation operation, Node node, String credential, Query query, HttpConnection connection)
             throws ApiException {
+        Endpoint endpoint = operation.endpoint();
+        boolean needsBarrier = endpoint != null && needsReadBarrier(endpoint, node, query);
+        Access access = authorizeRequest(
+                operation, node, credential, query, !needsBarrier && !LOG_INDEPENDENT_PATHS.contains(operation.path()));
+        connection.admitRequest(
+                access == Access.OPERATOR ? operatorQuota : routerQuota, () -> node.authenticate(credential) == access);
+        if (!needsBarrier) {
+            return operation.factory().openExchange(node, access, query, connection);
+        }
+        Endpoint.Handler handler = Objects.requireNonNull(endpoint).handler();
+        return new BufferedExchange(
+                connection,
+                workers,
+                body -> host.getProvers()
+                        .getReadBarrier()
+                        .awaitCurrent(node.getProver())
+                        .thenComposeAsync(
+                                unreachableHosts -> BufferedExchange.callHandler(
+                                        content -> {
+                                            // The barrier may have brought a replacement of the credential.
+                                            authorizeRequest(operation, node, credential, query, true);
+                                            return handler.handleRequest(
+                                                    new ApiRequest(node, access, query, content, unreachableHosts));
+                                        },
+                                        body),
+                                workers));
+    }
+
+    /**
+     * Returns whether the request reads a network's private state. The committer evaluates a change after a sync of its
+     * own, except that the handler decides whether a policy is the first.
+     */
+    private static boolean needsReadBarrier(Endpoint endpoint, Node node, Query query) {
+        return endpoint.access() == Access.OPERATOR
+                && (endpoint.method().equals(HttpMethod.GET)
+                        || query.getFlag("dry_run")
+                        || node.getProver().getStatus().state() == ProverStatus.State.NO_POLICY);
+    }
+
+    /** @param needsConfirmation whether the log must show that {@code credential} has not been replaced */
+    private Access authorizeRequest(
+            Operation operation, Node node, String credential, Query query, boolean needsConfirmation)
+            throws ApiException {
         boolean isConfirmed = host.getProvers().isSecretsVersionConfirmed(node.getProver());
         Access access = node.authenticate(credential);
         if (access == null) {
@@ -168,12 +225,10 @@ final class Dispatcher {
                     HttpResponseStatus.FORBIDDEN,
                     query.getPath() + " needs the operator credential; this is the router credential");
         }
-        if (!isConfirmed && !LOG_INDEPENDENT_PATHS.contains(operation.path())) {
+        if (needsConfirmation && !isConfirmed) {
             throw node.getProver().createUnavailable();
         }
-        connection.admitRequest(
-                access == Access.OPERATOR ? operatorQuota : routerQuota, () -> node.authenticate(credential) == access);
-        return operation.factory().openExchange(node, access, query, connection);
+        return access;
     }
 
     private static void checkMethod(HttpMethod method, Set<HttpMethod> allowed) throws ApiException {

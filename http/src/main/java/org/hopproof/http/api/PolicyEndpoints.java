@@ -48,7 +48,16 @@ record PolicyEndpoints(NodeServices services) {
 
     private static JsonNode getPolicy(ApiRequest request) {
         CommittedPolicy committed = request.getNode().getProver().getCurrent();
-        return PolicyJson.toJson(committed.policy()).put("epoch", committed.getEpoch());
+        return formatPolicy(committed.policy(), request).put("epoch", committed.getEpoch());
+    }
+
+    /** Names the hosts that may hold a change of customers that {@code policy} lacks, so that it is not written back. */
+    private static ObjectNode formatPolicy(Policy policy, ApiRequest request) {
+        ObjectNode object = PolicyJson.toJson(policy);
+        request.getUnreachableHosts()
+                .forEach(address ->
+                        object.withArrayProperty(PolicyChange.UNREACHABLE_HOSTS).add(address.toString()));
+        return object;
     }
 
     private CompletableFuture<ObjectNode> suggestPolicy(ApiRequest request) {
@@ -58,7 +67,7 @@ record PolicyEndpoints(NodeServices services) {
         return createAdvisor(request.getNode(), current).thenApply(advisor -> {
             Policy suggested = advisor.suggestPolicy();
             ObjectNode suggestion = Json.MAPPER.createObjectNode();
-            suggestion.set("policy", PolicyJson.toJson(suggested));
+            suggestion.set("policy", formatPolicy(suggested, request));
             suggestion.set("changes", PolicyChange.compare(current, suggested).toJson());
             suggestion.set("absent_neighbors", JsonValues.toSortedArray(advisor.findAbsentNeighbors()));
             return suggestion.putPOJO("neighbors", advisor.listNeighbors());

@@ -34,7 +34,6 @@ import org.slf4j.LoggerFactory;
 public final class LeakTracker implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LeakTracker.class);
     private static final int POLL_MILLIS = 50;
-    private static final int SAVE_MILLIS = 1000;
 
     /** Saving an incident costs as much as ten verdicts, and a mass reset changes every incident in each second. */
     static final int MAX_INCIDENTS_PER_SAVE = 500;
@@ -45,9 +44,10 @@ public final class LeakTracker implements AutoCloseable {
     /**
      * @param maxBytes the memory of the queue and the indexes, past which a new leak is only counted
      * @param firstRetryDelay the webhook's delay after a failure, which doubles with each further one
+     * @param saveIntervalMillis the delay between two saves of changed incidents
      */
-    record Limits(long maxBytes, Duration firstRetryDelay) {
-        static final Limits DEFAULT = new Limits(Runtime.getRuntime().maxMemory() / 5, Duration.ofSeconds(1));
+    record Limits(long maxBytes, Duration firstRetryDelay, long saveIntervalMillis) {
+        static final Limits DEFAULT = new Limits(Runtime.getRuntime().maxMemory() / 5, Duration.ofSeconds(1), 1000);
     }
 
     private final ScheduledExecutorService executor =
@@ -92,7 +92,10 @@ public final class LeakTracker implements AutoCloseable {
         executor.scheduleWithFixedDelay(
                 () -> runLogged(this::applyChanges), POLL_MILLIS, POLL_MILLIS, TimeUnit.MILLISECONDS);
         executor.scheduleWithFixedDelay(
-                () -> runLogged(this::saveAndNotify), SAVE_MILLIS, SAVE_MILLIS, TimeUnit.MILLISECONDS);
+                () -> runLogged(this::saveAndNotify),
+                limits.saveIntervalMillis(),
+                limits.saveIntervalMillis(),
+                TimeUnit.MILLISECONDS);
     }
 
     WatchedTable.Listener createListener(int asn) {

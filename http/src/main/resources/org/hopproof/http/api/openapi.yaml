@@ -645,6 +645,11 @@ components:
       properties:
         asn: {$ref: "#/components/schemas/Asn"}
         epoch: {type: integer, readOnly: true}
+        unreachable_hosts:
+          description: Hosts that may hold a change of customers that this policy lacks. A request with it and customers is refused.
+          type: array
+          items: {type: string}
+          readOnly: true
         providers: {$ref: "#/components/schemas/Asns"}
         peers: {$ref: "#/components/schemas/Asns"}
         customers: {$ref: "#/components/schemas/Asns"}

@@ -6,9 +6,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.wire.RpcException;
+import org.hopproof.prover.store.StoredNetwork;
 import org.jspecify.annotations.Nullable;
 
 /** Another host of some of this host's networks, and which of them it has yet to confirm. Thread-safe. */
@@ -62,7 +64,11 @@ public final class Partner {
 
     /** Returns whether a change that began {@code elapsedNanos} ago should still wait for this host. */
     public boolean isAwaited(long elapsedNanos) {
-        return elapsedNanos < (isDown() ? DOWN_TIMEOUT_NANOS : BUSY_TIMEOUT_NANOS);
+        return elapsedNanos < getTimeoutNanos();
+    }
+
+    private long getTimeoutNanos() {
+        return isDown() ? DOWN_TIMEOUT_NANOS : BUSY_TIMEOUT_NANOS;
     }
 
     /** Returns whether the host has saved the network as it was at the last {@link #markChanged}. */
@@ -110,10 +116,25 @@ public final class Partner {
 
     /** Completes with whether the host has saved {@code change}, and fails if it cannot be asked. */
     public CompletableFuture<Boolean> forwardChange(CustomerChange change) {
+        return callLink(open -> open.forwardChange(change));
+    }
+
+    /**
+     * Completes with the host's copy of {@code asn}, and fails once a change would stop waiting for the host. A failed
+     * call is repeated once, because the host may have closed the connection while this process was paused.
+     */
+    public CompletableFuture<StoredNetwork> fetchCopy(int asn) {
+        CompletableFuture<StoredNetwork> copy = callLink(open -> open.fetchCopy(asn));
+        return copy.exceptionallyCompose(failure ->
+                        callLink(open -> open.fetchCopy(asn)).orTimeout(DOWN_TIMEOUT_NANOS, TimeUnit.NANOSECONDS))
+                .orTimeout(getTimeoutNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    private <T> CompletableFuture<T> callLink(Function<PartnerLink, CompletableFuture<T>> call) {
         PartnerLink open = link;
         return open == null
                 ? CompletableFuture.failedFuture(RpcException.createUnavailable("the host has no connection yet"))
-                : open.forwardChange(change);
+                : call.apply(open);
     }
 
     @Nullable

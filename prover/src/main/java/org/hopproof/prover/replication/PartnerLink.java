@@ -65,6 +65,17 @@ final class PartnerLink implements AutoCloseable {
         return client.call(Method.CHANGE_CUSTOMERS, Binary.encode(change::writeTo), ByteBuf::readBoolean);
     }
 
+    /** Fails if the partner does not share {@code asn}. Version 0.2.0 ignores the request and sends all networks. */
+    CompletableFuture<StoredNetwork> fetchCopy(int asn) {
+        byte[] request = Binary.encode(
+                output -> output.writeByte(Messages.NETWORKS_VERSION).writeInt(asn));
+        return client.call(Method.READ_NETWORKS, request, Messages::readNetworks)
+                .thenApply(copies -> copies.stream()
+                        .filter(copy -> copy.asn() == asn)
+                        .findFirst()
+                        .orElseThrow());
+    }
+
     /** Calls the partner if it lacks something or a heartbeat is due. Until a call succeeds, only heartbeats are sent. */
     void callIfDue(long processId, LongSupplier height, BudgetGroup budgets) {
         if (isCalling) {

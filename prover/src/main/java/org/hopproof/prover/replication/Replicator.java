@@ -248,7 +248,7 @@ public final class Replicator implements AutoCloseable {
                             .thenCompose(request -> mergeRequest(client, request));
                 case READ_NETWORKS ->
                     CompletableFuture.completedFuture(client)
-                            .thenComposeAsync(sender -> encodeSharedNetworks(sender, payload.length == 0), thread);
+                            .thenComposeAsync(sender -> encodeSharedNetworks(sender, payload), thread);
                 case CHANGE_CUSTOMERS -> applyChange(client, Binary.decode(payload, CustomerChange::readFrom));
                 case MERGE_SETTINGS -> CompletableFuture.supplyAsync(() -> mergeSettings(client, payload), thread);
                 default -> throw new RpcException(RpcException.Code.MALFORMED, method + " is not a method of a host");
@@ -279,12 +279,23 @@ public final class Replicator implements AutoCloseable {
         return local.applyChange(change).thenApply(isSaved -> Binary.encode(output -> output.writeBoolean(isSaved)));
     }
 
-    /** Refuses a host of version 0.2.0 a network that seals, because its first commit would turn sealing off. */
-    private CompletableFuture<byte[]> encodeSharedNetworks(Fingerprint client, boolean isLegacy) {
+    /**
+     * Refuses a host of version 0.2.0 a network that seals, because its first commit would turn sealing off.
+     *
+     * @param request empty from version 0.2.0; otherwise a format version, and an ASN if only that network is requested
+     */
+    private CompletableFuture<byte[]> encodeSharedNetworks(Fingerprint client, byte[] request) {
+        boolean isLegacy = request.length == 0;
+        Integer selectedAsn = request.length > 1
+                ? Binary.decode(request, input -> input.skipBytes(1).readInt())
+                : null;
         Partner partner = table.findPartner(client);
         List<StoredNetwork> networks = partner == null
                 ? List.of()
-                : partner.sharedAsns.stream().map(local::getNetwork).toList();
+                : partner.sharedAsns.stream()
+                        .filter(asn -> selectedAsn == null || selectedAsn.equals(asn))
+                        .map(local::getNetwork)
+                        .toList();
         for (StoredNetwork network : networks) {
             if (isLegacy && network.isSealingEnabled()) {
                 return CompletableFuture.failedFuture(new RpcException(

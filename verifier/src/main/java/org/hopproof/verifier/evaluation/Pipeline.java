@@ -205,6 +205,7 @@ public final class Pipeline implements Waiters {
     private boolean planPath(CacheLock lock) {
         PathSource source = evaluation.getOwner();
         lock.lockCache(source.querier.cache());
+        // Another event loop may have written an answer since the first read, and no outcome would wake its waiter.
         if (readPath()) {
             return true;
         }

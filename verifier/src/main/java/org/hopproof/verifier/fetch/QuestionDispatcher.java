@@ -30,7 +30,6 @@ public final class QuestionDispatcher {
     private final LogReader log;
     private final OpenQuestions questions = new OpenQuestions();
     private final OutcomeWriter writer;
-    private final OutcomeBatch outcomes;
     private final QuestionSender sender;
     private final SealedAnswerSource source;
     private final Question question = new Question();
@@ -41,7 +40,7 @@ public final class QuestionDispatcher {
     public QuestionDispatcher(LogReader log, AnswerSources sources, Waiters waiters) {
         this.log = log;
         writer = new OutcomeWriter(log, questions, counters, waiters, this::repeatWithoutTokens);
-        outcomes = new OutcomeBatch(sources.eventLoop(), log, questions, writer, waiters, this);
+        OutcomeBatch outcomes = new OutcomeBatch(sources.eventLoop(), log, questions, writer, waiters, this);
         sender = sources.senderFactory().createSender(sources.eventLoop(), outcomes);
         source = sources.sealedFactory().createSource(sources.eventLoop(), outcomes);
         searcher = new TokenSearcher(log, sender, waiters, counters);
@@ -53,7 +52,9 @@ public final class QuestionDispatcher {
         question.querier = querier.asn();
         question.prover = cache.getAsn(end);
         question.subject = cache.getAsn(end ^ 1);
-        question.proverEpoch = directory.getEpoch(LinkEnd.getIndex(cache.getWord(end)));
+        int proverIndex = LinkEnd.getIndex(cache.getWord(end));
+        question.proverEpoch = directory.getEpoch(proverIndex);
+        question.rootPrefix = Question.getRootPrefix(directory.getRoot(proverIndex));
         question.subjectEpoch = directory.getEpoch(LinkEnd.getIndex(cache.getWord(end ^ 1)));
     }
 
