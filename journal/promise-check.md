@@ -320,7 +320,7 @@ Each relay ended with 8 bundles. All 16 periods without a fault had 100%, also t
 
 **The mixed run failed, and was not repeated.** It was `promises/run-local` with 0.2.0 on one host machine and one log machine. Its 296,552 results have no wrong verdict, lost change or exceeded budget.
 
-- **One stale read on a host of 0.3.0, not fixed.** About 0.15 s after a pause of 35 s, `GET policy` returned epoch 21. Epoch 22 had been acknowledged, as not replicated,
+- **One stale read on a host of 0.3.0** ([fixed later](read-barrier.md)). About 0.15 s after a pause of 35 s, `GET policy` returned epoch 21. Epoch 22 had been acknowledged, as not replicated,
   30.7 s before the request, and the log was at 40. The next read, 0.2 s later, returned 40. The manual says that a host answers nothing that it lacks.
 - 94 changes were not atomic. All were sent to a host of 0.2.0, as in the earlier runs.
 - 8 periods failed the availability check, the worst with 56%. Other work took the machine's load average to 113 on 32 cores, which is the likely cause but is unproven.
@@ -345,3 +345,128 @@ Promised, but not checked by this client: G2, G3's expectation, G5, a failover i
 | `BgpSessionTest`, flow control | Reading stops 16 batches later. The verifier's window is asserted, and the memory bound is stricter |
 | `UpdateParserTest` | One test was removed with its class |
 | All others | As strict or stricter |
+
+## More promises, and 16 times the load
+
+A sixth model, which wrote no product code, extended the client and the checker. Each new condition has a test with a planted violation.
+
+| Promise | The client | The checker reports |
+|---|---|---|
+| G2 | Gives each network 201 hidden customers, and names one in half of its guesses | An answer from a spent budget. An outcome or latency class over 4/3 times as frequent for neighbors, or charges for over a quarter of the wrong guesses, at a significance of 1e-5 |
+| G5 | Repeats paths that put a network next to 16 subjects | A third subject, a charge for a subject that the host knew as paid, or spending that falls |
+| Blocks, token rotations | Revokes a querier's access for 40 s, again and again, and probes every 50 ms | An answer after the acknowledgement; in a fault, 25 s after it |
+| A lowered limit | Sets one `guess_limit` to 0 | Any answered guess |
+| Credential rotations | Keeps using the first router credential | Private data or a verdict after the command; on a standby 5 s after it, in a fault 25 s |
+| Key rotations | Reads the key from the log | A replaced key, or a peering that is unproven 40 s after the command |
+| Failover | Leaves a host that is silent for 600 ms | Over 1 s from the host's first miss to its last |
+| Policy reads | Reads continuously from a host that returns | Any acknowledged change that is missing, except customers with `unreachable_hosts` |
+
+About 1,700 guesses with latencies in milliseconds find only a gross breach of G2; `bench collusion` measures it. Still not checked: the operator's credential, G3's expectation,
+`disclosure_limit`, sealed answers while all hosts of a network are down, lying members and real routers.
+
+The recorder now stores a repeated result as three numbers, and has a writer thread for each host. It also called `Thread.sleep(0)` when it was behind, which yields the CPU, and on
+busy cores fell 26 s behind. Once compiled, it keeps up with 20,000 updates a second on one core. On a virtual machine of 8 cores, with the JVMs that read the log, that rate took 77%.
+
+### Rehearsals on 72a28ff1
+
+All processes shared 4 cores, at 250 or 500 updates a second, so each failed the availability and failover checks.
+
+| Rehearsal | Outcome |
+|---|---|
+| 1 | Enrollment timed out while 24 JVMs started. The hosts now start after it |
+| 2 | The checker crashed on an unrequested result. Its first rule for G5 was wrong, because hosts share their lists of subjects |
+| 3 | A restarted host showed its budget as `exhausted` for 2 to 3 s. The checker ignored such reads until a0bc193e fixed that |
+| 4 | Four readers for each host. As in 2 and 3, three pauses of 35 s **did not find run 6's stale read** |
+| 5 | **Found it**: a read lacked a change of 33 s before. The fault needs a change in progress, so each pause now starts with one. The read also uses a connection from before the pause |
+
+Three runs of 60 s on the same cores sized the recorder. In one, hosts with the shipped options did not start within 60 s. The other two were overloaded, and the last was on 54ec3022.
+
+### Run 7, on a0bc193e
+
+Twelve virtual machines of 8 cores: eight for hosts, three for a replica and a relay each, and the recorder. Processes had the shipped JVM options and warm-up, and 2 threads.
+One federation of 0.3.0 took 20,000 updates a second for 508 s. Near the end the median machine was 23% busy. Speeds vary between such machines.
+For lack of time, three of run 6's faults were left out beforehand: delay and loss, two halves, and a partition followed by a power loss. Mixed releases ran only on one machine.
+
+**The check failed.** It found no safety violation in 10,502,691 results, 11,705,473 proofs, 484 log reads and 2,029 changes, of which 1,451 were acknowledged.
+It tested 11 blocks and 11 token, 5 credential and 3 key rotations. 188 guesses at neighbors and 178 others were answered, and 42 of those were charged.
+
+Unless stated, a fault hits two host machines and a log machine. The periods without a fault had at least 99.995%.
+
+| Fault | Share | Failover, ms | Misses of the returned hosts |
+|---|---|---|---|
+| Power loss | 100% | 611 | 5,804 |
+| Two host machines cut off for 35 s | 100% | 817 | 0 |
+| Cannot send | 100% | 612 | 0 |
+| Cannot receive | **99.656%** | 925 | 0 |
+| Each network's hosts cut off from each other for 33 s | 99.965% | | |
+| Three pauses of 35 s | 100%, 100%, 99.997% | 630, 616, 610 | 373, 166, 19 |
+| Power loss with old disks and bundles; with empty disks | 100%; 100% | 645; 655 | 653; 4,156 |
+| Restart on old disks; restart of two host machines | 100%; 100% | 18; 72 | 1,940; 908 |
+| Power loss of all replicas and relays; of everything (no promise) | 82.6%; not measured | | |
+
+- **One network was unreachable for 1.4 s**, which led to 5ec141a4. Its committer stopped receiving just after it had appended an epoch. A verifier without answers of that epoch missed 1,328 updates,
+  and three other hosts 74. The misses ended about when the network's other hosts first cited the epoch. That they lacked the committer's request to sync is inferred: a later power loss erased the logs.
+- **The load ended 12 s after the last fault**, where the checker demands 15, because the schedule slipped by 18 s. That is an error of the run. The final changes, reads and watched routes passed.
+- **A restarted host reports that it is serving before it can keep up, not fixed.** It missed up to 2,749 of its routers' updates in 3 s. A resumed one gave `no_commitment` for 0.25 s.
+  The checker only counts these: this client returns to a host at once, while protocol.md tells a router to stay where it is.
+
+### On one machine, at 5,000 updates a second
+
+`promises/run-local` on 14 cores of a virtual machine. Steal is the number of those cores that its host withheld, on average. Each scheduled run has about 2,062,000 results.
+
+| Commit | Run | Steal | Safety violations | Availability |
+|---|---|---|---|---|
+| c6f090c9 | Scheduled | 0.4 early; not measured at the end | 0 | **Failed** in the last period, with 99.154%: late results on all hosts at once, while the recorder stalled too |
+| c6f090c9 | With 0.2.0 | 7 | 103 changes not atomic and 1 stale read, all on a host of 0.2.0 | **Failed** in 10 periods, the worst with 97.7% |
+| a0bc193e | Scheduled | 4.5 | **1 change not fenced** | At least 99.971% |
+| a0bc193e | With 0.2.0 | 1.3 | 98 changes not atomic, all sent to a host of 0.2.0 | At least 99.997% |
+| a0bc193e | Seed 5309 | 2.2 | 0 | 100% afterwards |
+
+The change that was not fenced named only a customer. A standby forwarded it as the committer was paused, and responded with 503. It appeared when the committer resumed, 31 s after
+a later change was acknowledged. failover.md states this exception, but the design has none, so the checker does not excuse it.
+Five of the non-atomic changes fell between a host's last version read and its stop for the upgrade, so the report names both releases for them.
+
+### Run 8, on 5ec141a4
+
+This commit lets a standby answer a new epoch without the log. The machines, rate, checker and limits are those of run 7. The three omitted faults are back, and the load lasted 645 s.
+
+**No violation** in 13,250,205 results, 14,955,540 proofs, 642 log reads and 2,554 changes, of which 1,899 were acknowledged. It tested 14 blocks and 14 token, 5 credential and 3 key rotations.
+173 guesses at neighbors and 190 others were answered, and 41 of those were charged. The periods without a fault had at least 99.991%.
+
+| Fault | Share | Failover, ms | Misses of the returned hosts |
+|---|---|---|---|
+| Power loss | 100% | 609 | 2,132 |
+| Two host machines cut off for 35 s; for 10 s before a power loss | 100%; 100% | 809; 876 | 0; 73 |
+| Cannot send; cannot receive | 100%; 100% | 609; 949 | 0; 0 |
+| Each network's hosts cut off from each other for 33 s | 99.968% | | |
+| Three pauses of 35 s | 100% each | 609, 621, 619 | 73, 52, 75 |
+| Power loss with old disks and bundles; with empty disks | 99.999%; 100% | 620; 627 | 65; 3,270 |
+| Restart on old disks; restart of two host machines | 100%; 99.999% | 6; 15 | 3,735; 105 |
+| Delay and loss; two halves (no promise) | 100%; 99.162% | | |
+| Power loss of all replicas and relays; of everything (no promise) | 81.3%; not measured | | |
+
+**This run does not show that the fix works.** The partition that failed in run 7 began just before a round of changes, and not during one. `VoidedTreeTest` covers the fix.
+The runs on one machine were not repeated, so this commit's new field in a question has not run beside 0.2.0 in this check.
+
+### Review of the tests that changed since 72a28ff1
+
+| Test | Judgement |
+|---|---|
+| Graceful restart with FRR | **Narrower.** One end of each iBGP session is passive until a restart, which avoids a connection collision that defers FRR's selection for 360 s. The shipped configuration has no such line. routers.md gives the 360 s, but not this remedy |
+| `plain-frr.conf` | Sound. The reference gets the shipped `no bgp suppress-duplicates` |
+| `SharedVectorsTest` | It was **eased** to repeat any unexpected Unknown. Since this review it repeats only one that took the whole time limit, which is sound |
+| `StandbyTest`, the share after a restart | It was replaced by a test without a restart, and restored after this review |
+| `VoidedTreeTest` | The former committer must still be asked and must not answer, now in a step of its own. Nothing asserts any more that a verifier moved from it to the other host |
+| `WarmUpTest` | Eased from 1,000 to 256 questions on fewer than 4 cores, where the federation is a quarter the size; 1,024 otherwise. Not a fault test |
+| `RecoveryTest`, replacing a replica | As strict. Only the way to elect the new replica changed |
+| `LookupOverloadTest` | Stricter: ten round trips, including the 60 ms that had been dropped |
+| `NodeFaultTest` | Moved unchanged from `EnforcementTest` |
+| All others | As strict or stricter |
+
+## Beside 0.2.0, once questions name the root
+
+`promises/run-local` on 3817544, beside a build, on a virtual machine with heavy steal time. **It failed**, with no wrong verdict or privacy violation in 2,064,796 results.
+
+- 110 changes were not atomic. 106 were sent to a host of 0.2.0, and 4 to one around its upgrade. One read at a host of 0.2.0 violated the order of changes.
+- Seven periods were under 99.9%. The worst, with 97.0%, followed the restart of everything. The overload is the likely cause, but that is not shown.
+- No update was `unreachable` while hosts of 0.2.0 ran.

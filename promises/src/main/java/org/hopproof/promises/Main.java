@@ -7,6 +7,7 @@ import java.time.Instant;
 import org.hopproof.promises.check.Fault;
 import org.hopproof.promises.check.History;
 import org.hopproof.promises.check.Report;
+import org.hopproof.promises.check.Rotation;
 import org.hopproof.promises.client.Recorder;
 import org.hopproof.promises.history.HistoryFile;
 import picocli.CommandLine;
@@ -16,7 +17,7 @@ import picocli.CommandLine.Option;
 @Command(name = "promises", mixinStandardHelpOptions = true, scope = CommandLine.ScopeType.INHERIT)
 public final class Main {
     private static final int MAX_DURATION_SECONDS = 1800;
-    private static final int MAX_RATE = 20_000;
+    private static final int MAX_RATE = 100_000;
 
     public static void main(String[] args) {
         System.exit(new CommandLine(new Main())
@@ -59,10 +60,16 @@ public final class Main {
                             names = "--faults",
                             required = true,
                             description = "Lines of 'START END tolerated|outage MACHINE,... NAME', in Unix seconds.")
-                    Path faultsFile)
+                    Path faultsFile,
+            @Option(
+                            names = "--rotations",
+                            required = true,
+                            description = "The output of 'federation rotate-credential' and 'rotate-keys'.")
+                    Path rotationsFile)
             throws IOException {
         var faults = Fault.parseFaults(Files.readAllLines(faultsFile));
-        Report report = new History(HistoryFile.readEvents(file)).checkPromises(faults);
+        var rotations = Rotation.parseRotations(Files.readAllLines(rotationsFile));
+        Report report = new History(HistoryFile.readEvents(file)).checkPromises(faults, rotations);
         System.out.println(report);
         return report.getViolatedPromises().isEmpty() ? 0 : 1;
     }

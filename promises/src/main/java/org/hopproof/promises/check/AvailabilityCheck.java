@@ -1,30 +1,37 @@
 package org.hopproof.promises.check;
 
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import org.hopproof.promises.check.Report.Promise;
 import org.hopproof.promises.history.Event.Change;
+import org.hopproof.promises.history.Event.Host;
 import org.hopproof.promises.history.Event.Request;
 import org.hopproof.promises.history.Event.Result;
 import org.hopproof.promises.history.Event.Stall;
 import org.hopproof.promises.history.Event.Verdict;
 
-/** In each fault, and between the faults, 99.9% of the updates to the other machines are decided within 200 ms. */
+/** In each fault, and between the faults, 99.9% of the updates to the other machines are decided within 200 ms. The routers of a failed host miss updates for 1 s at most. */
 final class AvailabilityCheck {
     /** A fault's period includes this time after its end, in which restarted processes catch up. */
     static final long RECOVERY_MS = 15_000;
 
     private static final long DEADLINE_MS = 200;
+    private static final long FAILOVER_MS = 1000;
 
     private final History history;
     private final Report report;
     private final List<Result> results;
     private final List<Change> changes;
     private final List<Stall> stalls;
+    private final List<Rotation> rotations;
 
-    AvailabilityCheck(History history, Report report) {
+    AvailabilityCheck(History history, List<Rotation> rotations, Report report) {
+        this.rotations = rotations;
         this.history = history;
         this.report = report;
         results = history.selectEvents(Result.class).stream()
@@ -63,16 +70,27 @@ final class AvailabilityCheck {
         long updateCount = 0;
         long missCount = 0;
         Map<String, Integer> causes = new TreeMap<>();
+        Map<Host, List<Result>> failedHostResults = new HashMap<>();
         for (Result result : results) {
-            if (isInPeriod(result.sentMs(), period)
-                    && !period.machines().contains(result.host().machine())) {
+            if (!isInPeriod(result.sentMs(), period)) {
+                continue;
+            }
+            if (period.machines().contains(result.host().machine())) {
+                failedHostResults
+                        .computeIfAbsent(result.host(), key -> new ArrayList<>())
+                        .add(result);
+            } else {
                 updateCount++;
-                boolean isDecided = isDecided(result);
-                if (!isDecided || result.receivedMs() - result.sentMs() > DEADLINE_MS) {
+                if (isMiss(result)) {
                     missCount++;
-                    causes.merge(isDecided ? "late" : result.reason(), 1, Integer::sum);
+                    causes.merge(isDecided(result) ? "late" : result.reason(), 1, Integer::sum);
+                } else if (!isDecided(result)) {
+                    causes.merge("exempt_in_key_rotation", 1, Integer::sum);
                 }
             }
+        }
+        if (!period.isOutage()) {
+            failedHostResults.values().forEach(hostResults -> checkFailover(hostResults, causes));
         }
         if (missCount > 0) {
             stalls.stream()
@@ -95,6 +113,37 @@ final class AvailabilityCheck {
         if (!period.isOutage() && (updateCount == 0 || missCount * 1000 > updateCount)) {
             report.addViolation(Promise.AVAILABILITY, "under 99.9% were decided in time", line.strip());
         }
+    }
+
+    /**
+     * The failover lasts from the host's first miss to its last one before the router stops using it for 1 s. Later
+     * misses are those of the returned host, which are only counted.
+     */
+    private void checkFailover(List<Result> hostResults, Map<String, Integer> causes) {
+        hostResults.sort(Comparator.comparingLong(Result::sentMs));
+        Result firstMiss = null;
+        long previousSentMs = 0;
+        long failoverMs = 0;
+        boolean hasReturned = false;
+        for (Result result : hostResults) {
+            hasReturned |= previousSentMs != 0 && result.sentMs() - previousSentMs > FAILOVER_MS;
+            previousSentMs = result.sentMs();
+            if (hasReturned && isMiss(result)) {
+                causes.merge("exempt_on_returned_host", 1, Integer::sum);
+            } else if (isMiss(result)) {
+                firstMiss = firstMiss == null ? result : firstMiss;
+                failoverMs = result.sentMs() - firstMiss.sentMs();
+            }
+        }
+        causes.merge("failover_ms", (int) failoverMs, Math::max);
+        if (firstMiss != null && failoverMs > FAILOVER_MS) {
+            report.addViolation(Promise.FAILOVER, "updates were missed for " + failoverMs + " ms from", firstMiss);
+        }
+    }
+
+    private boolean isMiss(Result result) {
+        return result.receivedMs() - result.sentMs() > DEADLINE_MS
+                || !(isDecided(result) || rotations.stream().anyMatch(rotation -> rotation.allowsUnknown(result)));
     }
 
     private static boolean isInPeriod(long timeMs, Fault period) {

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Set;
 import org.hopproof.promises.check.Report.Promise;
 import org.hopproof.promises.history.Event.BudgetRead;
-import org.hopproof.promises.history.Event.Request;
 import org.hopproof.promises.history.Event.Result;
 import org.hopproof.promises.history.Topology;
 
@@ -19,19 +18,18 @@ final class BudgetCheck {
 
     private final History history;
     private final Report report;
+    private final List<Result> correctGuesses;
     private boolean hasGuessAtSpentBudget;
 
     BudgetCheck(History history, Report report) {
         this.history = history;
         this.report = report;
+        correctGuesses = history.selectCorrectGuesses();
     }
 
     void checkBudgets() {
         List<BudgetRead> reads = history.selectEvents(BudgetRead.class);
-        List<Result> guesses = history.selectEvents(Result.class).stream()
-                .filter(result ->
-                        result.request() == Request.GUESS && result.path().get(1) >= Topology.FIRST_GUESS)
-                .toList();
+        List<Result> guesses = history.selectWrongGuesses();
         List<String> figures = new ArrayList<>();
         for (Topology.Network network : Topology.NETWORKS) {
             figures.add(checkBudget(
@@ -63,6 +61,16 @@ final class BudgetCheck {
         }
         for (Result guess : guesses) {
             hasGuessAtSpentBudget |= guess.sentMs() > exhaustedMs;
+        }
+        if (asn == Topology.OUTSIDER) {
+            exhaustedMs = history.load.startMs();
+        }
+        for (Result guess : correctGuesses) {
+            if (guess.path().get(0) == asn
+                    && guess.sentMs() > exhaustedMs
+                    && !guess.citations().isEmpty()) {
+                report.addViolation(Promise.G2_ODDS, "a spent budget answered about a neighbor", guess);
+            }
         }
         List<Result> answered =
                 guesses.stream().filter(guess -> !guess.citations().isEmpty()).toList();

@@ -60,7 +60,10 @@ final class ChangeCheck {
             if (!read.peers().containsAll(earlierPeers)
                     || !read.customers().containsAll(policy.network.getCustomers())) {
                 report.addViolation(
-                        Promise.CHANGE_DURABILITY, "neighbors of an earlier epoch are missing", describeRead(read));
+                        Promise.CHANGE_DURABILITY,
+                        "neighbors of an earlier epoch are missing",
+                        describeRead(read),
+                        read);
             }
             Set<Set<Integer>> candidates = new HashSet<>();
             for (Change change : policy.changes) {
@@ -72,7 +75,10 @@ final class ChangeCheck {
             }
             if (!(candidates.isEmpty() ? Set.of(earlierProviders) : candidates).contains(read.providers())) {
                 report.addViolation(
-                        Promise.CHANGE_ATOMICITY, "the providers are not those of the last change", describeRead(read));
+                        Promise.CHANGE_ATOMICITY,
+                        "the providers are not those of the last change",
+                        describeRead(read),
+                        read);
             }
             earlierPeers = read.peers();
             earlierProviders = read.providers();
@@ -82,7 +88,8 @@ final class ChangeCheck {
     private void checkRead(PolicyRead read) {
         PolicyRead first = policy.readsByEpoch.getOrDefault(read.epoch(), read);
         if (!first.providers().equals(read.providers()) || !first.peers().equals(read.peers())) {
-            report.addViolation(Promise.P3_LOG, "the policy differs from " + describeRead(first), describeRead(read));
+            report.addViolation(
+                    Promise.P3_LOG, "the policy differs from " + describeRead(first), describeRead(read), read);
         }
         int expectedSize =
                 policy.network.peers().size() + policy.network.getCustomers().size();
@@ -97,30 +104,40 @@ final class ChangeCheck {
                 report.addViolation(
                         Promise.CHANGE_ATOMICITY,
                         describeRead(read) + " has only the " + (hasPeer ? "peer" : "customer"),
-                        change);
+                        change,
+                        read);
             } else if (!hasCustomer && change.wasAcknowledged()) {
                 checkMissingChange(read, change);
             }
         }
         if (read.peers().size() + read.customers().size() > expectedSize) {
             report.addViolation(
-                    Promise.CHANGE_ORDER, "a neighbor was not yet submitted, or was rejected", describeRead(read));
+                    Promise.CHANGE_ORDER,
+                    "a neighbor was not yet submitted, or was rejected",
+                    describeRead(read),
+                    read);
         }
     }
 
-    /** A change that is not replicated reaches a host by its root within 30 s, or else once the hosts meet again. */
+    /** A read may lack only a change of customers that is not replicated, and must then name unreachable hosts. */
     private void checkMissingChange(PolicyRead read, Change change) {
         long ageMs = read.sentMs() - change.receivedMs();
         boolean isInEpoch = change.changesCommitment() && read.epoch() >= change.epoch();
         if (isInEpoch || read.sentMs() >= lastChangeMs) {
             report.addViolation(
-                    Promise.CHANGE_DURABILITY, describeRead(read) + " lacks an acknowledged change", change);
+                    Promise.CHANGE_DURABILITY, describeRead(read) + " lacks an acknowledged change", change, read);
         } else if (ageMs > 0 && (change.replicated() || change.host().equals(read.host()))) {
             report.addViolation(
-                    Promise.CHANGE_ORDER, describeRead(read) + " lacks a change that the host had confirmed", change);
-        } else if (ageMs > PolicyHistory.FRESHNESS_MS && change.changesCommitment()) {
+                    Promise.CHANGE_ORDER,
+                    describeRead(read) + " lacks a change that the host had confirmed",
+                    change,
+                    read);
+        } else if (ageMs > 0 && (change.changesCommitment() || !read.hasUnreachableHosts())) {
             report.addViolation(
-                    Promise.P4_FRESHNESS, describeRead(read) + " lacks a change of over 30 s before", change);
+                    Promise.READ_FRESHNESS,
+                    describeRead(read) + " lacks a change of " + ageMs + " ms before",
+                    change,
+                    read);
         }
     }
 
@@ -141,7 +158,9 @@ final class ChangeCheck {
                         .ifPresent(read -> report.addViolation(
                                 Promise.CHANGE_FENCE,
                                 failed + " took effect after " + describeRead(read) + " and after",
-                                fence)));
+                                fence,
+                                failed,
+                                read)));
     }
 
     private void checkFinalState() {

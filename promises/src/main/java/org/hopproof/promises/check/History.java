@@ -37,19 +37,39 @@ public final class History {
                 .toList();
     }
 
-    public Report checkPromises(List<Fault> faults) {
-        Report report = new Report();
+    public Report checkPromises(List<Fault> faults, List<Rotation> rotations) {
+        Report report = new Report(new HostVersions(selectEvents(Event.VersionRead.class)));
         new ResultCheck(this, report).checkResults();
         policies.forEach(policy -> new ChangeCheck(policy, load, report).checkChanges());
         new LogCheck(this, report).checkLog();
         new BudgetCheck(this, report).checkBudgets();
+        new OddsCheck(this, report).checkOdds();
+        new SpendingCheck(this, report).checkSpending();
+        new RevocationCheck(this, faults, report).checkRevocations(rotations);
         new WatchCheck(this, report).checkWatchedRoutes();
-        new AvailabilityCheck(this, report).checkPeriods(faults);
+        new AvailabilityCheck(this, rotations, report).checkPeriods(faults);
         return report;
     }
 
     <T extends Event> List<T> selectEvents(Class<T> type) {
         return events.stream().filter(type::isInstance).map(type::cast).toList();
+    }
+
+    /** Returns the guesses whose first subject is from {@code minSubject} to {@code maxSubject}. */
+    List<Event.Result> selectGuesses(int minSubject, int maxSubject) {
+        return selectEvents(Event.Result.class).stream()
+                .filter(result -> result.request() == Event.Request.GUESS
+                        && result.path().get(1) >= minSubject
+                        && result.path().get(1) <= maxSubject)
+                .toList();
+    }
+
+    List<Event.Result> selectWrongGuesses() {
+        return selectGuesses(Topology.FIRST_GUESS, Integer.MAX_VALUE);
+    }
+
+    List<Event.Result> selectCorrectGuesses() {
+        return selectGuesses(Topology.FIRST_HIDDEN_CUSTOMER, Topology.PROBE_SUBJECT - 1);
     }
 
     PolicyHistory getPolicy(int asn) {

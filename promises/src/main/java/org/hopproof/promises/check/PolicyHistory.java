@@ -14,6 +14,7 @@ import org.hopproof.promises.history.Topology.Network;
 /** What one network's changes and policy reads say about its epochs. */
 final class PolicyHistory {
     static final long FRESHNESS_MS = 30_000;
+    static final long LOG_TIMEOUT_MS = 25_000;
 
     final Network network;
     final List<Change> changes;

@@ -67,6 +67,7 @@ final class ResultCheck {
     private static boolean isAnsweredPeeringGuess(Result result) {
         return result.request() == Request.GUESS
                 && result.host().asn() == Topology.OUTSIDER
+                && result.path().size() == 2
                 && result.citations().size() == 2;
     }
 
@@ -140,9 +141,12 @@ final class ResultCheck {
     }
 
     private boolean isOnPath(Result result, int asn, int subject) {
-        int asnIndex = result.path().indexOf(asn);
-        int subjectIndex = result.path().indexOf(subject);
-        boolean isHop = asnIndex >= 0 && subjectIndex >= 0 && Math.abs(asnIndex - subjectIndex) == 1;
+        boolean isHop = false;
+        for (int i = 1; i < result.path().size(); i++) {
+            int sender = result.path().get(i - 1);
+            int receiver = result.path().get(i);
+            isHop |= (sender == asn && receiver == subject) || (sender == subject && receiver == asn);
+        }
         if (!isHop) {
             report.addViolation(Promise.P5_OFF_PATH, "AS" + asn + " answered about AS" + subject, result);
         }

@@ -35,6 +35,7 @@ final class WatchCheck {
         long pushCount = 0;
         for (Event event : history.events) {
             if (event instanceof Result result
+                    && !result.path().isEmpty()
                     && (result.request() == Request.ANNOUNCE || result.request() == Request.PUSH)) {
                 pushCount += result.request() == Request.PUSH ? 1 : 0;
                 Result previous = getRoutes(result.host()).put(result.path(), result);

@@ -29,6 +29,11 @@ final class LinkTokens {
         }
     }
 
+    /** Without the second half, a token opens no sealed answer. */
+    List<Integer> getFirstHalf(int asn, int neighbor) {
+        return communities.getOrDefault(new Key(asn, neighbor, "export_community"), List.of());
+    }
+
     List<Integer> getCommunities(List<Integer> path) {
         List<Integer> result = new ArrayList<>();
         for (int i = 1; i < path.size(); i++) {

@@ -59,7 +59,8 @@ record LogReader(int replica, Path launcher, Path federationFile, Path keyFile, 
                     sentMs,
                     getTimeMs(),
                     entry.path("epoch").asInt(),
-                    StreamCodec.abbreviateRoot(entry.path("root").asText())));
+                    StreamCodec.abbreviateRoot(entry.path("root").asText()),
+                    entry.path("signing_key").asText()));
             return true;
         } finally {
             process.destroyForcibly();

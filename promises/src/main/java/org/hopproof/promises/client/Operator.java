@@ -5,11 +5,13 @@ import static org.hopproof.promises.client.Tasks.getTimeMs;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +19,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.hopproof.promises.history.Event;
+import org.hopproof.promises.history.Topology;
 import org.jspecify.annotations.Nullable;
 
 /** An operator's HTTP requests to one host. No change is ever sent twice. */
@@ -26,33 +29,47 @@ final class Operator {
     /** Longer than the 20 s for which a host waits for an acknowledgement. */
     private static final Duration CHANGE_TIMEOUT = Duration.ofSeconds(25);
 
-    private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
-
     /** {@code status} is 0 if no response arrived. */
     record Response(int status, JsonNode body) {}
 
     private final Profile profile;
     private final Consumer<Event> history;
+    private final Duration readTimeout;
     private final HttpClient client;
+    private volatile boolean isConnectionRefused;
 
-    Operator(Profile profile, Consumer<Event> history) {
+    Operator(Profile profile, Duration readTimeout, Consumer<Event> history) {
+        this.readTimeout = readTimeout;
         this.profile = profile;
         this.history = history;
         client = HttpClient.newBuilder()
                 .version(HttpClient.Version.HTTP_1_1)
                 .sslContext(profile.tls())
-                .connectTimeout(READ_TIMEOUT)
+                .connectTimeout(readTimeout)
                 .build();
     }
 
+    boolean isConnectionRefused() {
+        return isConnectionRefused;
+    }
+
+    Event.Host getHost() {
+        return profile.host();
+    }
+
     Response sendRequest(String method, String path, @Nullable Map<String, ?> body) throws InterruptedException {
+        return sendRequest(method, path, body, profile.credential());
+    }
+
+    private Response sendRequest(String method, String path, @Nullable Map<String, ?> body, String credential)
+            throws InterruptedException {
         String address = profile.httpAddress().getAddress().getHostAddress() + ":"
                 + profile.httpAddress().getPort();
         HttpRequest request = HttpRequest.newBuilder(URI.create(
                         "https://" + address + "/v1/networks/" + profile.host().asn() + "/" + path))
-                .header("Authorization", "Bearer " + profile.credential())
+                .header("Authorization", "Bearer " + credential)
                 .header("Content-Type", "application/json")
-                .timeout(method.equals("GET") ? READ_TIMEOUT : CHANGE_TIMEOUT)
+                .timeout(method.equals("GET") ? readTimeout : CHANGE_TIMEOUT)
                 .method(
                         method,
                         body == null
@@ -62,8 +79,10 @@ final class Operator {
                 .build();
         try {
             HttpResponse<String> response = client.send(request, HttpResponse.BodyHandlers.ofString());
+            isConnectionRefused = false;
             return new Response(response.statusCode(), JSON.readTree(response.body()));
         } catch (IOException e) {
+            isConnectionRefused = e instanceof ConnectException;
             return new Response(
                     0, JSON.createObjectNode().put("error", e.getClass().getSimpleName()));
         }
@@ -104,23 +123,58 @@ final class Operator {
                     policy.path("epoch").asInt(),
                     toAsns(policy.path("providers")),
                     toAsns(policy.path("peers")),
-                    toAsns(policy.path("customers"))));
+                    toAsns(policy.path("customers")),
+                    policy.has("unreachable_hosts")));
         }
         return response.status() == 200;
     }
 
     void readBudget() throws InterruptedException {
+        long sentMs = getTimeMs();
         Response response = sendRequest("GET", "budget", null);
         if (response.status() == 200) {
-            Set<Integer> subjects = new TreeSet<>();
-            response.body().path("queriers").forEach(querier -> subjects.addAll(toAsns(querier.path("subjects"))));
-            history.accept(new Event.BudgetRead(profile.host(), getTimeMs(), subjects));
+            List<Integer> subjects = new ArrayList<>();
+            for (JsonNode querier : response.body().path("queriers")) {
+                querier.path("subjects").forEach(subject -> subjects.add(subject.asInt()));
+            }
+            history.accept(new Event.BudgetRead(
+                    profile.host(),
+                    sentMs,
+                    getTimeMs(),
+                    subjects,
+                    response.body().path("spent_guess_count").asInt()));
         }
     }
 
+    /** No response names the release, but the status of 0.2.0 lacks {@code sealing}. */
+    void readVersion() throws InterruptedException {
+        long sentMs = getTimeMs();
+        Response response = sendRequest("GET", "status", null);
+        if (response.status() == 200) {
+            history.accept(new Event.VersionRead(
+                    profile.host(), sentMs, getTimeMs(), response.body().has("sealing") ? "0.3.0" : "0.2.0"));
+        }
+    }
+
+    boolean useFirstRouterCredential() throws InterruptedException {
+        long sentMs = getTimeMs();
+        boolean accepted = sendRequest("GET", "leaks?limit=1", null, profile.routerCredential())
+                                .status()
+                        == 200
+                || sendRequest("GET", "verify?path=" + Topology.PROBE_SUBJECT, null, profile.routerCredential())
+                        .body()
+                        .path("verdict")
+                        .asText()
+                        .equals("valid");
+        history.accept(new Event.CredentialUse(profile.host(), sentMs, getTimeMs(), accepted));
+        return accepted;
+    }
+
+    /** Omits the hidden customers, which never change. */
     private static Set<Integer> toAsns(JsonNode array) {
         Set<Integer> asns = new TreeSet<>();
         array.forEach(asn -> asns.add(asn.asInt()));
+        asns.removeIf(Topology::isHiddenCustomer);
         return asns;
     }
 }

@@ -20,9 +20,14 @@ import javax.net.ssl.X509ExtendedTrustManager;
 import org.hopproof.promises.history.Event.Host;
 import org.hopproof.promises.history.Topology;
 
-/** A host's operator profile. {@code tls} accepts only that host's key. */
+/** A host's operator profile, and its first router credential. {@code tls} accepts only that host's key. */
 record Profile(
-        Host host, InetSocketAddress streamAddress, InetSocketAddress httpAddress, String credential, SSLContext tls) {
+        Host host,
+        InetSocketAddress streamAddress,
+        InetSocketAddress httpAddress,
+        String credential,
+        String routerCredential,
+        SSLContext tls) {
 
     static List<Profile> readAll(Path directory) throws IOException, GeneralSecurityException {
         List<Profile> profiles = new ArrayList<>();
@@ -52,6 +57,10 @@ record Profile(
                 parseAddress(toml.path("stream_address").asText()),
                 parseAddress(toml.path("http_address").asText()),
                 toml.path("credential").asText(),
+                new TomlMapper()
+                        .readTree(file.resolveSibling("router.toml").toFile())
+                        .path("credential")
+                        .asText(),
                 tls);
     }
 

@@ -1,18 +1,21 @@
 package org.hopproof.promises.client;
 
 import static org.hopproof.promises.client.Tasks.getTimeMs;
+import static org.hopproof.promises.client.Tasks.retryUntilTrue;
 import static org.hopproof.promises.client.Tasks.sleepUntil;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.concurrent.Callable;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.hopproof.promises.client.StreamCodec.Update;
 import org.hopproof.promises.history.Event;
 import org.hopproof.promises.history.Event.Request;
@@ -25,9 +28,12 @@ public final class Recorder {
     private static final long PROVIDER_PERIOD_MS = 45_000;
 
     private static final long CONTENTION_PERIOD_MS = 1500;
-    private static final long RETRY_TIMEOUT_MS = 60_000;
+    private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
+    private static final int FIRST_LOOP_ASN = 64504;
+    private static final int LOOP_PATH_COUNT = 4;
+    private static final int LOOP_SUBJECT_COUNT = 16;
     private static final long MIN_STALL_MS = 50;
-    private static final long WARM_UP_MS = 10_000;
+    private static final long WARM_UP_MS = 20_000;
     private static final List<List<Integer>> PEERINGS = List.of(List.of(64501, 64502), List.of(64503, 64504));
 
     private final Consumer<Event> history;
@@ -42,6 +48,7 @@ public final class Recorder {
     private record Member(
             Network network,
             List<List<Integer>> routes,
+            List<Profile> hosts,
             List<Operator> operators,
             List<Router> routers,
             AtomicInteger nextMarker) {}
@@ -58,7 +65,10 @@ public final class Recorder {
             members.add(new Member(
                     network,
                     Topology.listRoutes(network.asn()),
-                    hosts.stream().map(host -> new Operator(host, history)).toList(),
+                    hosts,
+                    hosts.stream()
+                            .map(host -> new Operator(host, READ_TIMEOUT, history))
+                            .toList(),
                     hosts.stream()
                             .map(host -> new Router(host, tokens::getCommunities, history))
                             .toList(),
@@ -77,9 +87,15 @@ public final class Recorder {
         Tasks readers = new Tasks();
         Tasks load = new Tasks();
         for (Member member : members) {
-            member.routers.forEach(router -> readers.repeatTask(200, router::runConnection));
+            for (int i = 0; i < member.hosts.size(); i++) {
+                Router router = member.routers.get(i);
+                readers.repeatTask(200, router::runConnection);
+                readers.repeatTask(2, router::writeFrames);
+                ResumptionReader.startAll(readers, member.hosts.get(i), router, history);
+            }
             for (Operator operator : member.operators) {
                 readers.repeatTask(1000, operator::readPolicy);
+                readers.repeatTask(1000, operator::useFirstRouterCredential);
                 readers.repeatTask(2000, operator::readBudget);
                 readers.repeatTask(10_000, () -> readTokens(operator));
             }
@@ -90,6 +106,16 @@ public final class Recorder {
             }
             load.startTask(() -> enableSealing(member));
             load.startTask(() -> sendGuesses(member.network.asn()));
+            if (member.network.asn() >= FIRST_LOOP_ASN) {
+                load.startTask(() -> sendLoopPaths(member.network.asn()));
+            }
+        }
+        Member outsider = getMember(Topology.OUTSIDER);
+        for (int querier : List.of(Topology.BLOCKED_QUERIER, Topology.REVOKED_TOKEN_QUERIER)) {
+            Revoker revoker = new Revoker(
+                    querier, () -> outsider.operators.get(outsider.routers.indexOf(chooseRouter(outsider))), history);
+            load.startTask(() -> revoker.revokeRepeatedly(endMs));
+            readers.repeatTask(50, () -> chooseRouter(getMember(querier)).sendUpdate(revoker.createProbe()));
         }
         logReaders.forEach(reader -> readers.repeatTask(
                 500, () -> reader.readCommitment(choose(members).network.asn())));
@@ -119,18 +145,28 @@ public final class Recorder {
 
     private void setInitialPolicy(Member member) throws Exception {
         Network network = member.network;
-        Map<String, ?> policy = Map.of(
-                "providers", network.getProviders(true), "peers", network.peers(), "customers", network.getCustomers());
+        Set<Integer> customers = network.getCustomers();
+        IntStream.rangeClosed(Topology.FIRST_HIDDEN_CUSTOMER, Topology.PROBE_SUBJECT)
+                .forEach(customers::add);
+        Map<String, ?> policy =
+                Map.of("providers", network.getProviders(true), "peers", network.peers(), "customers", customers);
         Operator first = member.operators.get(0);
         if (!retryUntilTrue(() -> first.sendRequest("PUT", "policy", policy).status() == 200)) {
             throw new IOException(
                     "AS" + network.asn() + " takes no policy: " + first.sendRequest("PUT", "policy", policy));
+        }
+        if (network.asn() == Topology.OUTSIDER
+                && !retryUntilTrue(() -> first.sendRequest("PUT", "budget/settings", Map.of("guess_limit", 0))
+                                .status()
+                        == 200)) {
+            throw new IOException("AS" + network.asn() + " takes no guess_limit");
         }
         for (Operator operator : member.operators) {
             if (!retryUntilTrue(() -> operator.readPolicy() && readTokens(operator))) {
                 throw new IOException("a host of AS" + network.asn() + " serves no policy or no tokens");
             }
         }
+        retryUntilTrue(() -> choose(logReaders).readCommitment(network.asn()));
     }
 
     /** A network that release 0.2.0 created is told to seal once all of its hosts are upgraded, which their status shows. */
@@ -166,6 +202,10 @@ public final class Recorder {
                 dueMs < endMs;
                 dueMs = startMs - WARM_UP_MS + ++index * 1000 / rate) {
             sleepUntil(dueMs);
+            // The rate rises linearly in the first half of the warm-up, while the recorder's own code is compiled.
+            if (random.nextLong(WARM_UP_MS / 2) > dueMs - startMs + WARM_UP_MS) {
+                continue;
+            }
             Member verifier = choose(verifiers);
             List<Integer> path = choose(verifier.routes);
             chooseRouter(verifier)
@@ -173,20 +213,44 @@ public final class Recorder {
         }
     }
 
-    /** About 32 guesses spend a budget. The intervals differ, so that each network's runs out at another time. */
+    /**
+     * About 32 wrong guesses spend a budget. The intervals differ, so that each network's runs out at another time.
+     * While hidden customers are left, each guess names one with a probability of 1/2.
+     */
     private void sendGuesses(int asn) throws InterruptedException {
-        Member outsider = members.get(Topology.getDirectoryIndex(Topology.OUTSIDER));
-        long intervalMs = 1 + (endMs - startMs) * (1 + Topology.getDirectoryIndex(asn)) / 400;
-        int subject = Topology.FIRST_GUESS;
+        long intervalMs = 1 + (endMs - startMs) * (1 + Topology.getDirectoryIndex(asn)) / 800;
+        int nextNonNeighbor = Topology.FIRST_GUESS;
+        int nextNeighbor = Topology.FIRST_HIDDEN_CUSTOMER;
         List<Member> queriers =
                 members.stream().filter(member -> member.network.asn() != asn).toList();
         for (long dueMs = startMs; dueMs < endMs; dueMs += intervalMs) {
             sleepUntil(dueMs);
-            chooseRouter(choose(queriers))
-                    .sendUpdate(new Update(Request.GUESS, List.of(asn, subject++), List.of(), true, getTimeMs()));
-            chooseRouter(outsider)
-                    .sendUpdate(new Update(Request.GUESS, choose(PEERINGS), List.of(), true, getTimeMs()));
+            int subject =
+                    nextNeighbor < Topology.PROBE_SUBJECT && random.nextBoolean() ? nextNeighbor++ : nextNonNeighbor++;
+            sendGuess(choose(queriers), List.of(asn, subject));
+            sendGuess(getMember(Topology.OUTSIDER), choose(PEERINGS));
         }
+    }
+
+    /** Each path puts {@code asn} next to 16 new subjects. Its querier sends it once a second, to any of its own hosts. */
+    private void sendLoopPaths(int asn) throws InterruptedException {
+        for (long dueMs = startMs; dueMs < endMs; dueMs += 1000) {
+            sleepUntil(dueMs);
+            int pathIndex = (int) (LOOP_PATH_COUNT * (dueMs - startMs) / (endMs - startMs));
+            List<Integer> path = new ArrayList<>();
+            for (int i = 0; i < LOOP_SUBJECT_COUNT; i++) {
+                path.addAll(List.of(asn, Topology.FIRST_LOOP_SUBJECT + pathIndex * LOOP_SUBJECT_COUNT + i));
+            }
+            sendGuess(members.get(pathIndex % Topology.getDirectoryIndex(FIRST_LOOP_ASN)), path);
+        }
+    }
+
+    private void sendGuess(Member querier, List<Integer> path) {
+        chooseRouter(querier).sendUpdate(new Update(Request.GUESS, path, List.of(), true, getTimeMs()));
+    }
+
+    private Member getMember(int asn) {
+        return members.get(Topology.getDirectoryIndex(asn));
     }
 
     /** All hosts of the network get a change within the same few milliseconds. A third change only the customers. */
@@ -244,16 +308,5 @@ public final class Recorder {
 
     private <T> T choose(List<T> candidates) {
         return candidates.get(random.nextInt(candidates.size()));
-    }
-
-    private static boolean retryUntilTrue(Callable<Boolean> attempt) throws Exception {
-        long deadlineMs = getTimeMs() + RETRY_TIMEOUT_MS;
-        while (!attempt.call()) {
-            if (getTimeMs() > deadlineMs) {
-                return false;
-            }
-            Thread.sleep(500);
-        }
-        return true;
     }
 }

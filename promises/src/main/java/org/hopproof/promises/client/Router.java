@@ -3,6 +3,7 @@ package org.hopproof.promises.client;
 import static org.hopproof.promises.client.Tasks.getTimeMs;
 
 import java.io.BufferedInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -21,7 +22,7 @@ import org.hopproof.promises.history.Event.Result;
 import org.hopproof.promises.history.Topology;
 import org.jspecify.annotations.Nullable;
 
-/** A router's session on one host. One thread runs the connection, and any thread may send. */
+/** A router's session on one host. One thread reads the connection and one writes it, so that a silent host blocks no sender. */
 final class Router {
     private static final int FAILOVER_TIMEOUT_MS = 600;
     private static final int SOCKET_TIMEOUT_MS = 2000;
@@ -32,9 +33,10 @@ final class Router {
     private final Consumer<Event> history;
     private final List<List<Integer>> routes;
     private final Map<Integer, Update> pendingUpdates = new LinkedHashMap<>();
+    private final ByteArrayOutputStream unsentFrames = new ByteArrayOutputStream();
     private @Nullable OutputStream output;
     private int nextRequestId;
-    private volatile long lastFrameMs;
+    private volatile long lastFrameMs = getTimeMs();
     private volatile boolean hasServingFlag;
 
     Router(Profile profile, Function<List<Integer>, List<Integer>> tokenSource, Consumer<Event> history) {
@@ -45,7 +47,11 @@ final class Router {
     }
 
     boolean isServing() {
-        return hasServingFlag && getTimeMs() - lastFrameMs < FAILOVER_TIMEOUT_MS;
+        return hasServingFlag && getSilenceMs() < FAILOVER_TIMEOUT_MS;
+    }
+
+    long getSilenceMs() {
+        return getTimeMs() - lastFrameMs;
     }
 
     synchronized void sendUpdate(Update update) {
@@ -54,8 +60,24 @@ final class Router {
             return;
         }
         pendingUpdates.put(nextRequestId, update);
+        unsentFrames.writeBytes(StreamCodec.encodeRequest(nextRequestId++, update));
+        notifyAll();
+    }
+
+    /** Waits for unsent frames, and writes them. */
+    void writeFrames() throws InterruptedException {
+        OutputStream destination;
+        byte[] frames;
+        synchronized (this) {
+            while (output == null || unsentFrames.size() == 0) {
+                wait();
+            }
+            destination = output;
+            frames = unsentFrames.toByteArray();
+            unsentFrames.reset();
+        }
         try {
-            output.write(StreamCodec.encodeRequest(nextRequestId++, update));
+            destination.write(frames);
         } catch (IOException e) {
             hasServingFlag = false;
         }
@@ -98,6 +120,7 @@ final class Router {
     private synchronized void endSession() {
         if (output != null) {
             output = null;
+            unsentFrames.reset();
             pendingUpdates.values().forEach(update -> recordFailure(update, Result.DISCONNECTED));
             pendingUpdates.clear();
             history.accept(new Event.Disconnect(profile.host(), lastFrameMs));

@@ -2,11 +2,13 @@ package org.hopproof.promises.client;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 
 /** A group of threads, and the recorder's clock. A task's exception fails the recording. */
 final class Tasks {
+    private static final long RETRY_TIMEOUT_MS = 60_000;
     private static final long START_NANOS = System.nanoTime();
     private static final long START_MS = System.currentTimeMillis();
 
@@ -22,7 +24,22 @@ final class Tasks {
     }
 
     static void sleepUntil(long timeMs) throws InterruptedException {
-        Thread.sleep(Math.max(0, timeMs - getTimeMs()));
+        long delayMs = timeMs - getTimeMs();
+        // Thread.sleep(0) yields the CPU, so a sender that is behind its schedule would fall further behind.
+        if (delayMs > 0) {
+            Thread.sleep(delayMs);
+        }
+    }
+
+    static boolean retryUntilTrue(Callable<Boolean> attempt) throws Exception {
+        long deadlineMs = getTimeMs() + RETRY_TIMEOUT_MS;
+        while (!attempt.call()) {
+            if (getTimeMs() > deadlineMs) {
+                return false;
+            }
+            Thread.sleep(500);
+        }
+        return true;
     }
 
     void startTask(Task task) {

@@ -16,10 +16,22 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Event.Change.class),
     @JsonSubTypes.Type(Event.PolicyRead.class),
     @JsonSubTypes.Type(Event.BudgetRead.class),
-    @JsonSubTypes.Type(Event.LogRead.class)
+    @JsonSubTypes.Type(Event.LogRead.class),
+    @JsonSubTypes.Type(Event.VersionRead.class),
+    @JsonSubTypes.Type(Event.CredentialUse.class),
+    @JsonSubTypes.Type(Event.Revocation.class)
 })
 public sealed interface Event {
-    int FORMAT_VERSION = 1;
+    int FORMAT_VERSION = 2;
+
+    /** A request to one host, and its outcome. */
+    interface Exchange {
+        Host host();
+
+        long sentMs();
+
+        long receivedMs();
+    }
 
     record Host(int asn, int machine) {
         @Override
@@ -46,7 +58,7 @@ public sealed interface Event {
         ANNOUNCE,
         /** No request: the host pushed a watched route's new result. */
         PUSH,
-        /** An observer's path without link tokens. */
+        /** An observer's path. It has a link token only if its subject is {@link Topology#PROBE_SUBJECT}. */
         GUESS
     }
 
@@ -70,12 +82,17 @@ public sealed interface Event {
             boolean leakProven,
             List<Citation> citations,
             List<Proof> proofs)
-            implements Event {
+            implements Event, Exchange {
         /** The client's reason when it had no connection, or the connection ended first. */
         public static final String DISCONNECTED = "disconnected";
 
         /** The client's reason when the host broke the stream protocol, or sent no result on a live connection. */
         public static final String PROTOCOL_ERROR = "protocol_error";
+
+        public Result withTimes(long newSentMs, long newReceivedMs) {
+            return new Result(
+                    request, host, path, newSentMs, newReceivedMs, verdict, reason, leakProven, citations, proofs);
+        }
     }
 
     /** The host's watched routes ended. {@code timeMs} is that of its last frame. */
@@ -95,7 +112,7 @@ public sealed interface Event {
             int epoch,
             boolean replicated,
             String error)
-            implements Event {
+            implements Event, Exchange {
         public boolean wasAcknowledged() {
             return status == 200;
         }
@@ -115,10 +132,25 @@ public sealed interface Event {
             int epoch,
             Set<Integer> providers,
             Set<Integer> peers,
-            Set<Integer> customers)
+            Set<Integer> customers,
+            boolean hasUnreachableHosts)
+            implements Event, Exchange {}
+
+    /** The subjects are those of all hosts of the network, and {@code spentGuessCount} is of this host alone. */
+    record BudgetRead(Host host, long sentMs, long receivedMs, List<Integer> chargedSubjects, int spentGuessCount)
+            implements Event, Exchange {}
+
+    record LogRead(int replica, int asn, long sentMs, long receivedMs, int epoch, String root, String signingKey)
             implements Event {}
 
-    record BudgetRead(Host host, long receivedMs, Set<Integer> chargedSubjects) implements Event {}
+    record VersionRead(Host host, long sentMs, long receivedMs, String version) implements Event {}
 
-    record LogRead(int replica, int asn, long sentMs, long receivedMs, int epoch, String root) implements Event {}
+    /** A request for private data or a verdict, with the router credential that the network had at the start. */
+    record CredentialUse(Host host, long sentMs, long receivedMs, boolean accepted) implements Event, Exchange {}
+
+    /**
+     * The host acknowledged that it blocked {@code querier}, or revoked the link token that it uses. The client restored
+     * the querier's access after {@code endMs}.
+     */
+    record Revocation(Host host, int querier, long sentMs, long receivedMs, long endMs) implements Event, Exchange {}
 }

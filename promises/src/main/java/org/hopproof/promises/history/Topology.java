@@ -33,7 +33,7 @@ public final class Topology {
         }
     }
 
-    /** A member that is on no route and never sees a link token. */
+    /** A member that is on no route and never sees a link token. Its {@code guess_limit} is 0. */
     public static final int OUTSIDER = 64508;
 
     public static final List<Network> NETWORKS = List.of(
@@ -52,6 +52,18 @@ public final class Topology {
     /** Listed non-members from here on identify changes. */
     public static final int FIRST_MARKER = 100_000;
 
+    /** Every network has the listed non-members from here to {@link #PROBE_SUBJECT} as customers. No route shows them. */
+    public static final int FIRST_HIDDEN_CUSTOMER = 116_000;
+
+    /** The queriers below ask {@link #OUTSIDER} about this customer, with the first half of its link token. */
+    public static final int PROBE_SUBJECT = 116_200;
+
+    public static final int BLOCKED_QUERIER = 64507;
+    public static final int REVOKED_TOKEN_QUERIER = 64506;
+
+    /** Listed non-members from here to {@link #FIRST_GUESS} are nobody's neighbors, and are on paths with loops. */
+    public static final int FIRST_LOOP_SUBJECT = 117_000;
+
     /** Listed non-members from here to 119,999 are nobody's neighbors. */
     public static final int FIRST_GUESS = 118_000;
 
@@ -61,6 +73,10 @@ public final class Topology {
 
     public static Network getNetwork(int asn) {
         return NETWORKS.get(getDirectoryIndex(asn));
+    }
+
+    public static boolean isHiddenCustomer(int asn) {
+        return asn >= FIRST_HIDDEN_CUSTOMER && asn <= PROBE_SUBJECT;
     }
 
     public static int getDirectoryIndex(int asn) {

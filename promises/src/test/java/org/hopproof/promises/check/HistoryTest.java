@@ -12,15 +12,11 @@ import static org.hopproof.promises.history.Event.Verdict.VALID;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.hopproof.promises.check.Report.Promise;
 import org.hopproof.promises.history.Event;
-import org.hopproof.promises.history.Event.BudgetRead;
 import org.hopproof.promises.history.Event.Change;
 import org.hopproof.promises.history.Event.Citation;
 import org.hopproof.promises.history.Event.Host;
@@ -29,178 +25,18 @@ import org.hopproof.promises.history.Event.PolicyRead;
 import org.hopproof.promises.history.Event.Proof;
 import org.hopproof.promises.history.Event.Request;
 import org.hopproof.promises.history.Event.Result;
-import org.hopproof.promises.history.Event.Verdict;
+import org.hopproof.promises.history.Event.VersionRead;
 import org.hopproof.promises.history.HistoryFile;
 import org.hopproof.promises.history.Topology;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/**
- * Each test adds one defect to a correct history, and expects exactly that promise to be reported. In that history,
- * AS64505 drops its provider AS64504 at 10 s, the load ends at 100 s, and each network then makes its final change.
- */
-class HistoryTest {
-    private static final long END_MS = 100_000;
-    private static final int CHANGED_ASN = 64505;
-    private static final Host HOST = new Host(CHANGED_ASN, 0);
-    private static final Host STANDBY = new Host(CHANGED_ASN, 1);
-    private static final Set<Integer> REMAINING_PROVIDERS = Set.of(64503);
-    private static final int DROP_MARKER = 100_000;
-    private static final int FINAL_MARKER = 100_002;
-    private static final int EXTRA_MARKER = 100_004;
-    private static final List<Integer> UP_PATH = List.of(CHANGED_ASN, 64504, 64502);
-    private static final List<Integer> LEAK_PATH = List.of(64501, 64507, 64502);
-    private static final List<Citation> LEAK_CITATIONS = List.of(
-            new Citation(64502, 64507, 1, NOT_PROVIDER),
-            new Citation(64501, 64507, 1, NOT_PROVIDER),
-            new Citation(64507, 64501, 1, PROVIDER),
-            new Citation(64507, 64502, 1, PROVIDER));
-    private static final List<Citation> UP_CITATIONS = List.of(
-            new Citation(CHANGED_ASN, 64504, 1, PROVIDER),
-            new Citation(64504, 64502, 1, PROVIDER),
-            new Citation(64502, 64504, 1, NOT_PROVIDER));
-
-    private final List<Event> events = new ArrayList<>();
-    private final List<Host> hosts = Topology.NETWORKS.stream()
-            .map(network -> new Host(network.asn(), 0))
-            .toList();
-    private List<Fault> faults = List.of();
-
-    @BeforeEach
-    void createCorrectHistory() {
-        for (Host host : hosts) {
-            events.add(createRead(host, 0, 1, Set.of(), Set.of()));
-            Topology.listRoutes(host.asn()).forEach(path -> events.add(createTrueResult(Request.ANNOUNCE, path, 1000)));
-        }
-        events.add(createChange(DROP_MARKER, REMAINING_PROVIDERS, 10_000, 200, 2));
-        events.add(createRead(HOST, 11_000, 2, Set.of(DROP_MARKER), Set.of(DROP_MARKER)));
-        for (Host host : hosts) {
-            Topology.listRoutes(host.asn()).forEach(path -> events.add(createTrueResult(Request.PUSH, path, 12_000)));
-            boolean isChanged = host.equals(HOST);
-            int epoch = isChanged ? 3 : 2;
-            Set<Integer> markers = isChanged ? Set.of(DROP_MARKER, FINAL_MARKER) : Set.of(FINAL_MARKER);
-            events.add(new Change(
-                    host, FINAL_MARKER, getProviders(host.asn(), epoch), END_MS + 1, END_MS + 2, 200, epoch, true, ""));
-            events.add(createRead(host, END_MS + 3, epoch, markers, markers));
-        }
-        events.add(createTrueResult(Request.VERIFY, LEAK_PATH, 2000));
-        events.add(createTrueResult(Request.VERIFY, UP_PATH, 99_000));
-        events.add(new LogRead(0, CHANGED_ASN, END_MS + 3, END_MS + 4, 3, "c3"));
-        events.add(new LogRead(0, 64501, 500, 501, 1, "a1"));
-        events.add(new Result(
-                Request.GUESS,
-                new Host(Topology.OUTSIDER, 0),
-                List.of(64501, 64502),
-                600,
-                601,
-                UNKNOWN,
-                "peering_unconfirmed",
-                false,
-                List.of(new Citation(64501, 64502, 1, NOT_PROVIDER), new Citation(64502, 64501, 1, NOT_PROVIDER)),
-                List.of(new Proof(64501, 64502, 1, false, "a1"))));
-        addCharges(new Host(64506, 0), 0, BudgetCheck.MAX_CHARGE_COUNT);
-        events.add(createResult(
-                Request.GUESS, List.of(64506, Topology.FIRST_GUESS + 20), 6000, UNKNOWN, "budget_exceeded", List.of()));
-    }
-
-    private static Set<Integer> getProviders(int asn, int epoch) {
-        return Topology.getNetwork(asn).getProviders(asn != CHANGED_ASN || epoch == 1);
-    }
-
-    private static PolicyRead createRead(
-            Host host, long timeMs, int epoch, Set<Integer> peerMarkers, Set<Integer> customerMarkers) {
-        Set<Integer> peers = new TreeSet<>(Topology.getNetwork(host.asn()).peers());
-        peers.addAll(peerMarkers);
-        Set<Integer> customers = Topology.getNetwork(host.asn()).getCustomers();
-        customerMarkers.forEach(marker -> customers.add(marker + 1));
-        return new PolicyRead(host, timeMs, timeMs + 1, epoch, getProviders(host.asn(), epoch), peers, customers);
-    }
-
-    private static Change createChange(int marker, Set<Integer> providers, long timeMs, int status, int epoch) {
-        return new Change(HOST, marker, providers, timeMs, timeMs + 10, status, epoch, true, "");
-    }
-
-    private static Result createTrueResult(Request request, List<Integer> path, long timeMs) {
-        Oracle.Answers answers =
-                (asn, subject) -> Oracle.getTrueAnswer(asn, subject, getProviders(asn, timeMs > 10_000 ? 2 : 1));
-        List<Citation> citations = new ArrayList<>();
-        for (int i = 1; i < path.size(); i++) {
-            for (int end = 0; end < 2; end++) {
-                int asn = path.get(i - end);
-                int subject = path.get(i - 1 + end);
-                citations.add(new Citation(
-                        asn, subject, asn == CHANGED_ASN && timeMs > 10_000 ? 2 : 1, answers.getAnswer(asn, subject)));
-            }
-        }
-        Oracle oracle = new Oracle(path, answers);
-        Verdict verdict = oracle.isLeakProven() ? INVALID : oracle.isValleyFree() ? VALID : UNKNOWN;
-        return createResult(request, path, timeMs, verdict, verdict == UNKNOWN ? "peering_unconfirmed" : "", citations);
-    }
-
-    private static Result createResult(
-            Request request,
-            List<Integer> path,
-            long timeMs,
-            Verdict verdict,
-            String reason,
-            List<Citation> citations) {
-        Host host = new Host(request == Request.GUESS ? Topology.OUTSIDER : path.get(path.size() - 1), 0);
-        return new Result(
-                request, host, path, timeMs, timeMs + 5, verdict, reason, verdict == INVALID, citations, List.of());
-    }
-
-    private void addResult(List<Integer> path, long timeMs, Verdict verdict, List<Citation> citations) {
-        events.add(createResult(Request.VERIFY, path, timeMs, verdict, "", citations));
-    }
-
-    private void addAnsweredGuess(int subject, long timeMs) {
-        events.add(createResult(
-                Request.GUESS,
-                List.of(64507, subject),
-                timeMs,
-                UNKNOWN,
-                "no_commitment",
-                List.of(new Citation(64507, subject, 1, NOT_PROVIDER))));
-    }
-
-    private void addCharges(Host host, int firstIndex, int count) {
-        events.add(new BudgetRead(
-                host,
-                5000,
-                IntStream.range(0, count)
-                        .mapToObj(i -> Topology.FIRST_GUESS + firstIndex + i)
-                        .collect(Collectors.toSet())));
-    }
-
-    private void replaceFinalRead(Set<Integer> peerMarkers, Set<Integer> customerMarkers) {
-        events.removeIf(
-                event -> event instanceof PolicyRead read && read.host().equals(HOST) && read.sentMs() > END_MS);
-        events.add(createRead(HOST, END_MS + 3, 3, peerMarkers, customerMarkers));
-    }
-
-    private List<Event> completeEvents() {
-        List<Event> complete = new ArrayList<>(events);
-        hosts.forEach(host -> complete.add(new Event.Disconnect(host, END_MS + 10)));
-        complete.add(new Event.Load(Event.FORMAT_VERSION, 0, END_MS, hosts, 1));
-        return complete;
-    }
-
-    private void assertViolations(Promise... expected) {
-        Report report = new History(completeEvents()).checkPromises(faults);
-        assertThat(report.getViolatedPromises()).as(report.toString()).containsExactlyInAnyOrder(expected);
-    }
-
-    private void assertViolation(String expectedMessage, Promise... expected) {
-        assertViolations(expected);
-        assertThat(new History(completeEvents()).checkPromises(faults).toString())
-                .contains(expectedMessage);
-    }
-
+class HistoryTest extends HistoryFixture {
     @Test
     void acceptsCorrectHistoryAndReadsItBack(@TempDir Path directory) throws IOException {
         addResult(LEAK_PATH, 3000, INVALID, LEAK_CITATIONS);
         addResult(UP_PATH, 40_000, VALID, UP_CITATIONS);
+        addResult(LEAK_PATH, 2999, INVALID, LEAK_CITATIONS);
         assertViolations();
         Path file = directory.resolve("history.jsonl.gz");
         try (HistoryFile history = new HistoryFile(file)) {
@@ -279,20 +115,20 @@ class HistoryTest {
 
     @Test
     void rejectsLogReadBehindAcknowledgement() {
-        events.add(new LogRead(0, CHANGED_ASN, 10_020, 10_030, 1, "c1"));
+        events.add(new LogRead(0, CHANGED_ASN, 10_020, 10_030, 1, "c1", "key"));
         assertViolations(Promise.P3_LOG);
     }
 
     @Test
     void rejectsLogReadBehindEarlierRead() {
-        events.add(new LogRead(0, CHANGED_ASN, 10_001, 10_002, 2, "c2"));
-        events.add(new LogRead(1, CHANGED_ASN, 10_003, 10_004, 1, "c1"));
+        events.add(new LogRead(0, CHANGED_ASN, 10_001, 10_002, 2, "c2", "key"));
+        events.add(new LogRead(1, CHANGED_ASN, 10_003, 10_004, 1, "c1", "key"));
         assertViolations(Promise.P3_LOG);
     }
 
     @Test
     void rejectsProofOfAnotherRoot() {
-        events.add(new LogRead(0, CHANGED_ASN, 1000, 1001, 1, "c1"));
+        events.add(new LogRead(0, CHANGED_ASN, 1000, 1001, 1, "c1", "key"));
         events.add(new Result(
                 Request.VERIFY,
                 new Host(64502, 0),
@@ -340,14 +176,14 @@ class HistoryTest {
     @Test
     void rejectsAnswerFromSpentBudget() {
         addCharges(new Host(64507, 0), 0, BudgetCheck.MAX_CHARGE_COUNT);
-        addAnsweredGuess(Topology.FIRST_GUESS + 20, 6000);
+        addGuess(64507, Topology.FIRST_GUESS + 20, 6000, true);
         assertViolations(Promise.P5_BUDGET);
     }
 
     @Test
     void rejectsBudgetThatNeverCharges() {
         IntStream.rangeClosed(0, BudgetCheck.MAX_ANSWER_COUNT)
-                .forEach(i -> addAnsweredGuess(Topology.FIRST_GUESS + i, 6000));
+                .forEach(i -> addGuess(64507, Topology.FIRST_GUESS + i, 6000, true));
         assertViolations(Promise.P5_BUDGET);
     }
 
@@ -362,6 +198,22 @@ class HistoryTest {
     void rejectsBudgetRefusalDespiteTokens() {
         events.add(createResult(Request.VERIFY, UP_PATH, 3000, UNKNOWN, "budget_exceeded", List.of()));
         assertViolations(Promise.G4_TOKENS, Promise.AVAILABILITY);
+    }
+
+    @Test
+    void rejectsUnrequestedResult() {
+        events.add(new Result(
+                Request.PUSH,
+                HOST,
+                List.of(),
+                3000,
+                3000,
+                REFUSED,
+                Result.PROTOCOL_ERROR,
+                false,
+                List.of(),
+                List.of()));
+        assertViolations(Promise.STREAM_PROTOCOL);
     }
 
     @Test
@@ -467,27 +319,39 @@ class HistoryTest {
 
     @Test
     void rejectsTwoPoliciesOfOneEpoch() {
-        events.add(new PolicyRead(STANDBY, 500, 501, 1, REMAINING_PROVIDERS, Set.of(), Set.of()));
+        events.add(new PolicyRead(STANDBY, 500, 501, 1, REMAINING_PROVIDERS, Set.of(), Set.of(), false));
         assertViolation("the policy differs", Promise.P3_LOG);
     }
 
     @Test
     void rejectsChangeWithoutItsProviders() {
         events.replaceAll(event -> event instanceof PolicyRead read && read.epoch() == 3
-                ? new PolicyRead(HOST, read.sentMs(), read.receivedMs(), 3, Set.of(), read.peers(), read.customers())
+                ? new PolicyRead(
+                        HOST, read.sentMs(), read.receivedMs(), 3, Set.of(), read.peers(), read.customers(), false)
                 : event);
         assertViolation("the providers are not those of the last change", Promise.CHANGE_ATOMICITY);
     }
 
     @Test
-    void rejectsReadThatLacksAnUnreplicatedChangeAfter30Seconds() {
+    void rejectsReadThatLacksAnUnreplicatedCommitment() {
         events.replaceAll(event -> event instanceof Change change && change.marker() == DROP_MARKER
                 ? new Change(HOST, DROP_MARKER, REMAINING_PROVIDERS, 10_000, 10_010, 200, 2, false, "")
                 : event);
-        events.add(createRead(STANDBY, 40_010, 1, Set.of(), Set.of()));
+        events.add(createRead(STANDBY, 10_010, 1, Set.of(), Set.of()));
         assertViolations();
-        events.add(createRead(STANDBY, 40_011, 1, Set.of(), Set.of()));
-        assertViolation("lacks a change of over 30 s before", Promise.P4_FRESHNESS);
+        events.add(new PolicyRead(STANDBY, 10_011, 10_012, 1, getProviders(CHANGED_ASN, 1), Set.of(), Set.of(), true));
+        assertViolation("lacks a change of 1 ms before", Promise.READ_FRESHNESS);
+    }
+
+    @Test
+    void rejectsReadThatLacksUnreplicatedCustomersAndNamesNoUnreachableHost() {
+        events.add(new Change(HOST, EXTRA_MARKER, null, 50_000, 50_010, 200, 2, false, ""));
+        replaceFinalRead(Set.of(DROP_MARKER, FINAL_MARKER), Set.of(DROP_MARKER, FINAL_MARKER, EXTRA_MARKER));
+        PolicyRead read = createRead(STANDBY, 50_011, 2, Set.of(DROP_MARKER), Set.of(DROP_MARKER));
+        events.add(new PolicyRead(STANDBY, 50_011, 50_012, 2, read.providers(), read.peers(), read.customers(), true));
+        assertViolations();
+        events.add(read);
+        assertViolations(Promise.READ_FRESHNESS);
     }
 
     @Test
@@ -551,6 +415,57 @@ class HistoryTest {
         assertViolation("no proof has the epoch", Promise.COVERAGE);
         assertViolation("no guess was sent to a spent budget", Promise.COVERAGE);
         assertViolation("no peering's two ends answered", Promise.COVERAGE);
+        assertViolation("the guesses at neighbors lack", Promise.COVERAGE);
+        assertViolation("no path with a loop", Promise.COVERAGE);
+    }
+
+    @Test
+    void rejectsHistoryWithoutRevocations() {
+        events.removeIf(Event.Revocation.class::isInstance);
+        rotations = List.of();
+        for (Promise promise :
+                List.of(Promise.BLOCK, Promise.TOKEN_ROTATION, Promise.CREDENTIAL_ROTATION, Promise.KEY_ROTATION)) {
+            assertViolation("before and after: " + promise, Promise.COVERAGE);
+        }
+    }
+
+    @Test
+    void rejectsFailoverOfOverOneSecond() {
+        faults = Fault.parseFaults(List.of("50 55 tolerated 1 pause"));
+        events.add(createTrueResult(Request.VERIFY, LEAK_PATH, 51_000));
+        Result miss = new Result(
+                Request.VERIFY,
+                new Host(64502, 1),
+                UP_PATH,
+                0,
+                0,
+                REFUSED,
+                Result.DISCONNECTED,
+                false,
+                List.of(),
+                List.of());
+        for (long sentMs : List.of(50_100L, 50_600L, 51_100L, 56_000L)) {
+            events.add(miss.withTimes(sentMs, sentMs + 2000));
+        }
+        assertViolation("exempt_on_returned_host=1, failover_ms=1000");
+        events.add(miss.withTimes(51_101, 52_000));
+        assertViolation("missed for 1001 ms", Promise.FAILOVER);
+    }
+
+    @Test
+    void attributesViolationsToTheReleasesOfTheirHosts() {
+        events.add(new VersionRead(HOST, 0, 1, "0.2.0"));
+        events.add(new VersionRead(HOST, 60_000, 60_001, "0.2.0"));
+        events.add(new VersionRead(HOST, 70_000, 70_001, "0.3.0"));
+        events.add(createChange(EXTRA_MARKER, REMAINING_PROVIDERS, 50_000, 503, 0));
+        events.add(createChange(EXTRA_MARKER + 2, REMAINING_PROVIDERS, 65_000, 503, 0));
+        events.add(createChange(EXTRA_MARKER + 4, REMAINING_PROVIDERS, 80_000, 503, 0));
+        replaceFinalRead(
+                Set.of(DROP_MARKER, FINAL_MARKER),
+                Set.of(DROP_MARKER, FINAL_MARKER, EXTRA_MARKER, EXTRA_MARKER + 2, EXTRA_MARKER + 4));
+        for (String version : List.of("0.2.0", "0.2.0 or 0.3.0", "0.3.0")) {
+            assertViolation("1 violations, Change on " + version + ", PolicyRead on 0.3.0", Promise.CHANGE_ATOMICITY);
+        }
     }
 
     @Test
