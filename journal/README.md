@@ -19,6 +19,8 @@ the [manual](../docs/README.md) describes the present.
 
 ## Provers and standbys
 
+- [pending-tree](pending-tree.md): A question names the root, so that a standby can answer a new epoch without the log.
+- [read-barrier](read-barrier.md): A host catches up with the log and the other hosts before an operator's read.
 - [commit-recovery](commit-recovery.md): One thread reconciles the store with the log.
 - [standby-replication](standby-replication.md): Up to three hosts share a network's tree and secrets. Its order of a change's steps is **superseded** by [fenced-changes](fenced-changes.md).
 - [fenced-changes](fenced-changes.md): Each policy change is one fenced value.
@@ -39,7 +41,7 @@ the [manual](../docs/README.md) describes the present.
 - [relays](relays.md): Relays carry encrypted messages between hosts.
 - [relay-sizing](relay-sizing.md): How many relays 40,000 hosts need, and a comparison with NATS.
 - [wide-area](wide-area.md): Distant relays exchange datagrams with parity.
-- [graceful-restart](graceful-restart.md): A stopping process completes its questions.
+- [graceful-restart](graceful-restart.md): A stopping process completes its questions, and a restarting FRR keeps its routes.
 - [bundle-distribution](bundle-distribution.md): Relays pull bundles along a tree.
 - [lookup-cost](lookup-cost.md): The roofline of a lookup, and each change by itself.
 - [lookup-overload](lookup-overload.md): A busy relay is back pressure.
@@ -86,6 +88,7 @@ the [manual](../docs/README.md) describes the present.
 - [lab-faults](lab-faults.md): Network faults without privileges.
 - [fault-history](fault-history.md): A binary record of what clients saw, and its checker.
 - [simulation](simulation.md): Real components under faults in virtual time.
+- [suite-duration](suite-duration.md): The test suite waits for its modules in turn, not for installation.
 - [promise-check](promise-check.md): An independent check of the promises.
 - [generated-topology](generated-topology.md): The generated graph, its routes and the oracle.
 - [benchmark-workloads](benchmark-workloads.md): Workloads and expected verdicts are prepared before a phase.
@@ -93,4 +96,4 @@ the [manual](../docs/README.md) describes the present.
 - [adoption](adoption.md): The value of partial adoption is computed, and checked in two labs.
 - [performance-0.1.0](performance-0.1.0.md): The figures of release 0.1.0. **Superseded** by [performance-history](performance-history.md).
 - [performance-history](performance-history.md): The figures of commit 605fa24. **Superseded** by [performance](../docs/reference/performance.md).
-- [performance-0.3.0](performance-0.3.0.md): Release 0.3.0 against 0.2.0 and the first version, and the figures of commit 6530279.
+- [performance-0.3.0](performance-0.3.0.md): Release 0.3.0 against 0.2.0 and the first version, and the figures of commits 3e015ca, 896ac7d and 6530279.

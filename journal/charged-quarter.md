@@ -57,3 +57,17 @@ expires after 30 days; before, a neighbor stayed.
 What remains: a coalition large enough to make a link public sees how many questions that took, and so how many others
 had asked without a token. Counting only `provider` answers would close that, but leaks over well-known peerings could
 then not be proven during a lock-out. It was closed that way later; see [privacy-review.md](privacy-review.md).
+
+## Latency in 0.3.0
+
+`bench collusion` ran on 6 to 8 cores of a machine whose load average reached 100. The figure is the share of bursts about a neighbor that were faster than one about a free non-neighbor.
+
+| Commit, seed | Customer | Peer |
+|---|---|---|
+| e6a30c1, 4 | 51.5% | 55.8% |
+| e8455b9, 1 | **71.2%** | 59.1% |
+| e8455b9, 2 | 48.5% | 49.5% |
+| e8455b9, 3 | 48.0% | 52.4% |
+| e8455b9, 1 twice more | 47.4%, 56.7% | 59.3%, 43.3% |
+
+71.2% is 3.3 standard errors from chance, and the command fails at 4.5. Seed 1 was repeated to see whether its hub shows a real difference, and it did not. The outlier's cause is unknown.

@@ -1,6 +1,28 @@
 # Performance of 0.3.0 against earlier versions
 
-[performance.md](../docs/reference/performance.md) has the machine, the method and the other figures of `3e015ca`. Cells list every run, and bold figures miss their goal.
+[performance.md](../docs/reference/performance.md) has the machine, the method and the other figures of `6fb0fee`. Cells list every run, and bold figures miss their goal.
+
+## `6fb0fee` against 0.2.0 and the first version
+
+`./hopproof bench mass-reset --rate 1400000,1700000,2000000,3000000 --duration 3`, three alternating labs each, with no wrong verdict. The VM's CPUs waited 6, 1 and 3 s
+for their host in the labs of `6fb0fee`, and 13, 2 and 1 s in those of `d5cba5a`. In both comparisons the older commit had the first lab on the fresh VM, which favors `6fb0fee`.
+
+| Updates/s | `6fb0fee`: in time, % | µs a question | `d5cba5a`: in time, % | p99.9, ms | µs a question |
+|---|---|---|---|---|---|
+| 1,400,000 | 99.956, 100, 99.999 | 13.5, 13.2, 13.6 | 81.7, 90.1, 93.3 | 261, 235, 237 | 17.9, 17.1, 16.5 |
+| 1,700,000 | 99.989, 100, 100 | 12.4, 12.1, 12.1 | 66.5, 75.9, 85.1 | 239, 232, 214 | 18.1, 16.9, 15.3 |
+| 2,000,000 | 89.9, 97.4, 95.0 | 12.0, 11.8, 12.0 | 53.2, 65.4, 63.2 | 241, 225, 216 | 19.0, 16.3, 16.5 |
+| 3,000,000 | 5.6, 49.3, 53.1 | 17.9, 12.9, 12.6 | 26.4, 31.3, 34.4 | 241, 242, 229 | 22.0, 19.5, 18.3 |
+
+The first lab of `6fb0fee` collapsed at 3,000,000/s and decided less than 0.2.0, and its p99.9 at that rate is higher in every pair.
+The one lab on JDK 25 collapsed too (15.5%, p99.9 of 1,139 ms), although it was the fifth lab on its VM. Memory was not recorded, so these runs do not test the cause inferred in the next section.
+
+`b1c188d` ran `mass-reset --link-tokens --rate 1000000 --duration 3`, alternating with the live-only labs of `6fb0fee`, with no wrong verdict.
+
+| 1,000,000 updates/s | In time, % | p99.9, ms | µs a question | Wait for the host, s |
+|---|---|---|---|---|
+| `6fb0fee`, live only | 98.0, 99.998, 99.954 | 208, 154, 162 | 19.4, 19.2, 18.9 | 48, 1, 2 |
+| `b1c188d` | 0, 13.9, 0.6 | 1,993, 1,280, 1,712 | 30.1, 19.0, 18.9 | 55, 2, 1 |
 
 ## The batch pipeline against 0.2.0 and the first version
 
@@ -14,7 +36,20 @@ for their host in the labs of `3e015ca`, and 126, 106 and 46 s in those of `d5cb
 | 2,000,000 | 35.6, 54.5, 96.6 | 19.6, 14.7, 11.9 | 34.5, 26.2, 48.8 | 23.0, 22.3, 19.5 |
 | 3,000,000 | 4.5, 20.7, 50.2 | 18.5, 13.7, 12.3 | 15.0, 6.8, 28.8 | 28.3, 30.2, 19.6 |
 
-Two labs of `3e015ca` fell far below their peak in the last two phases. The cause was not traced. By then the hosts may have outgrown the part of the heap that their warm-up faults in.
+Two labs of `3e015ca` fell far below their peak in the last two phases.
+A trial at `72a28ff` ran the same command in three alternating labs each, with the shipped options and with `-Xms6g -Xmx6g -XX:+AlwaysPreTouch` for all daemons. It did not print the counts of wrong verdicts.
+
+| Updates/s | Shipped: in time, % | Pre-touched: in time, % |
+|---|---|---|
+| 1,400,000 | 99.963, 99.585, 99.916 | 99.2, 100, 100 |
+| 1,700,000 | 97.6, 99.976, 100 | 99.6, 100, 100 |
+| 2,000,000 | 54.6, 97.8, 97.9 | 93.9, 99.3, 98.7 |
+| 3,000,000 | 4.1, 51.3, 53.1 | 30.3, 56.0, 44.2 |
+
+Only the first lab on the fresh VM collapsed. Its CPUs waited 20 s for their host, against 3 s in the next lab and under 1 s in the rest. Its hosts had faulted in 10.1 GiB, against 12.8 in the later labs.
+They grew by 2.4 and 3.3 GiB in the two collapsed phases, and collected garbage for 845 and 1,110 ms, against at most 245 and 435.
+The later labs with the shipped options grew as much in the last phase without a collapse, so the inferred cause is the first touch of memory that the hypervisor has not yet backed.
+The options stay, since pre-touching doubles the hosts' resident memory.
 
 `b1c188d` ran `mass-reset --link-tokens --rate 1000000 --duration 3`, alternating with the live-only labs of `3e015ca`. It decided 0, 20.5 and 4.4% in time, against 99.5, 99.984 and 99.0%.
 
@@ -46,6 +81,75 @@ At 3,000,000/s it decides less than 0.2.0 in every pair. These runs were not pro
 | p99.9, ms | **350, 373**, 131 | **3,279, 2,966, 1,354** |
 | CPU for each question, µs | 19.6, 25.8, 17.2 | 30.0, 31.8, 21.1 |
 | Time that the VM's CPUs waited for their host, s | 2,445, 209, 215, each over four labs | 868, 174, 0.2 |
+
+## Figures of 3e015ca
+
+These are of `3e015ca` unless noted. No lab had a wrong verdict.
+
+### Many routers reset
+
+`./hopproof bench mass-reset --rate RATES --duration 3` runs the rates in turn, the lowest as the first traffic. Each condition had three labs.
+
+| Answers | Updates/s | In time | p99.9, ms | CPU for each question, µs |
+|---|---|---|---|---|
+| Sealed | 1,400,000 | **98.8%**, 99.986%, 100% | 178, 166, 106 | 13.7, 13.3, 13.4 |
+| | 1,700,000 | **99.5%, 99.1%, 99.7%** | 181, 191, 174 | 12.5, 12.5, 12.2 |
+| | 2,000,000 | **35.6%, 54.5%, 96.6%** | **496, 557**, 197 | 19.6, 14.7, 11.9 |
+| | 3,000,000 | **4.5%, 20.7%, 50.2%** | **754, 549, 268** | **18.5, 13.7, 12.3** |
+| `--condition live-only` | 1,000,000 | **99.5%**, 99.984%, **99.0%** | 196, 176, 198 | 19.4, 19.5, 19.6 |
+| | 1,400,000 | **97.4%, 98.1%, 62.8%** | **202**, 194, **344** | 16.2, 16.4, 19.2 |
+| | 1,500,000 | **93.1%, 95.7%, 64.1%** | **216**, 196, **268** | 16.2, 15.8, 18.3 |
+
+The VM's CPUs waited 77, 19 and 1 s for their host in the three sealed labs, in which provers got no question. The goals of 3,000,000/s sealed, 1,500,000/s live only and
+6 µs for each question are **missed**; the journal has the [roofline](batch-pipeline.md#roofline).
+So is the goal of staying within 10% of the peak past capacity: at 3,000,000/s, **134,000, 620,000 and 1,507,000** updates/s were in time, against peaks of 1,691,000, 1,684,000 and 1,933,000.
+
+### Other load
+
+The first command had three labs, and the others one.
+
+| `./hopproof bench` | Goal | Result |
+|---|---|---|
+| `single-reset --variant shuffled --rate 2000000,3000000`, first phase | 99.9% in time | **92.6%, 99.6%**, 100% |
+| Second phase | 99.9% in time | **10.9%, 99.4%, 99.2%** |
+| `question-flood --variant all-links --rate 2500000,5000000 --duration 1` | 99.9% in time | 100%, then **76.3%** |
+| Its verified answers | 5,000,000 in 1 s | **3,410,000 in 1.17 s** |
+| `steady --rate 20000,20000,20000 --duration 4` | p99.9 of 5 ms | **10.6, 6.2, 6.2 ms**; 100% in time |
+| `overload --rate 1000000 --duration 3` | 800,000/s in time, of 3,000,000 | 1,563,000/s; 99.8% in the next second |
+| `steady --hosts 64 --rate 20000 --duration 5` | 99.9% in time | 100%; p99.9 of 78 ms |
+| `hub-change --networks 5000`, on another VM | Routes updated in 5 s; 0.1% of the questions at provers | 0.8 s; **1.2%** during the change |
+
+`benchmarks/replay-table` sends three tables of 1,000,000 routes from files at 3,000,000/s. At `af4ede2` all were in time, with a p99.9 of 123 to 147 ms and a backlog that grew throughout. No oracle checks those verdicts.
+
+### Router interfaces
+
+`./hopproof bench interfaces --interface bgp,bmp,http,mrt` sends a table of 1,160,000 routes. One lab, with no missed verdict.
+The goal for BGP and BMP is 2,000,000 routes/s.
+
+| Interface | Routes/s | p99.9, ms |
+|---|---|---|
+| BGP in strict mode | **1,209,000** | 163 |
+| BMP; latency is that of its leaks | **1,172,000** | **234** |
+| HTTP batch | 461,000 | |
+| MRT, after 2.5 s of start-up | 329,000 | |
+
+### Warm verdicts
+
+At `af4ede2`, `benchmarks/run WarmVerdict` gives **4.7 to 5.0 million** paths/s on one core in five iterations.
+The goal is to beat OpenBGPD's plaintext check, which did 8.1 to 8.6 million in the same run.
+
+### A node on 2 cores
+
+`./hopproof bench interfaces --node-cores 2 --rate 300000 --interface stream,bmp,bgp`, one run of `af4ede2`. The node is ready after 4.5 s, and the goal is 5 s.
+The table follows at once, while the node is still compiling, and **4.8%** of the stream's first verdicts were undecided.
+
+| Interface | Routes/s, of 300,000 offered | p99.9, ms | Resident MiB; the goal is 512 MB (488 MiB) |
+|---|---|---|---|
+| Stream | 299,000 | **1,187** | **506** |
+| BMP | **280,000** | **1,056** | 474 |
+| BGP in strict mode | **207,000** | **1,799** | **548** |
+
+Failover, many leaks and `benchmarks/node-start` were not timed on this build. The journal has their figures for earlier builds.
 
 ## Figures of 896ac7d
 

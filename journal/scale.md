@@ -435,7 +435,7 @@ shrunk the young generation as well. `NewSize` now prevents that. The stripped p
 **Stripped.** A third of the questions were live with this seed, against a fifth before. Sparing the likely provider left two exhausted budgets instead of five or six, and 99.5% of the leaks were proven. Those two still
 refused up to 1.7% of the updates.
 
-## 1,000 machines
+## 1,000 machines with sealed answers
 
 Commit 896ac7d, one site. The plan was 697 hosts and 300 relays of 2 cores each, but only 1,706 cores were available.
 
@@ -503,3 +503,68 @@ A lab's process had no shutdown hook then, so each stop was a crash.
 Sealed answers remove the result, since no answer depends on a distant process. A live question that is in flight to a crashed process is repeated only after its timeout, too late for the deadline.
 An orderly stop leaves up to 45 misses for each host or relay. A question that is already crossing to a stopping host is bounced there, so its standby answers a round trip later, and two round trips of 80 ms leave almost nothing of the deadline.
 That fits the 6 of release 0.2.0, but no single question was traced.
+
+# The batch pipeline and the lookup window
+
+The method is that of the previous part. No verdict was wrong.
+
+## 30 machines, five continents
+
+Commit 72a28ff: 16 hosts of 2 cores, 11 relays of 3 and 3 replicas of 2. One phase each, in one federation.
+
+| Offered, updates/s | 500,000 | 800,000 | 1,200,000 | 1,800,000 | 3,000,000 |
+|---|---|---|---|---|---|
+| Decided in time, updates/s | 499,900 | 779,000 | 944,000 | 868,000 | 644,000 |
+
+The hosts were the limit, and no question went to a prover. A relay served 120,000 lookups/s, so the earlier estimate of 50,000 for a VM was too low for 3 cores.
+
+A host of 5,000 networks on 2 cores marks its heap almost continuously, because its options keep the heap fuller than the threshold that starts a cycle.
+Free ratios of 45 to 70% in place of 10 to 30% were set at run time on every second host, and then on the others. The pauses of three phases summed to 108 ms on
+a mean host against 117 ms. That is too little for the memory, so the options stay.
+
+## 234 machines, third runs
+
+Commit 6fb0fee. The federation was started anew for five continents, for stripped routes and for one site. The hypervisor took 3% to 7% of all CPU time.
+
+| Run | Phase | Decided in 200 ms | p99.9, ms |
+|---|---|---|---|
+| Five continents | 300,000/s | 100% three times | 35, 37, 41 |
+| | 1,000,000/s | 99.809%, 99.999%, 99.942% | 246, 69, 125 |
+| | Live only, 300,000/s | 46.1%, 46.2%, 45.6%; 99.856%, 99.913%, 99.861% in two round trips and 100 ms | |
+| | Stripped, 300,000/s | 93.1%, 92.2%, 92.5%; 99.995%, 99.533%, 99.501% in two round trips and 100 ms | |
+| | 8 hosts, 2 relays and the leader paused: the other routers | 100% three times; outages of 800, 600 and 600 ms | 51, 43, 42 |
+| | Asia cut off: the other continents | 99.999%, 100%, 100% | 65, 40, 28 |
+| | `hub-change`: other traffic | 99.870% | 186 |
+| One site | 300,000/s | 100% three times | 46, 39, 41 |
+| | 2,000,000/s | 99.985%, 99.942%, 99.918% | 124, 171, 175 |
+| | Live only, 300,000/s | 99.721%, 99.972%, 99.971% | 199, 156, 147 |
+| | The same failures | 100%, 99.996%, 100%; outages of 600, 900 and 600 ms | 51, 66, 33 |
+
+**Starved hosts** again had nearly all misses of the resets without faults: 9,492 of 9,550 in the worst phase at 1,000,000/s were on two VMs that lost 51% and 62% of their CPU time.
+All misses at 2,000,000/s were on VMs that lost 49% or more.
+
+**Live only** rose from 95.1% to 99.86% within two round trips and 100 ms, since at most 0.24% of the updates were refused instead of 7%. The rest was not traced.
+
+**Stripped.** One budget ran out in the first phase and three by the third, and the proven leaks fell from 99.88% to 99.20% ([stripped-routes](stripped-routes.md)).
+
+**`hub-change`** now misses for the other traffic, where it had 99.91% and 99.95%. The relays answered 58,146 lookups as awaited while the hub's bundle spread, and the hub got 6,570 live questions.
+289 of the 295 misses fell in the four seconds of the change. A new update cannot wait for a bundle, and its live question crosses an ocean. The peer claims of the removed link are also asked live, by
+each verifier. The questions were not counted by kind.
+
+## 500 machines
+
+Commit e8455b9, one site. 1,000 machines were planned, but only 500 were available: 357 hosts of 2 cores, 140 relays of 3 and 3 replicas of 4. All became ready, every relay had every bundle, and all reported.
+The hypervisor took 6% to 9% of the CPU time.
+
+| `mass-reset` | Decided in 200 ms | p99.9, ms | Machines busy |
+|---|---|---|---|
+| 300,000/s, from the first traffic on | 100% three times | 55, 51, 45 | 20% |
+| Live only, 300,000/s | 98.688%, 98.672%, 98.568% | 203, 196, 200 | 37% |
+| 2,000,000/s | 99.965% | 81 | 30% |
+| 5,000,000/s | 99.911%, 99.891%, 99.870% | 181, 204, 212 | 40% |
+| 18 hosts, 2 relays and the leader paused: the other routers | 99.995%; an outage of 850 ms | 75 | 19% |
+
+**5,000,000/s no longer collapses**, and provers got at most 0.005% of the questions. This does not show that back pressure works: the relays had 420 cores instead of 220, and were not overloaded.
+The misses were on 6 to 16 hosts. In the last two phases, the five with most misses had lost 39% to 58% of their CPU time; in the first, one host that was 86% busy had most.
+
+**Live only gets worse with more relays**, from 99.7% among 81. The hosts of two relays had 31% to 62% of the misses, and 36% to 67% fell in the first second. The cause was not traced.
