@@ -40,6 +40,9 @@
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <errorprone.options>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/target/.* -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:FutureReturnValueIgnored:OFF -Xep:MissingSummary:OFF</errorprone.options>
+    <!-- Most tests wait for processes and timeouts, so classes run side by side: one JVM for each 5 cores. -->
+    <forkCount>0.2C</forkCount>
+    <test.threadsPerCore>0.125</test.threadsPerCore>
   </properties>
 
   <dependencyManagement>
@@ -136,12 +139,19 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.5.6</version>
           <configuration>
-            <!-- Most tests wait for processes and timeouts, so classes run side by side: one JVM for each 5 cores. -->
-            <forkCount>0.2C</forkCount>
             <!-- Starts the longest classes first: those of the packages routers and history. -->
             <runOrder>reversealphabetical</runOrder>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <redirectTestOutputToFile>true</redirectTestOutputToFile>
+            <properties>
+              <!-- Within a JVM, the tests of a class that is marked CONCURRENT overlap. A failed test keeps its files. -->
+              <configurationParameters>
+                junit.jupiter.execution.parallel.enabled=true
+                junit.jupiter.execution.parallel.config.dynamic.factor=${test.threadsPerCore}
+                junit.jupiter.execution.parallel.config.dynamic.max-pool-size-factor=1
+                junit.jupiter.tempdir.cleanup.mode.default=ON_SUCCESS
+              </configurationParameters>
+            </properties>
             <systemPropertyVariables>
               <hopproof.root>${maven.multiModuleProjectDirectory}</hopproof.root>
               <hopproof.shared>${maven.multiModuleProjectDirectory}/../shared</hopproof.shared>

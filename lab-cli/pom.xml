@@ -13,6 +13,9 @@
   <properties>
     <!-- Holds hopproof.jar, whose manifest names lib/ and the optional lab/. -->
     <installation.directory>${project.basedir}/../cli/target</installation.directory>
+    <!-- Tests on real routers mostly wait for BGP, and must leave JVMs for the other classes. -->
+    <forkCount>0.3C</forkCount>
+    <test.threadsPerCore>0.5</test.threadsPerCore>
   </properties>
 
   <dependencies>
@@ -137,24 +140,23 @@
             </executions>
           </plugin>
           <plugin>
-            <artifactId>maven-failsafe-plugin</artifactId>
-            <version>3.5.6</version>
+            <artifactId>maven-surefire-plugin</artifactId>
             <executions>
+              <!-- All of this module's tests wait for the archive, so that *IT run beside the others. -->
               <execution>
-                <goals>
-                  <goal>integration-test</goal>
-                  <goal>verify</goal>
-                </goals>
+                <id>default-test</id>
+                <phase>integration-test</phase>
+                <configuration>
+                  <includes>
+                    <include>*Test</include>
+                    <include>*IT</include>
+                  </includes>
+                  <systemPropertyVariables>
+                    <hopproof.archive>${installation.directory}/hopproof-${project.version}.tar.gz</hopproof.archive>
+                  </systemPropertyVariables>
+                </configuration>
               </execution>
             </executions>
-            <configuration>
-              <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
-              <redirectTestOutputToFile>true</redirectTestOutputToFile>
-              <systemPropertyVariables>
-                <hopproof.root>${maven.multiModuleProjectDirectory}</hopproof.root>
-                <hopproof.archive>${installation.directory}/hopproof-${project.version}.tar.gz</hopproof.archive>
-              </systemPropertyVariables>
-            </configuration>
           </plugin>
         </plugins>
       </build>

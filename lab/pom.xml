@@ -10,6 +10,11 @@
   <artifactId>hopproof-lab</artifactId>
   <description>Topology generator, launcher, load generator and history checker</description>
 
+  <properties>
+    <!-- Lets the long classes of the package bench start while those of history run. -->
+    <forkCount>0.25C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.hopproof</groupId>

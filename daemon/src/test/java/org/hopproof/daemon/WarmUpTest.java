@@ -44,8 +44,9 @@ class WarmUpTest {
                     Thread.sleep(10);
                 }
             }
+            // Answers are cached, so the count follows the federation's size, which depends on the number of cores.
             assertThat(federation.getDaemon().getHost().getStatistics().receivedQuestions())
-                    .isGreaterThan(1000);
+                    .isGreaterThan(8L * WarmUpTopology.MEMBER_COUNT);
         }
     }
 

@@ -10,10 +10,13 @@ import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Verdict;
 import org.hopproof.verifier.SimulatedProver.Behavior;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What other members can do to the time in which a watched route is brought up to date. */
+@Execution(ExecutionMode.CONCURRENT)
 class FreshnessTest extends SimulationTestBase {
     private static final int PATH_COUNT = 400_000;
     private static final int WITHHOLDER = FIRST_ISOLATED_ASN;

@@ -23,7 +23,10 @@ import org.hopproof.net.Clock;
 import org.hopproof.net.WallClock;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
+@Execution(ExecutionMode.CONCURRENT)
 class AspaSourceTest {
     private static final String RECORDS = "\"aspas\": [{\"customer\": \"AS1\", \"providers\": [\"AS2\"]}]";
 

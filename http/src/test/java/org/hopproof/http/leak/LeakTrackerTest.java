@@ -39,8 +39,11 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 @Timeout(300)
+@Execution(ExecutionMode.CONCURRENT)
 class LeakTrackerTest {
     private static final int VERIFIER = 9;
     private static final LeakQuery ALL = new LeakQuery(0, 0, 0, null, null, null, 1000);
@@ -54,6 +57,7 @@ class LeakTrackerTest {
     private final List<Long> requestNanos = new CopyOnWriteArrayList<>();
     private volatile int failureStatus = 500;
     private volatile String retryAfter = "";
+    private long saveIntervalMillis = LeakTracker.Limits.DEFAULT.saveIntervalMillis();
     private HttpServer receiver;
     private LeakTracker tracker;
     private WatchedTable.Listener listener;
@@ -90,7 +94,7 @@ class LeakTrackerTest {
             }
         };
         String url = hasWebhook ? "http://127.0.0.1:" + receiver.getAddress().getPort() + "/hook" : null;
-        LeakTracker.Limits limits = new LeakTracker.Limits(maxBytes, Duration.ofMillis(2));
+        LeakTracker.Limits limits = new LeakTracker.Limits(maxBytes, Duration.ofMillis(2), saveIntervalMillis);
         tracker = new LeakTracker(new LeakSettings(url, 60), List.of(VERIFIER), directory, clock, limits);
         listener = tracker.createListener(VERIFIER);
     }
@@ -380,6 +384,7 @@ class LeakTrackerTest {
 
     @Test
     void boundsTheOpenAndTheStoredIncidents() throws Exception {
+        saveIntervalMillis = 50;
         startTracker(false, Long.MAX_VALUE);
         int linkCount = IncidentTable.MAX_UNCLOSED_COUNT + 50;
         for (int id = 0; id < linkCount; id++) {

@@ -21,9 +21,11 @@ import org.hopproof.core.path.Update;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
+import org.hopproof.core.verdict.Verdict;
 import org.hopproof.gateway.client.VerifyClient;
 import org.hopproof.lab.topology.Topology;
 import org.hopproof.net.Json;
+import org.hopproof.verifier.evaluation.Pipeline;
 import org.junit.jupiter.api.Test;
 
 /** Runs the outside ASPA test cases through real processes. Each case gets its own range of ASNs in one lab. */
@@ -57,18 +59,23 @@ class SharedVectorsTest {
         try (Lab lab = Lab.createTemporary(new Topology(members, nonMembers), options);
                 VerifyClient client = new VerifyClient()) {
             for (Case vector : cases) {
-                Result result = Polling.waitForValue(
-                        vector.name,
-                        TIMEOUT,
-                        () -> Optional.of(client.verify(lab.getRouterProfile(vector.verifier), vector.update, false)
-                                        .join())
-                                .filter(found -> found.reason != Reason.TIMEOUT));
+                Result result = Polling.waitForValue(vector.name, TIMEOUT, () -> findTimelyResult(client, lab, vector));
                 softly.assertThat(Labels.format(result.rampCheck))
-                        .as(vector.name)
+                        .as("%s, with reason %s", vector.name, result.reason)
                         .isEqualTo(vector.expectedRampCheck);
             }
         }
         softly.assertAll();
+    }
+
+    /** At the deadline, an unknown can have the reason of a non-member's hop although an answer was late. */
+    private static Optional<Result> findTimelyResult(VerifyClient client, Lab lab, Case vector) throws IOException {
+        var profile = lab.getRouterProfile(vector.verifier);
+        long startNanos = System.nanoTime();
+        Result result = client.verify(profile, vector.update, false).join();
+        boolean isLate = Duration.ofNanos(System.nanoTime() - startNanos).toMillis() >= Pipeline.TIME_LIMIT_MILLIS - 1;
+        boolean isTimeout = result.reason == Reason.TIMEOUT || (isLate && result.rampCheck == Verdict.UNKNOWN);
+        return isTimeout ? Optional.empty() : Optional.of(result);
     }
 
     private Case addCase(JsonNode vector) {

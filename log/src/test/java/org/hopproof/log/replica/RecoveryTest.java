@@ -387,8 +387,11 @@ class RecoveryTest {
             group.stop(0);
             TestGroup.waitUntil("the new replica is the leader", () -> {
                 if (group.getReplica(1).isLeader()) {
+                    // The read commits the term's first entry. Without that entry, the new replica cannot be elected.
+                    group.readFrom(1);
                     group.cutLinks(1, added);
-                } else {
+                    TestGroup.waitUntil(
+                            "replica 1 steps down", () -> !group.getReplica(1).isLeader());
                     group.healLink(1, added);
                 }
                 return group.getReplica(added).isLeader();

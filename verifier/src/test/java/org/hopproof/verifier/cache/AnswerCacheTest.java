@@ -3,6 +3,10 @@ package org.hopproof.verifier.cache;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Collections;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -48,12 +52,12 @@ class AnswerCacheTest {
     }
 
     @Test
-    void eachLinkIsAddedByOneThreadAndReadWithoutALockWhileTheTableGrows() {
+    void eachLinkIsAddedByOneThreadAndReadWithoutALockWhileTheTableGrows() throws Exception {
         int linkCount = 100_000;
         AnswerCache cache = new AnswerCache(null);
         AtomicIntegerArray addCounts = new AtomicIntegerArray(linkCount + 1);
 
-        IntStream.range(0, 4).parallel().forEach(unused -> {
+        Runnable addLinks = () -> {
             long[] words = new long[2];
             for (int asn = 1; asn <= linkCount; asn++) {
                 try (CacheLock lock = new CacheLock()) {
@@ -66,7 +70,12 @@ class AnswerCacheTest {
                 cache.loadWords(new int[] {asn, HUB}, 1, words);
                 assertThat(LinkEnd.getIndex(words[0])).isEqualTo(asn);
             }
-        });
+        };
+        ExecutorService executor = Executors.newFixedThreadPool(4);
+        for (Future<?> result : executor.invokeAll(Collections.nCopies(4, Executors.callable(addLinks)))) {
+            result.get();
+        }
+        executor.shutdown();
 
         assertThat(IntStream.rangeClosed(1, linkCount).map(addCounts::get)).containsOnly(1);
     }
