@@ -339,7 +339,11 @@ final class NetworkState {
             }
             case APPLY_QUEUED_REQUEST -> {
                 var queued = Objects.requireNonNull(findQueuedRequest(logged.isOutdated(prover.getNetwork())));
-                yield prepareSecrets(queued.request().applyTo(secrets), queued.timeMillis(), logged, null);
+                yield prepareSecrets(
+                        queued.request().applyTo(secrets, prover.getBudget().getConfiguredSettings()),
+                        queued.timeMillis(),
+                        logged,
+                        null);
             }
             case DROP_HOSTS -> prepareSecrets(secrets.withHosts(List.of()), 0, logged, null);
             case FINISH_ROTATION ->

@@ -9,6 +9,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -197,7 +198,7 @@ public final class Prover {
      * change may take effect until a later one is acknowledged.
      */
     public CompletableFuture<Integer> setPolicy(Policy policy) {
-        return submitChange(result -> new ChangeRequest.OfPolicy(asn, () -> policy, null, result));
+        return computePolicy(() -> policy, null);
     }
 
     /** Like {@link #setPolicy}, with the result of {@code update} on the policy that earlier changes leave. */
@@ -205,13 +206,17 @@ public final class Prover {
         return updatePolicy(update, new int[0]);
     }
 
-    /**
-     * Like {@link #updatePolicy(UnaryOperator)}, and overrides what an unreachable host has saved about {@code
-     * namedCustomers}, or about all customers if that is null.
-     */
+    /** Like {@link #updatePolicy(UnaryOperator)}, with the {@code namedCustomers} of {@link #computePolicy}. */
     public CompletableFuture<Integer> updatePolicy(UnaryOperator<Policy> update, int @Nullable [] namedCustomers) {
-        return submitChange(
-                result -> new ChangeRequest.OfPolicy(asn, () -> update.apply(getPolicy()), namedCustomers, result));
+        return computePolicy(() -> update.apply(getPolicy()), namedCustomers);
+    }
+
+    /**
+     * Like {@link #setPolicy}, but calls {@code policy} once the earlier changes are resolved. It overrides what an
+     * unreachable host has saved about {@code namedCustomers}, or about all customers if that is null.
+     */
+    public CompletableFuture<Integer> computePolicy(Supplier<Policy> policy, int @Nullable [] namedCustomers) {
+        return submitChange(result -> new ChangeRequest.OfPolicy(asn, policy, namedCustomers, result));
     }
 
     /**
@@ -220,9 +225,11 @@ public final class Prover {
      * ProverUnavailableException} if the host lacks the committed policy, which lists the neighbors.
      */
     public LinkTokenList exportLinkTokens() {
-        boolean hasPolicy = status.state() != ProverStatus.State.NO_POLICY;
+        CommittedPolicy committed = getCurrent();
         return getBudget()
-                .exportLinkTokens(hasPolicy && getCurrent().getMetadata().isSealingEnabled());
+                .exportLinkTokens(
+                        committed.policy().getNeighbors(),
+                        committed.getMetadata().isSealingEnabled());
     }
 
     /**

@@ -156,6 +156,7 @@ final class ProverFixture implements AutoCloseable {
         Fingerprint fingerprint;
         volatile Function<List<Command>, CompletableFuture<List<Outcome>>> appender = log::append;
         volatile IOException syncFailure;
+        BudgetSettings budgetSettings = BudgetSettings.DEFAULT;
         Replicator.Settings replication;
         volatile ProverGroup group;
         LogMirror mirror;
@@ -167,7 +168,7 @@ final class ProverFixture implements AutoCloseable {
 
         void start() throws IOException {
             mirror = LogMirror.start(this, clock);
-            group = ProverGroup.start(dataDirectory, fingerprint, BudgetSettings.DEFAULT, mirror, clock);
+            group = ProverGroup.start(dataDirectory, fingerprint, budgetSettings, mirror, clock);
             if (replication != null) {
                 group.startReplication(replication);
             }

@@ -91,7 +91,7 @@ final class BudgetEndpoints {
                 : request.readBody(RotationBody.class).overlapSeconds();
         Duration overlap = overlapSeconds == null ? Budget.DEFAULT_OVERLAP : Duration.ofSeconds(overlapSeconds);
         return budget.rotateTokenKey(overlap).thenApply(ignored -> {
-            LinkTokenList tokens = budget.exportLinkTokens(false);
+            LinkTokenList tokens = budget.exportLinkTokens(new int[0], false);
             return new RotationResult(tokens.asn(), tokens.overlapEnd());
         });
     }

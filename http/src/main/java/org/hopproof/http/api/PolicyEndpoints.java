@@ -103,14 +103,14 @@ record PolicyEndpoints(NodeServices services) {
         Prover prover = node.getProver();
         ProverStatus status = prover.getStatus();
         AtomicReference<Policy> base = new AtomicReference<>(findBasePolicy(prover, status, change));
-        CompletableFuture<Integer> epoch = status.epoch() == 0
-                ? prover.setPolicy(change.apply(requireNonNull(base.get())))
-                : prover.updatePolicy(
-                        current -> {
-                            base.set(current);
-                            return change.apply(current);
-                        },
-                        findNamedCustomers(change));
+        CompletableFuture<Integer> epoch = prover.computePolicy(
+                () -> {
+                    // An earlier change may have committed a policy since this one arrived.
+                    Policy current = findBasePolicy(prover, prover.getStatus(), change);
+                    base.set(current);
+                    return change.apply(current);
+                },
+                status.epoch() == 0 ? null : findNamedCustomers(change));
         return epoch.thenApplyAsync(
                 acknowledged -> createReport(requireNonNull(base.get()), change, acknowledged, false)
                         .put("replicated", prover.isReplicated()));

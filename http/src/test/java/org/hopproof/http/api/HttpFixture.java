@@ -107,7 +107,11 @@ final class HttpFixture implements AutoCloseable {
     }
 
     HttpServer startServer(HttpSettings settings) throws IOException {
-        return HttpServer.start(settings, host, new NodeServices(leaks, () -> AspaStatus.OFF, List::of, enforcement));
+        return HttpServer.start(settings, host, createServices());
+    }
+
+    NodeServices createServices() {
+        return new NodeServices(leaks, () -> AspaStatus.OFF, List::of, enforcement);
     }
 
     /** Opens a router's session with the node of {@code asn}, and returns what runs calls on it and waits for them. */

@@ -185,6 +185,10 @@ public final class Budget {
         return settings.disclosureLimit() != null;
     }
 
+    public BudgetSettings getConfiguredSettings() {
+        return configuredSettings;
+    }
+
     public BudgetState getState() {
         return state;
     }
@@ -205,10 +209,9 @@ public final class Budget {
         return findLinkToken(neighbor) == 0 ? 0 : state.createSecondHalves(asn, new int[] {neighbor})[0];
     }
 
-    /** Returns the current link token of each neighbor. */
-    public LinkTokenList exportLinkTokens(boolean includesSecondHalves) {
+    /** Returns the current link token of each of {@code neighbors}. */
+    public LinkTokenList exportLinkTokens(int[] neighbors, boolean includesSecondHalves) {
         BudgetState state = this.state;
-        int[] neighbors = limiter.getNeighbors();
         return LinkTokenList.of(
                 asn,
                 neighbors,

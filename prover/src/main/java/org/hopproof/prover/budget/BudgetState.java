@@ -179,12 +179,19 @@ public final class BudgetState {
         return (((int) subjectHash & (BudgetSettings.GUESSES_PER_CHARGE - 1)) - 1) >> 31;
     }
 
-    /** Returns the state for a store that lost changes: every token is revoked, and {@code guess_limit} is 0. */
-    public BudgetState closeAll() {
-        BudgetSettings settings = settingsOverride == null ? BudgetSettings.DEFAULT : settingsOverride;
+    /**
+     * Returns the state for a store that lost changes: every token is revoked, and {@code guess_limit} is 0. The other
+     * limits stay as they are in the override, or else in {@code configuredSettings}.
+     */
+    public BudgetState closeAll(BudgetSettings configuredSettings) {
+        BudgetSettings settings = settingsOverride == null ? configuredSettings : settingsOverride;
         return rotateTokenKey(0)
                 .withSettings(new BudgetSettings(
-                        0, settings.querierGuessLimit(), settings.publicThreshold(), settings.disclosureLimit()));
+                        0,
+                        settings.querierGuessLimit(),
+                        settings.publicThreshold(),
+                        settings.disclosureLimit(),
+                        settings.openPeerings()));
     }
 
     BudgetState rotateTokenKey(long newOverlapEndMillis) {

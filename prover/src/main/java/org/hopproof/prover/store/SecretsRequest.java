@@ -9,6 +9,7 @@ import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.net.Fingerprint;
+import org.hopproof.prover.budget.BudgetSettings;
 import org.hopproof.prover.budget.BudgetState;
 
 /** A change of a network's secrets that a command leaves in the store, and that the node records in the log. */
@@ -60,7 +61,8 @@ public record SecretsRequest(Kind kind, byte[] value) {
                         .writeBytes(Credentials.hash(operatorCredential))));
     }
 
-    public NetworkSecrets applyTo(NetworkSecrets secrets) {
+    /** {@code configuredSettings} are the limits of the host's configuration. */
+    public NetworkSecrets applyTo(NetworkSecrets secrets, BudgetSettings configuredSettings) {
         return switch (kind) {
             case ROUTER_CREDENTIAL -> secrets.withCredentialHashes(value, secrets.operatorCredentialHash());
             case OPERATOR_CREDENTIAL -> secrets.withCredentialHashes(secrets.routerCredentialHash(), value);
@@ -77,7 +79,7 @@ public record SecretsRequest(Kind kind, byte[] value) {
                                 Arrays.copyOf(value, Sha256.LENGTH),
                                 Arrays.copyOfRange(value, Sha256.LENGTH, value.length))
                         .withBudgetState(
-                                BudgetState.decode(secrets.budgetState()).closeAll())
+                                BudgetState.decode(secrets.budgetState()).closeAll(configuredSettings))
                         .withHosts(List.of());
         };
     }

@@ -47,8 +47,8 @@ class BudgetTest extends BudgetTestBase {
     @Test
     void eachNetworkChargesItsOwnPermanentQuarter() {
         BudgetState other = BudgetState.derive(new byte[] {2});
-        BudgetState changed =
-                BudgetState.decode(INITIAL_STATE.closeAll().withReset(5).encode());
+        BudgetState changed = BudgetState.decode(
+                INITIAL_STATE.closeAll(BudgetSettings.DEFAULT).withReset(5).encode());
         int[] chargeable =
                 IntStream.range(1, 40_000).filter(INITIAL_STATE::isChargeable).toArray();
         assertThat(chargeable.length).isBetween(9_700, 10_300);
