@@ -5,15 +5,10 @@
   <parent>
     <groupId>org.hopproof</groupId>
     <artifactId>hopproof-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>hopproof-lab</artifactId>
   <description>Topology generator, launcher, load generator and history checker</description>
-
-  <properties>
-    <!-- Lets the long classes of the package bench start while those of history run. -->
-    <forkCount>0.25C</forkCount>
-  </properties>
 
   <dependencies>
     <dependency>

@@ -71,7 +71,7 @@ public record CollusionReport(
     public record Inference(
             int linkCount, int answeredCount, int provenCount, int inferredCount, double maxOddsFactor) {}
 
-    /** The percentage of a budget that one looped route spent, and that it spent again after a reset. */
+    /** The percentage of a budget that one looped route's first charges spent, and that it spent again after a reset. */
     public record LoopedRoute(int firstPercent, int repeatedPercent) {}
 
     /**

@@ -82,7 +82,7 @@ final class FlawedProvers implements Provers {
     }
 
     @Override
-    public int measureRouteCost(int target, int[] verifiers, int[] path) {
+    public RouteCost measureRouteCost(int target, int[] verifiers, int[] path) {
         resetBudget(target);
         for (int verifier : verifiers) {
             IntStream.range(1, path.length)
@@ -90,6 +90,7 @@ final class FlawedProvers implements Provers {
                     .map(index -> path[index] == target ? path[index - 1] : path[index])
                     .forEach(subject -> answerQuestion(new LinkQuery(verifier, target, subject)));
         }
-        return 100 * getAccount(target).queriersBySubject.size() / GUESS_LIMIT;
+        Set<Integer> subjects = Set.copyOf(getAccount(target).queriersBySubject.keySet());
+        return new RouteCost(subjects, subjects.size(), GUESS_LIMIT);
     }
 }

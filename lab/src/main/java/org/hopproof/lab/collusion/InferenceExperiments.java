@@ -129,7 +129,7 @@ final class InferenceExperiments {
         for (int index = 1; index < path.length; index += 3) {
             path[index] = hub;
         }
-        return new LoopedRoute(
+        return RouteCost.compareRounds(
                 provers.measureRouteCost(hub, verifiers, path), provers.measureRouteCost(hub, verifiers, path));
     }
 }

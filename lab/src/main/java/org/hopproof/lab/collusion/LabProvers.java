@@ -78,10 +78,7 @@ final class LabProvers implements Provers {
 
     private Set<Integer> readNewCharges(int prover) {
         try {
-            Set<Integer> charges = testbed.readBudget(prover).queriers().stream()
-                    .flatMap(querier -> querier.subjects().stream())
-                    .map(Long::intValue)
-                    .collect(Collectors.toSet());
+            Set<Integer> charges = findChargedSubjects(testbed.readBudget(prover));
             Set<Integer> previous = reportedCharges.put(prover, charges);
             return charges.stream()
                     .filter(subject -> previous == null || !previous.contains(subject))
@@ -89,6 +86,13 @@ final class LabProvers implements Provers {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private static Set<Integer> findChargedSubjects(BudgetReport report) {
+        return report.queriers().stream()
+                .flatMap(querier -> querier.subjects().stream())
+                .map(Long::intValue)
+                .collect(Collectors.toSet());
     }
 
     static boolean isProvider(Reply reply) {
@@ -140,7 +144,7 @@ final class LabProvers implements Provers {
     }
 
     @Override
-    public int measureRouteCost(int target, int[] verifiers, int[] path) throws IOException {
+    public RouteCost measureRouteCost(int target, int[] verifiers, int[] path) throws IOException {
         resetBudget(target);
         int[] indices = IntStream.of(verifiers).map(testbed.topology::findIndex).toArray();
         traffic.sendUnchecked(new UpdatePlan(testbed.topology, indices, new int[indices.length], (index, update) -> {
@@ -148,6 +152,6 @@ final class LabProvers implements Provers {
             IntStream.of(path).forEach(update::addAsn);
         }));
         BudgetReport report = testbed.readBudget(target);
-        return 100 * report.spentGuessCount() / report.effectiveGuessLimit();
+        return new RouteCost(findChargedSubjects(report), report.spentGuessCount(), report.effectiveGuessLimit());
     }
 }

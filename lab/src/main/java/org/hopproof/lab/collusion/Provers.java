@@ -32,7 +32,7 @@ interface Provers {
 
     /**
      * Resets the budget of {@code target}, and has each of {@code verifiers} verify {@code path} without tokens. Returns
-     * the wrong guesses that this cost, in percent of the target's limit.
+     * the charges that the budget shows when the verdicts have arrived.
      */
-    int measureRouteCost(int target, int[] verifiers, int[] path) throws IOException;
+    RouteCost measureRouteCost(int target, int[] verifiers, int[] path) throws IOException;
 }
