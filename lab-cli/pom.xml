@@ -13,8 +13,7 @@
   <properties>
     <!-- Holds hopproof.jar, whose manifest names lib/ and the optional lab/. -->
     <installation.directory>${project.basedir}/../cli/target</installation.directory>
-    <!-- Tests on real routers mostly wait for BGP, and must leave JVMs for the other classes. -->
-    <forkCount>0.3C</forkCount>
+    <!-- Tests on real routers mostly wait for BGP. -->
     <test.threadsPerCore>0.5</test.threadsPerCore>
   </properties>
 

@@ -12,7 +12,6 @@ import static org.hopproof.net.Polling.waitUntil;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -36,6 +35,7 @@ import org.hopproof.lab.cluster.LabOptions;
 import org.hopproof.lab.topology.Topology;
 import org.hopproof.net.Address;
 import org.hopproof.net.Json;
+import org.hopproof.net.TestAddresses;
 import org.hopproof.router.bmp.BmpSettings;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -70,7 +70,7 @@ class PageTest {
 
     private static Browser browser;
     private static Lab lab;
-    private static int bmpPort;
+    private static Address bmpAddress;
 
     @BeforeAll
     static void startLab() throws IOException {
@@ -92,17 +92,14 @@ class PageTest {
         List<Policy> nonMembers = IntStream.of(NON_MEMBERS)
                 .mapToObj(asn -> new Policy(asn, NONE, NONE, NONE))
                 .toList();
-        try (ServerSocket probe = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            bmpPort = probe.getLocalPort();
-        }
+        bmpAddress = TestAddresses.reserveAddress();
         writeAspaFile();
         LabOptions options = LabOptions.createLightweight();
         options.replicaCount = 1;
         options.hostConfigurer = (host, config) -> {
             config.aspa = AspaSettings.of(directory.resolve("rpki.json").toString());
             if (IntStream.of(host.asns()).anyMatch(asn -> asn == VERIFIER)) {
-                config.bmp = List.of(
-                        BmpSettings.of(VERIFIER, List.of(new Address("127.0.0.1", bmpPort)), List.of("127.0.0.1")));
+                config.bmp = List.of(BmpSettings.of(VERIFIER, List.of(bmpAddress), List.of("127.0.0.1")));
             }
         };
         lab = Lab.createTemporary(new Topology(members, nonMembers), options);
@@ -163,7 +160,7 @@ class PageTest {
     private static Socket announceOverBmp(int... path) throws IOException {
         String body = "0000" + encodeInts(0, 0, 0, 0, 0, path[0], path[0], 1, 0, 0)
                 + encodeUpdate("", encodePath(path), PREFIX);
-        Socket socket = new Socket(InetAddress.getLoopbackAddress(), bmpPort);
+        Socket socket = new Socket(bmpAddress.host(), bmpAddress.port(), InetAddress.getLoopbackAddress(), 0);
         socket.getOutputStream().write(decodeHex("03%08x00".formatted(6 + decodeHex(body).length) + body));
         return socket;
     }

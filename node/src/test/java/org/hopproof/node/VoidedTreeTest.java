@@ -5,8 +5,6 @@ import static org.hopproof.net.Polling.waitUntil;
 
 import io.netty.channel.Channel;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -25,10 +23,10 @@ import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.Federation;
 import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.directory.Outcome;
-import org.hopproof.net.Address;
 import org.hopproof.net.Clock;
 import org.hopproof.net.Environment;
 import org.hopproof.net.Identity;
+import org.hopproof.net.TestAddresses;
 import org.hopproof.net.Transport;
 import org.hopproof.prover.Prover;
 import org.hopproof.prover.budget.BudgetSettings;
@@ -63,11 +61,8 @@ class VoidedTreeTest {
     }
 
     private static HostRecord createRecord(HostSettings settings) throws IOException {
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return new HostRecord(
-                    new Address("127.0.0.1", socket.getLocalPort()),
-                    settings.identity().getFingerprint());
-        }
+        return new HostRecord(
+                TestAddresses.reserveAddress(), settings.identity().getFingerprint());
     }
 
     private static Path getRejoinFile(HostSettings settings) {

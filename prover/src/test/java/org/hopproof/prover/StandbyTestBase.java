@@ -9,8 +9,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -19,10 +17,10 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.log.directory.HostRecord;
-import org.hopproof.net.Address;
 import org.hopproof.net.Clock;
 import org.hopproof.net.FileTrees;
 import org.hopproof.net.Identity;
+import org.hopproof.net.TestAddresses;
 import org.hopproof.net.Transport;
 import org.hopproof.prover.ProverFixture.TestHost;
 import org.hopproof.prover.budget.BudgetReport;
@@ -62,9 +60,7 @@ abstract class StandbyTestBase extends ProverTestBase {
     private void configureReplication(TestHost host) throws IOException {
         Identity identity = Identity.generate();
         host.fingerprint = identity.getFingerprint();
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            hostList.add(new HostRecord(new Address("127.0.0.1", socket.getLocalPort()), identity.getFingerprint()));
-        }
+        hostList.add(new HostRecord(TestAddresses.reserveAddress(), identity.getFingerprint()));
         host.replication = new Replicator.Settings(
                 identity,
                 (target, pipeline) -> {

@@ -9,8 +9,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +34,7 @@ import org.hopproof.net.Address;
 import org.hopproof.net.Clock;
 import org.hopproof.net.Environment;
 import org.hopproof.net.Identity;
+import org.hopproof.net.TestAddresses;
 import org.hopproof.net.Transport;
 import org.hopproof.net.WallClock;
 import org.hopproof.node.Host;
@@ -226,9 +225,7 @@ class HttpStandbyTest {
 
         TestHost(Path directory) throws IOException {
             this.directory = directory;
-            try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-                record = new HostRecord(new Address("127.0.0.1", socket.getLocalPort()), identity.getFingerprint());
-            }
+            record = new HostRecord(TestAddresses.reserveAddress(), identity.getFingerprint());
         }
 
         Path getRejoinFile() {

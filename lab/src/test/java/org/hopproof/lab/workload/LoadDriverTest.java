@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,6 +32,7 @@ import org.hopproof.lab.cluster.Polling;
 import org.hopproof.lab.workload.Workload.Operation;
 import org.hopproof.net.Address;
 import org.hopproof.net.Environment;
+import org.hopproof.net.TestAddresses;
 import org.hopproof.net.Transport;
 import org.hopproof.node.Host;
 import org.hopproof.prover.budget.BudgetSettings;
@@ -146,10 +145,7 @@ class LoadDriverTest {
 
     @Test
     void refusesTheUpdatesOfAHostThatIsDownAndReconnectsWhenItIsBack() throws IOException {
-        Address address;
-        try (ServerSocket reserved = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            address = new Address("127.0.0.1", reserved.getLocalPort());
-        }
+        Address address = TestAddresses.reserveAddress();
         ClientProfile up = federation.getProfiles().get(1);
         ClientProfile down = new ClientProfile(3, address, address, up.hostFingerprint(), "any");
         Workload workload = new TestWorkload(2, Operation.VERIFY);
