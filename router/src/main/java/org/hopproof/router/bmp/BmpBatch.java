@@ -13,13 +13,11 @@ import org.hopproof.formats.bgp.OpenMessage;
 import org.hopproof.formats.bgp.PathIdDetector;
 import org.hopproof.formats.bgp.RouteDecoder;
 import org.hopproof.formats.bgp.UpdateParser;
-import org.hopproof.router.bmp.BmpSession.PeerKey;
 import org.hopproof.router.session.MessageBatch;
 
 /** Decodes the messages of a BMP session, and applies them to its {@link MonitoredPeer peers}. */
 final class BmpBatch extends MessageBatch {
-    /** The end of the per-peer header, after the ASN: the BGP identifier and the timestamp. */
-    private static final int PEER_TRAILER_LENGTH = 4 + 8;
+    private static final int TIMESTAMP_LENGTH = 8;
 
     private final BmpSession session;
     private final int ownAsn;
@@ -85,10 +83,13 @@ final class BmpBatch extends MessageBatch {
         int statedFlags = input.readUnsignedByte();
         isLocRib = peerType == BmpFormat.LOC_RIB_PEER;
         flags = isLocRib ? 0 : statedFlags;
-        PeerKey key = new PeerKey(peerType, input.readLong(), input.readLong(), input.readLong());
+        long distinguisher = input.readLong();
+        long addressHigh = input.readLong();
+        long addressLow = input.readLong();
         peerAsn = input.readInt();
-        input.skip(PEER_TRAILER_LENGTH);
-        return key;
+        int routerId = input.readInt();
+        input.skip(TIMESTAMP_LENGTH);
+        return PeerKey.of(peerType, distinguisher, addressHigh, addressLow, peerAsn, routerId);
     }
 
     private boolean isPostPolicy() {
@@ -144,10 +145,16 @@ final class BmpBatch extends MessageBatch {
      * are.
      */
     private boolean setNeighbor(Update route, PeerState state) {
-        // FRR 8 encodes a received route as if it were sending it, with its own ASN in front.
-        if (route.path[0] == ownAsn && route.pathLength > 1) {
-            route.pathLength--;
-            System.arraycopy(route.path, 1, route.path, 0, route.pathLength);
+        // FRR 8 encodes a received route as if it were sending it, with its own ASN in front. "local-as" adds another.
+        int start = 0;
+        while (start < route.pathLength - 1
+                && route.path[start] != 0
+                && (route.path[start] == ownAsn || route.path[start] == state.localAsn())) {
+            start++;
+        }
+        if (start > 0) {
+            route.pathLength -= start;
+            System.arraycopy(route.path, start, route.path, 0, route.pathLength);
         }
         int neighborAsn = state.peer().asn;
         route.role = state.role();

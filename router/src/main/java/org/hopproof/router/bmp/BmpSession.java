@@ -2,12 +2,15 @@ package org.hopproof.router.bmp;
 
 import io.netty.buffer.Unpooled;
 import java.net.SocketAddress;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
 import org.hopproof.core.path.Asn;
 import org.hopproof.formats.bgp.ByteReader;
 import org.hopproof.formats.bgp.MalformedMessageException;
+import org.hopproof.net.SocketTuning;
 import org.hopproof.router.session.ConfiguredRouter;
 import org.hopproof.router.session.MessageBatch;
 import org.hopproof.router.session.RouterConnection;
@@ -19,8 +22,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class BmpSession extends RouterConnection {
     private static final int MAX_PEER_COUNT = 16_384;
-
-    record PeerKey(int type, long distinguisher, long addressHigh, long addressLow) {}
 
     private final int asn;
     private final IntPredicate isListed;
@@ -36,6 +37,7 @@ final class BmpSession extends RouterConnection {
 
     @Override
     protected void onSessionStart(SocketAddress localAddress) {
+        SocketTuning.shortenKeepalive(getChannel());
         markEstablished("established");
     }
 
@@ -72,9 +74,10 @@ final class BmpSession extends RouterConnection {
     }
 
     void removePeer(PeerKey key) {
-        MonitoredPeer peer = peers.remove(key);
-        if (peer != null) {
-            peer.close();
+        for (PeerKey removedKey : peers.containsKey(key)
+                ? List.of(key)
+                : peers.keySet().stream().filter(key::coversPeer).toList()) {
+            Objects.requireNonNull(peers.remove(removedKey)).close();
         }
     }
 }

@@ -10,18 +10,20 @@ import org.hopproof.formats.bgp.UpdateEncoding;
  * What decoding one peer's updates depends on. A change makes a new instance, so a message that was decoded ahead is
  * outdated unless its instance is still the peer's.
  *
+ * @param localAsn the ASN that the router has in this session, or 0 before its Peer Up
  * @param encoding the reading with 4-byte ASNs
  * @param prePolicyDetectorState from {@link PathIdDetector#getState}
  */
 record PeerState(
         MonitoredPeer peer,
         Role role,
+        int localAsn,
         UpdateEncoding encoding,
         boolean isTwoByteSession,
         int prePolicyDetectorState,
         int postPolicyDetectorState) {
     static PeerState createInitial(MonitoredPeer peer, boolean isInternal) {
-        return new PeerState(peer, Role.UNSPECIFIED, new UpdateEncoding(true, 0, isInternal), false, 0, 0);
+        return new PeerState(peer, Role.UNSPECIFIED, 0, new UpdateEncoding(true, 0, isInternal), false, 0, 0);
     }
 
     /**
@@ -37,6 +39,7 @@ record PeerState(
         return new PeerState(
                 peer,
                 PeeringRoles.getOpposite(sentOpen.role),
+                sentOpen.asn,
                 new UpdateEncoding(true, addPathFamilies, encoding.isInternal()),
                 !isLocRib && !negotiated.hasFourByteAsns(),
                 0,
@@ -50,6 +53,7 @@ record PeerState(
                 : new PeerState(
                         peer,
                         role,
+                        localAsn,
                         encoding,
                         isTwoByteSession,
                         isPostPolicy ? prePolicyDetectorState : detectorState,

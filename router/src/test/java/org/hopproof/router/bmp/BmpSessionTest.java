@@ -337,4 +337,32 @@ class BmpSessionTest {
                 .map(TestMessages::describeRoute)
                 .anyMatch(route -> route.endsWith(" 64496 4226809929 65000"));
     }
+
+    @Test
+    void removesTheLocalAsnOfTheSession() {
+        send(encodePeerMessage(
+                3,
+                0,
+                CUSTOMER,
+                "00".repeat(20) + encodeOpen(createOpen(64999, 0, 0)) + encodeOpen(createOpen(CUSTOMER, 0, 0))));
+        sendUpdate(0, CUSTOMER, encodeUpdate("", encodePath(64999, ASN, 64999, CUSTOMER, 64500), PREFIX));
+        assertThat(verifier.getWatchedRoutes()).containsExactly("192.0.2.0/24 64502 64500");
+    }
+
+    private void sendLinkLocalMessage(int type, int peerAsn, int routerId, String content) {
+        String body = "0080" + encodeInts(0, 0, 0xFE800000, 0, 0, 1, peerAsn, routerId, 0, 0) + content;
+        send("03%08x%02x".formatted(6 + decodeHex(body).length, type) + body);
+    }
+
+    @Test
+    void separatesNeighborsWithOneLinkLocalAddress() {
+        sendLinkLocalMessage(0, 64501, 1, ROUTE);
+        sendLinkLocalMessage(0, CUSTOMER, 2, encodeUpdate("", encodePath(CUSTOMER, 7), PREFIX));
+        sendLinkLocalMessage(0, CUSTOMER, 3, encodeUpdate("", encodePath(CUSTOMER, 8), PREFIX));
+        assertThat(verifier.announcements).map(route -> route.neighborAsn).containsExactly(64501, CUSTOMER, CUSTOMER);
+        sendLinkLocalMessage(2, CUSTOMER, 2, "04");
+        assertThat(verifier.getWatchedRoutes()).containsExactly("192.0.2.0/24 64501 64500", "192.0.2.0/24 64502 8");
+        sendLinkLocalMessage(2, CUSTOMER, 0, "04");
+        assertThat(verifier.getWatchedRoutes()).containsExactly("192.0.2.0/24 64501 64500");
+    }
 }
