@@ -124,6 +124,50 @@ class EnforcementTest extends BorderNetworkTestBase {
     }
 
     @Test
+    void aStaleRouteIsAnAlternativeOfLastResortAndAStaleLeakIsRejected() throws IOException {
+        String stale = "bgp_community.add((65535, 6));";
+        List<String> prefixes = createPrefixes();
+        List<String> withFreshRoute = createPrefixes();
+        for (List<String> announced : List.of(prefixes, withFreshRoute)) {
+            announce(announced, 0, PEER, "64501 64500", stale);
+            announce(announced, 0, CUSTOMER, LEAK);
+        }
+        announce(withFreshRoute, 0, PROVIDER, "64503 64500");
+        expectRoute(withFreshRoute, PROVIDER, "64503 64500");
+        prefixes.forEach(prefix -> expected.put(prefix + " at 0", PEER.getLinkName(0)));
+        sendAnnouncements();
+        waitForNodeRoutes(prefixes);
+        checkRejection(CUSTOMER, LEAK, stale);
+    }
+
+    @Test
+    void aLeakInsideASummaryOnlyAggregateIsRejected() throws IOException {
+        List<String> leaked = List.of("10.200.1.0/24");
+        configureAggregate("");
+        try {
+            announce(List.of("10.200.0.0/22"), 0, CUSTOMER, "64502 64520");
+            announce(leaked, 0, CUSTOMER, LEAK);
+            sendAnnouncements();
+            waitForNodeRoutes(leaked);
+            expectNoRoute(leaked);
+            waitForExpectedState();
+        } finally {
+            configureAggregate("no");
+        }
+    }
+
+    private void configureAggregate(String negation) throws IOException {
+        for (BorderNetwork frr : listNetworks(false)) {
+            FrrRouter router = (FrrRouter) frr.routers.get(0);
+            router.namespace.runScript(router.formatShellScript(
+                    "configure",
+                    "router bgp",
+                    "address-family ipv4 unicast",
+                    negation + " aggregate-address 10.200.0.0/16 summary-only"));
+        }
+    }
+
+    @Test
     void aNeighborThatOmitsItsAsnIsRejected() throws IOException {
         List<String> prefixes = createPrefixes();
         announce(prefixes, 0, CUSTOMER, "64501 64500");

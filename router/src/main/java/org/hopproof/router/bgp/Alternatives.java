@@ -11,12 +11,15 @@ import java.util.Map;
 /**
  * Chooses the routes to return for a prefix with a rejected route. The router selects among them itself, but sees all
  * as iBGP routes from one peer. So the steps of RFC 4271, section 9.1.2.2, that depend on a route's session are taken
- * here: eBGP before iBGP, the last tie-break, and no multipath over a peer's own session and a route server's.
+ * here: eBGP before iBGP, the last tie-break, and no multipath over a peer's own session and a route server's. A route
+ * excludes another only if the router would prefer it, so an unresolvable or a stale one (RFC 9494) ranks last.
  */
 final class Alternatives {
     /** A route that is not rejected. {@code index} identifies it to the caller. */
     record Alternative(
             int index,
+            boolean isUnresolvable,
+            boolean isStale,
             boolean isInternal,
             boolean isFromRouteServer,
             long localPreference,
@@ -26,8 +29,9 @@ final class Alternatives {
             long multiExitDiscriminator,
             byte[] nextHop) {}
 
-    private static final Comparator<Alternative> BEST_FIRST = Comparator.comparingLong(
-                    (Alternative route) -> -route.localPreference)
+    private static final Comparator<Alternative> BEST_FIRST = Comparator.comparing(Alternative::isUnresolvable)
+            .thenComparing(Alternative::isStale)
+            .thenComparingLong(route -> -route.localPreference)
             .thenComparingInt(Alternative::pathLength)
             .thenComparingInt(Alternative::origin);
 
@@ -46,6 +50,8 @@ final class Alternatives {
             }
         }
         List<Alternative> selected = new ArrayList<>(routes);
+        // FRR's copy of a stale route lacks the community that would rank it last.
+        selected.removeIf(route -> route.isStale && !best.isStale);
         selected.removeIf(route -> BEST_FIRST.compare(route, best) == 0
                 && route.multiExitDiscriminator > lowestDiscriminators.getOrDefault(route.firstAsn, 0L));
         if (selected.stream().anyMatch(route -> !route.isInternal && BEST_FIRST.compare(route, best) == 0)) {

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class AttributeEncoder {
     private static final int DEFAULT_LOCAL_PREF = 100;
     private static final int NO_ADVERTISE = 0xFFFFFF02;
+    private static final int LLGR_STALE = 0xFFFF0006;
 
     /** 240.0.0.0, from a reserved range in which no router has its id. */
     private static final int FIRST_ORIGINATOR_ID = 0xF0000000;
@@ -48,9 +49,14 @@ final class AttributeEncoder {
 
     /** Returns whether a node returned this route to the router, which is now sending it back. */
     boolean isReturnedRoute(PathAttributes attributes) {
-        attributes.getValue(AttributeType.CLUSTER_LIST, clusterList);
-        while (clusterList.getRemaining() >= Integer.BYTES) {
-            if (clusterList.readInt() == clusterId) {
+        return containsValue(attributes, AttributeType.CLUSTER_LIST, clusterId);
+    }
+
+    /** {@code type} is that of a list of 4-byte values. */
+    private boolean containsValue(PathAttributes attributes, AttributeType type, int expectedValue) {
+        attributes.getValue(type, value);
+        while (value.getRemaining() >= Integer.BYTES) {
+            if (value.readInt() == expectedValue) {
                 return true;
             }
         }
@@ -102,6 +108,9 @@ final class AttributeEncoder {
         }
         return new Alternative(
                 index,
+                RouterCommunities.hasProperty(route, asn, RouterCommunities.UNREACHABLE_PROPERTY),
+                RouterCommunities.hasProperty(route, asn, RouterCommunities.STALE_PROPERTY)
+                        || containsValue(attributes, AttributeType.COMMUNITIES, LLGR_STALE),
                 isReflected(attributes),
                 PeeringRoles.decodeRole((int) RouterCommunities.findValue(route, asn, RouterCommunities.ROLE_FUNCTION))
                         == Role.ROUTE_SERVER,

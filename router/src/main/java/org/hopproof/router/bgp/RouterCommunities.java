@@ -11,6 +11,15 @@ public final class RouterCommunities {
     /** {@code asn:7908:code} says why the node returns a route: a {@link RouteVerdict} or one of the codes below. */
     public static final int VERDICT_FUNCTION = 7908;
 
+    /** {@code asn:7909:code} states a property that the router cannot otherwise send to the node. */
+    private static final int PROPERTY_FUNCTION = 7909;
+
+    /** BIRD has not resolved the next hop, or a filter has made the route unreachable. It ranks both last. */
+    static final int UNREACHABLE_PROPERTY = 4;
+
+    /** The route has the community LLGR_STALE in FRR. */
+    static final int STALE_PROPERTY = 6;
+
     /** {@code asn:7910:hash} on a rejection is the hash of the rejected AS path, by which another node knows the route. */
     static final int REJECTED_PATH_FUNCTION = 7910;
 
@@ -96,5 +105,16 @@ public final class RouterCommunities {
             }
         }
         return matchCount == 1 ? value : NO_VALUE;
+    }
+
+    static boolean hasProperty(Update route, int asn, int property) {
+        for (int offset = 0; offset < 3 * route.communityCount; offset += 3) {
+            if (route.communities[offset] == asn
+                    && route.communities[offset + 1] == PROPERTY_FUNCTION
+                    && route.communities[offset + 2] == property) {
+                return true;
+            }
+        }
+        return false;
     }
 }

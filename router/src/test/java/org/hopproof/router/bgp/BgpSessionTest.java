@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.formats.bgp.TestMessages.*;
 
 import io.netty.buffer.ByteBufUtil;
-import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -18,94 +17,18 @@ import org.hopproof.core.path.Role;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.core.verdict.Verdict;
-import org.hopproof.formats.bgp.Family;
 import org.hopproof.formats.bgp.OpenMessage;
-import org.hopproof.router.enforcement.EnforcementRules;
 import org.hopproof.router.enforcement.Exemption;
 import org.hopproof.router.enforcement.Mode;
-import org.hopproof.router.enforcement.RejectedRoute;
 import org.hopproof.router.enforcement.RejectedRoute.Action;
-import org.hopproof.router.session.ConfiguredRouter;
 import org.hopproof.router.session.ManualVerifier;
 import org.hopproof.router.session.RouterConnection;
-import org.hopproof.router.session.RouterMemory;
 import org.hopproof.router.session.RouterStatus;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class BgpSessionTest {
-    private static final int ASN = 64510;
-    private static final int ALL = Family.ALL_MASK;
-
-    /** {@link #reportVerdicts} finds a leak in each path that starts with this AS. */
-    private static final int LEAKER = 666;
-
-    private static final String KEEPALIVE = encodeMessage(4, "");
-    private static final String END_OF_RIB = encodeUpdate("", "", "");
-    private static final String ROUTE = encodeRoute(5, encodePath(64501, 64500));
-    private static final String LEAK = encodeRoute(6, encodePath(LEAKER, 64500));
-    private static final String ALTERNATIVE = "+5 192.0.2.0/24 64501 64500 [64510, 7908, 5]";
-    private static final String REJECTION = "+6 192.0.2.0/24 [64510, 7908, 2]";
-
-    /** The ORIGINATOR_ID and CLUSTER_LIST of a route that the router learned over iBGP. */
-    private static final String REFLECTION =
-            encodeAttribute(0x80, 9, "0a000002") + encodeAttribute(0x80, 10, "0a000001");
-
-    private final ManualVerifier verifier = new ManualVerifier();
-    private final List<RouterState> states = new ArrayList<>();
-    private final RouterState state = createState();
-    private final RouterMemory memory = new RouterMemory(16 << 20);
-    private BgpSettings settings = new BgpSettings(ASN, null, List.of("127.0.0.1"), null, null);
-    private ConfiguredRouter configuredRouter = verifier.createRouter(settings, memory);
-
-    private RouterState createState() {
-        states.add(new RouterState(
-                InetAddress.getLoopbackAddress(), EnforcementRules.DEFAULT, verifier.getEventLoop(), states));
-        return states.get(states.size() - 1);
-    }
-
-    private static String encodeRoute(int pathId, String attributes) {
-        return encodeUpdate("", attributes, encodeInts(pathId) + PREFIX);
-    }
-
-    private static String encodeWithdrawal(int pathId) {
-        return encodeUpdate(encodeInts(pathId) + PREFIX, "", "");
-    }
-
-    private static String describeVerdict(int code) {
-        return "+5 192.0.2.0/24 64501 64500 [64510, 7908, " + code + "]";
-    }
-
-    private TestRouter connect(String hex) {
-        TestRouter router = new TestRouter(new BgpSession(settings, configuredRouter, state));
-        router.send(hex);
-        return router;
-    }
-
-    private TestRouter establish(Consumer<OpenMessage> change) {
-        OpenMessage open = createOpen(ASN, ALL, ALL);
-        change.accept(open);
-        return connect(encodeOpen(open) + KEEPALIVE);
-    }
-
-    private TestRouter establish(int sendFamilies, int receiveFamilies) {
-        TestRouter router = connect(encodeOpen(createOpen(ASN, sendFamilies, receiveFamilies)) + KEEPALIVE);
-        assertThat(router.receiveMessages()).containsExactly("type 1", "type 4");
-        return router;
-    }
-
-    private void reportVerdicts() {
-        verifier.reportVerdicts(
-                route -> ManualVerifier.createResult(route.path[0] == LEAKER ? Verdict.INVALID : Verdict.VALID));
-    }
-
-    private List<String> exchange(TestRouter router, String hex) {
-        router.send(hex);
-        reportVerdicts();
-        return router.receiveMessages();
-    }
-
+class BgpSessionTest extends BgpSessionTestBase {
     @Test
     void returnsRoutesOnlyWhileTheirPrefixHasALeak() {
         TestRouter router = establish(ALL, ALL);
@@ -531,18 +454,6 @@ class BgpSessionTest {
             router.channel.close();
             assertThat(verifier.getWatchedRoutes()).isEmpty();
         }
-    }
-
-    private List<String> applyRules(TestRouter router, Mode mode, int maxUnroutedPrefixes, Exemption... exemptions) {
-        state.applyRules(new EnforcementRules(mode, Map.of(), maxUnroutedPrefixes, List.of(exemptions)))
-                .join();
-        return router.receiveMessages();
-    }
-
-    private List<Action> listActions() {
-        return state.listRejectedRoutes(0, 10).join().stream()
-                .map(RejectedRoute::action)
-                .toList();
     }
 
     @Test

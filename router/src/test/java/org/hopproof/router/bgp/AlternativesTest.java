@@ -1,0 +1,49 @@
+package org.hopproof.router.bgp;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.hopproof.formats.bgp.TestMessages.*;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class AlternativesTest extends BgpSessionTestBase {
+    private static final String UNREACHABLE = encodeCommunities(ASN, 7909, 4);
+
+    private static String encodeDiscriminator(int value) {
+        return encodeAttribute(0x80, 4, encodeInts(value));
+    }
+
+    /** Returns the path identifiers of the copies that a leak causes beside routes with the identifiers 1 and 2. */
+    private List<String> listCopies(String firstAttributes, String secondAttributes) {
+        return exchange(establish(ALL, ALL), encodeRoute(1, firstAttributes) + encodeRoute(2, secondAttributes) + LEAK)
+                .stream()
+                .filter(line -> !line.equals(REJECTION))
+                .map(line -> line.substring(0, 2))
+                .toList();
+    }
+
+    @Test
+    void anUnresolvableRouteDoesNotExcludeOneWithAHigherDiscriminator() {
+        String path = encodePath(64501, 64500);
+        assertThat(listCopies(
+                        path + encodeDiscriminator(20), path + encodeDiscriminator(10) + REFLECTION + UNREACHABLE))
+                .containsExactly("+1");
+    }
+
+    @Test
+    void anUnresolvableEbgpRouteDoesNotExcludeAnIbgpRoute() {
+        assertThat(listCopies(encodePath(7) + UNREACHABLE, encodePath(8, 7) + REFLECTION))
+                .contains("+2");
+    }
+
+    @Test
+    void aStaleRouteIsReturnedOnlyIfNoOtherIsUsable() {
+        for (String stale : List.of(encodeAttribute(0xC0, 8, "ffff0006"), encodeCommunities(ASN, 7909, 6))) {
+            assertThat(listCopies(encodePath(7) + stale, encodePath(8, 7) + REFLECTION))
+                    .containsExactly("+2");
+            assertThat(listCopies(encodePath(7) + stale, encodePath(8) + UNREACHABLE))
+                    .contains("+1");
+            configuredRouter = verifier.createRouter(settings, memory);
+        }
+    }
+}
