@@ -33,11 +33,6 @@ final class BgpSession extends RouterConnection {
     /** The shortest body of each message type, from OPEN to ROUTE-REFRESH. */
     private static final int[] MIN_BODY_LENGTHS = {10, 4, 2, 0, 4};
 
-    /** The subtypes of ROUTE-REFRESH (RFC 7313). */
-    private static final int REFRESH_REQUEST = 0;
-
-    private static final int END_OF_REFRESH = 2;
-
     /** 192.0.0.8, the dummy address of RFC 7600, which no router has as its own identifier. */
     private static final int ROUTER_ID = 0xC0000008;
 
@@ -265,9 +260,7 @@ final class BgpSession extends RouterConnection {
         ByteWriter message = new ByteWriter();
         for (Family family : Family.values()) {
             if (family.isIn(routerOpen.families)) {
-                int startIndex = MessageHeader.startMessage(message, MessageHeader.ROUTE_REFRESH);
-                message.writeShort(family.afi).writeByte(REFRESH_REQUEST).writeByte(Family.UNICAST_SAFI);
-                MessageHeader.finishMessage(message, startIndex);
+                RouteRefresh.writeMessage(message, family, RouteRefresh.REQUEST);
             }
         }
         getChannel().writeAndFlush(message.copyToBuffer());
@@ -277,10 +270,15 @@ final class BgpSession extends RouterConnection {
         int afi = body.readUnsignedShort();
         int subtype = body.readUnsignedByte();
         Family family = Family.find(afi, body.readUnsignedByte());
-        if (subtype == REFRESH_REQUEST) {
-            router.resendRoutes();
-        } else if (subtype == END_OF_REFRESH && family != null && decodingState != null) {
-            decodingState.candidates().returnedRoutes.onEndOfRib(family);
+        if (family == null) {
+            return;
+        }
+        if (subtype == RouteRefresh.REQUEST) {
+            router.resendRoutes(family);
+        } else if (subtype == RouteRefresh.BEGIN && decodingState != null) {
+            decodingState.candidates().beginRefresh(family);
+        } else if (subtype == RouteRefresh.END && decodingState != null) {
+            decodingState.candidates().endRefresh(family);
         }
     }
 

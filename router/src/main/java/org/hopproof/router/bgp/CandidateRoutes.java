@@ -3,10 +3,12 @@ package org.hopproof.router.bgp;
 import io.netty.util.NetUtil;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.hopproof.core.HashSlots;
 import org.hopproof.core.path.Update;
+import org.hopproof.formats.bgp.Family;
 import org.hopproof.router.enforcement.Exemption;
 import org.hopproof.router.enforcement.Mode;
 import org.hopproof.router.enforcement.RejectedRoute;
@@ -56,6 +58,9 @@ final class CandidateRoutes {
 
     /** The routes with each of the codes that {@link RouteVerdict#isRejected} accepts, with and without {@link #EXEMPT}. */
     private final int[] rejectedCounts = new int[2 * EXEMPT];
+
+    /** The routes that the router has not repeated since it began a route refresh. */
+    private final BitSet unrefreshedIndices = new BitSet();
 
     /** The cluster id with which the router last reflected a route to the node, or 0. */
     private int clusterId;
@@ -153,6 +158,7 @@ final class CandidateRoutes {
             returnedRoutes.setCapacity(capacity);
         }
         setAttributes(index, attributeId);
+        unrefreshedIndices.clear(index);
         return index;
     }
 
@@ -174,13 +180,45 @@ final class CandidateRoutes {
     void withdrawRoute(DecodedRoutes routes, int row) {
         int index = store.findRoute(routes, row);
         if (index != PrefixIndex.ABSENT && hasAttributes(index)) {
-            setAttributes(index, HashSlots.ABSENT);
-            setVerdictCode(index, NO_VERDICT);
-            store.unwatchRoute(index);
-            if (!returnedRoutes.onRouteChange(index)) {
-                store.removeRoute(index);
+            withdrawRoute(index);
+        }
+    }
+
+    private void withdrawRoute(int index) {
+        setAttributes(index, HashSlots.ABSENT);
+        setVerdictCode(index, NO_VERDICT);
+        store.unwatchRoute(index);
+        if (!returnedRoutes.onRouteChange(index)) {
+            store.removeRoute(index);
+        }
+    }
+
+    void beginRefresh(Family family) {
+        Update prefix = new Update();
+        for (int index = 0; index < verdictCodes.length; index++) {
+            if (hasRouteInFamily(index, family, prefix)) {
+                unrefreshedIndices.set(index);
             }
         }
+    }
+
+    /** Withdraws the routes that the refresh has omitted (RFC 7313, section 4). */
+    void endRefresh(Family family) {
+        Update prefix = new Update();
+        for (int index : unrefreshedIndices.stream().toArray()) {
+            if (hasRouteInFamily(index, family, prefix)) {
+                withdrawRoute(index);
+            }
+        }
+        returnedRoutes.onEndOfRib(family);
+    }
+
+    private boolean hasRouteInFamily(int index, Family family, Update prefix) {
+        if (!hasAttributes(index)) {
+            return false;
+        }
+        prefixes.readPrefix(index, prefix);
+        return prefix.ipVersion == family.ipVersion;
     }
 
     private void setAttributes(int index, int attributeId) {
@@ -190,11 +228,14 @@ final class CandidateRoutes {
         attributeNumbers[index] = attributeId + 1;
     }
 
-    private void handleVerdict(int index, byte code, int leaker) {
+    private void handleVerdict(int index, byte code, int leaker, boolean isFirst) {
         boolean wasRejected = isRejected(index);
         if (RouteVerdict.isRejected(code)) {
             details[index] = leaker;
             setVerdictCode(index, findExemption(index) == null ? code : code | EXEMPT);
+        } else if (code == RouteVerdict.NOT_EVALUATED && !isFirst && !wasRejected && verdictCodes[index] != code) {
+            // Strict mode keeps a route that it has admitted.
+            setVerdictCode(index, RouteVerdict.UNKNOWN);
         } else {
             setVerdictCode(index, code);
         }
@@ -228,7 +269,9 @@ final class CandidateRoutes {
         returnedRoutes.resetLimit();
         for (int index = 0; index < verdictCodes.length; index++) {
             if (RouteVerdict.isRejected(getVerdictCode(index))) {
-                handleVerdict(index, getVerdictCode(index), details[index]);
+                handleVerdict(index, getVerdictCode(index), details[index], false);
+            } else if (verdictCodes[index] == RouteVerdict.NOT_EVALUATED) {
+                returnedRoutes.onVerdict(index, false);
             }
         }
     }

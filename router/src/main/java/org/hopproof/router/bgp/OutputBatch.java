@@ -10,12 +10,14 @@ import org.hopproof.formats.bgp.Family;
 import org.hopproof.formats.bgp.UpdateWriter;
 import org.jspecify.annotations.Nullable;
 
-/** Announcements, withdrawals and End-of-RIB markers that any thread can encode. One thread owns it at a time. */
+/** Announcements, withdrawals and markers that any thread can encode. One thread owns it at a time. */
 final class OutputBatch {
     /** In place of the code of an announcement. */
     static final int WITHDRAWAL = -1;
 
     static final int END_OF_RIB = -2;
+    static final int BEGIN_OF_REFRESH = -3;
+    static final int END_OF_REFRESH = -4;
 
     /** The address in two words, then the path identifier above a byte each for the code, the IP version and the length. */
     private static final int ROW_LENGTH = 3;
@@ -73,7 +75,7 @@ final class OutputBatch {
             if (row % PREFETCH_GROUP_SIZE == 0) {
                 prefetchEntries(row, Math.min(rowCount, row + PREFETCH_GROUP_SIZE));
             }
-            encodeRow(row, writer, attributes, prefix);
+            encodeRow(row, writer, attributes, prefix, output);
         }
         writer.finishMessage();
         messages = output;
@@ -90,7 +92,7 @@ final class OutputBatch {
         prefetchedSum = sum;
     }
 
-    private void encodeRow(int row, UpdateWriter writer, ByteWriter attributes, Update prefix) {
+    private void encodeRow(int row, UpdateWriter writer, ByteWriter attributes, Update prefix, ByteBuf output) {
         long qualifiers = rows.getLong(ROW_LENGTH * row + 2);
         prefix.prefixHigh = rows.getLong(ROW_LENGTH * row);
         prefix.prefixLow = rows.getLong(ROW_LENGTH * row + 1);
@@ -99,6 +101,13 @@ final class OutputBatch {
         int code = (byte) (qualifiers >> 16);
         if (code == END_OF_RIB) {
             writer.writeEndOfRib(family);
+            return;
+        }
+        if (code == BEGIN_OF_REFRESH || code == END_OF_REFRESH) {
+            writer.finishMessage();
+            RouteRefresh.writeMessage(
+                    attributes.clear(), family, code == BEGIN_OF_REFRESH ? RouteRefresh.BEGIN : RouteRefresh.END);
+            attributes.copyTo(output);
             return;
         }
         if (code == WITHDRAWAL) {

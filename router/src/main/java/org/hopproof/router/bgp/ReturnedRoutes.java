@@ -63,6 +63,9 @@ final class ReturnedRoutes {
     private int completeFamilies;
     private int answeredFamilies;
 
+    /** The set of families whose route refresh toward the router has begun and not ended. */
+    private int refreshedFamilies;
+
     ReturnedRoutes(CandidateRoutes routes, int awaitedFamilies, RouterConnection connection) {
         this.routes = routes;
         this.awaitedFamilies = awaitedFamilies;
@@ -104,9 +107,12 @@ final class ReturnedRoutes {
         }
     }
 
-    /** Takes the limit from the router's rules. The caller then queues every rejected route. */
+    /** Takes the limit from the router's rules; strict mode has none. The caller then queues every rejected route. */
     void resetLimit() {
-        limit.setMaxPrefixCount(routes.router.getRules().getMaxUnroutedPrefixes());
+        limit.setMaxPrefixCount(
+                sender != null && sender.isStrict
+                        ? Integer.MAX_VALUE
+                        : routes.router.getRules().getMaxUnroutedPrefixes());
     }
 
     /** Returns what is done with a route that has a rejecting verdict. */
@@ -155,12 +161,19 @@ final class ReturnedRoutes {
         deferredPrefixes.clear();
         limit.clear();
         sender = newSender;
+        refreshedFamilies = 0;
+        resetLimit();
         answeredFamilies = 0;
         enqueueAllRoutes();
         sendQueuedRoutes();
     }
 
-    void resendRoutes() {
+    /** Responds to a request for {@code family} with the routes of all families. */
+    void resendRoutes(Family family) {
+        if (sender != null && !family.isIn(refreshedFamilies)) {
+            refreshedFamilies |= family.getMask();
+            sender.writeRefreshMarker(family.getMask(), OutputBatch.BEGIN_OF_REFRESH);
+        }
         for (int index = 0; index < returnedStates.length; index++) {
             if (returnedStates[index] != NOT_RETURNED) {
                 onRouteChange(index);
@@ -225,7 +238,9 @@ final class ReturnedRoutes {
             return;
         }
         isSending = true;
-        while (sender != null && sender.isWritable() && (!sendQueue.isEmpty() || isEndOfRibDue())) {
+        while (sender != null
+                && sender.isWritable()
+                && (!sendQueue.isEmpty() || isEndOfRibDue() || refreshedFamilies != 0)) {
             VerdictSender target = sender;
             while (target.isWritable() && !sendQueue.isEmpty()) {
                 int index = sendQueue.dequeueInt();
@@ -240,6 +255,10 @@ final class ReturnedRoutes {
             if (sendQueue.isEmpty() && isEndOfRibDue()) {
                 target.writeEndOfRib(completeFamilies & ~answeredFamilies);
                 answeredFamilies = completeFamilies;
+            }
+            if (sendQueue.isEmpty() && refreshedFamilies != 0) {
+                target.writeRefreshMarker(refreshedFamilies, OutputBatch.END_OF_REFRESH);
+                refreshedFamilies = 0;
             }
             target.flush();
         }
@@ -281,6 +300,9 @@ final class ReturnedRoutes {
             return;
         }
         int code = routes.getVerdictCode(index);
+        if (code == RouteVerdict.NOT_EVALUATED) {
+            code = routes.router.isReportOnly() ? RouteVerdict.UNKNOWN : CandidateRoutes.NO_VERDICT;
+        }
         if (code == CandidateRoutes.NO_VERDICT || routes.isRelayedRejection(index)) {
             sendWithdrawal(index, target);
         } else if (isEnforced && routes.isRejected(index)) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import org.hopproof.core.path.Update;
+import org.hopproof.formats.bgp.Family;
 import org.hopproof.router.enforcement.EnforcedRouter;
 import org.hopproof.router.enforcement.EnforcementRules;
 import org.hopproof.router.enforcement.Mode;
@@ -139,9 +140,9 @@ final class RouterState implements EnforcedRouter {
         status = routes == null ? RouterEnforcement.createEmpty(address, mode) : routes.createStatus(address, mode);
     }
 
-    void resendRoutes() {
+    void resendRoutes(Family family) {
         if (routes != null) {
-            routes.returnedRoutes.resendRoutes();
+            routes.returnedRoutes.resendRoutes(family);
         }
     }
 }

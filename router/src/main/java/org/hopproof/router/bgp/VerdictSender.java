@@ -31,6 +31,7 @@ final class VerdictSender {
      */
     private final int endOfRibFamilies;
 
+    private final int enhancedRefreshFamilies;
     private final int maxMessageLength;
     private final ArrayDeque<OutputBatch> unwrittenBatches = new ArrayDeque<>();
     private final ArrayDeque<OutputBatch> spareBatches = new ArrayDeque<>();
@@ -45,6 +46,7 @@ final class VerdictSender {
         isStrict = (routerOpen.addPathSendFamilies & routerOpen.families) == 0;
         families = routerOpen.families & routerOpen.addPathReceiveFamilies;
         endOfRibFamilies = routerOpen.sendsEndOfRib ? families : 0;
+        enhancedRefreshFamilies = routerOpen.hasEnhancedRouteRefresh ? families : 0;
         maxMessageLength = routerOpen.hasExtendedMessages
                 ? MessageHeader.MAX_EXTENDED_MESSAGE_LENGTH
                 : MessageHeader.MAX_MESSAGE_LENGTH;
@@ -81,11 +83,20 @@ final class VerdictSender {
 
     /** Writes End-of-RIB for those of the set {@code markedFamilies} that are in {@link #endOfRibFamilies}. */
     void writeEndOfRib(int markedFamilies) {
+        writeMarkers(markedFamilies & endOfRibFamilies, OutputBatch.END_OF_RIB);
+    }
+
+    /** Writes the start or the end of a route refresh, if the router offers enhanced route refresh. */
+    void writeRefreshMarker(int markedFamilies, int code) {
+        writeMarkers(markedFamilies & enhancedRefreshFamilies, code);
+    }
+
+    private void writeMarkers(int markedFamilies, int code) {
         Update marker = new Update();
         for (Family family : Family.values()) {
-            if (family.isIn(markedFamilies & endOfRibFamilies)) {
+            if (family.isIn(markedFamilies)) {
                 marker.ipVersion = family.ipVersion;
-                addRow(marker, 0, OutputBatch.END_OF_RIB, ReceivedAttributes.EMPTY_ENTRY, 0);
+                addRow(marker, 0, code, ReceivedAttributes.EMPTY_ENTRY, 0);
             }
         }
     }

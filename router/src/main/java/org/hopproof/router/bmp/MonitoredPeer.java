@@ -45,7 +45,7 @@ final class MonitoredPeer {
     }
 
     private static RouteStore createRoutes(RouterConnection connection) {
-        return new RouteStore(connection, (index, code, leaker) -> {});
+        return new RouteStore(connection, (index, code, leaker, isFirst) -> {});
     }
 
     HashSlots getSlots(int ipVersion) {

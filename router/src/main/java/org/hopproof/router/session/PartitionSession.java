@@ -102,7 +102,7 @@ final class PartitionSession {
         @Override
         public void onVerdict(long routeId, Result result) {
             verdicts.add((int) routeId);
-            verdicts.add(RouteVerdict.encodeResult(result));
+            verdicts.add(RouteVerdict.encodeForStore(result));
             if (result.leakProven) {
                 verdicts.add(RouteVerdict.findLeaker(result, getRole((int) routeId)));
             }

@@ -18,7 +18,7 @@ public final class RouteStore {
     @FunctionalInterface
     public interface Listener {
         /** {@code code} is a {@link RouteVerdict}, and {@code leaker} is from {@link RouteVerdict#findLeaker}. */
-        void onVerdict(int index, byte code, int leaker);
+        void onVerdict(int index, byte code, int leaker, boolean isFirst);
     }
 
     /** An upper estimate for an empty store and its owner. */
@@ -133,8 +133,9 @@ public final class RouteStore {
     }
 
     void handleVerdict(int index, byte code, int leaker) {
+        boolean isFirst = isPending(index);
         setPendingWeight(index, (byte) 0);
-        listener.onVerdict(index, code, leaker);
+        listener.onVerdict(index, code, leaker, isFirst);
     }
 
     private void setPendingWeight(int index, byte weight) {

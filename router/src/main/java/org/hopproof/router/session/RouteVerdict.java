@@ -18,6 +18,9 @@ public final class RouteVerdict {
 
     public static final byte MALFORMED = 4;
 
+    /** The node lacked a current log or the capacity to evaluate the path. A router never receives this code. */
+    public static final byte NOT_EVALUATED = 16;
+
     private RouteVerdict() {}
 
     public static byte encodeResult(Result result) {
@@ -28,6 +31,14 @@ public final class RouteVerdict {
             return VALID;
         }
         return result.reason == Reason.MALFORMED_PATH ? MALFORMED : UNKNOWN;
+    }
+
+    /** As {@link #encodeResult}, but separates {@link #NOT_EVALUATED} from {@link #UNKNOWN}. */
+    static byte encodeForStore(Result result) {
+        byte code = encodeResult(result);
+        return code == UNKNOWN && (result.reason == Reason.STALE_LOG || result.reason == Reason.OVERLOADED)
+                ? NOT_EVALUATED
+                : code;
     }
 
     /** Returns the AS that leaked the route of {@code result}, or 0 if none did or several did. */

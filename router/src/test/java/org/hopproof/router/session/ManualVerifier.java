@@ -150,10 +150,10 @@ public final class ManualVerifier implements Verifier {
         for (Session session : sessions) {
             session.routes.forEach((routeId, route) -> {
                 Result result = resultFunction.apply(session.readRoute(routeId));
-                Byte previous = session.reportedVerdicts.put(routeId, RouteVerdict.encodeResult(result));
+                Byte previous = session.reportedVerdicts.put(routeId, RouteVerdict.encodeForStore(result));
                 if (previous == null) {
                     session.listener.onVerdict(routeId, result);
-                } else if (previous != RouteVerdict.encodeResult(result)) {
+                } else if (previous != RouteVerdict.encodeForStore(result)) {
                     session.listener.onVerdictChange(routeId, result);
                 }
             });

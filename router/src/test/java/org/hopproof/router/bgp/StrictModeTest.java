@@ -1,0 +1,63 @@
+package org.hopproof.router.bgp;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.hopproof.formats.bgp.TestMessages.*;
+
+import java.util.List;
+import org.hopproof.core.verdict.Reason;
+import org.hopproof.core.verdict.Result;
+import org.hopproof.core.verdict.Verdict;
+import org.hopproof.router.enforcement.Mode;
+import org.hopproof.router.enforcement.RejectedRoute.Action;
+import org.hopproof.router.session.ManualVerifier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class StrictModeTest extends BgpSessionTestBase {
+    private final TestRouter candidates = establish(ALL, 0);
+    private final TestRouter verdicts = establish(0, ALL);
+
+    private List<String> reportReason(Reason reason) {
+        Result result = ManualVerifier.createResult(reason == Reason.OVERLOADED ? Verdict.REFUSED : Verdict.UNKNOWN);
+        result.reason = reason;
+        verifier.reportVerdicts(route -> result);
+        return verdicts.receiveMessages();
+    }
+
+    @Test
+    void theLimitOnUnroutedPrefixesAdmitsNoLeak() {
+        applyRules(verdicts, Mode.ENFORCE, 1);
+        exchange(candidates, LEAK + encodeUpdate("", encodePath(LEAKER), "00000007" + OTHER_PREFIX));
+        assertThat(verdicts.receiveMessages())
+                .containsExactlyInAnyOrder(REJECTION, "+7 203.0.113.0/24 [64510, 7908, 2]");
+        assertThat(listActions()).containsExactly(Action.REJECTED, Action.REJECTED);
+        assertThat(state.getStatus().unroutedPrefixCount()).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"STALE_LOG", "OVERLOADED"})
+    void aRouteThatWasNotEvaluatedWaitsForItsVerdict(Reason reason) {
+        candidates.send(ROUTE + LEAK);
+        assertThat(reportReason(reason)).isEmpty();
+        reportVerdicts();
+        assertThat(verdicts.receiveMessages()).containsExactlyInAnyOrder(describeVerdict(1), REJECTION);
+    }
+
+    @Test
+    void aStaleLogKeepsAdmittedRoutesAndAdmitsNoOther() {
+        exchange(candidates, ROUTE + LEAK);
+        verdicts.receiveMessages();
+        assertThat(reportReason(Reason.STALE_LOG)).containsExactlyInAnyOrder(describeVerdict(3), "-6 192.0.2.0/24");
+        candidates.send(encodeRoute(5, encodePath(LEAKER, 7)));
+        assertThat(reportReason(Reason.STALE_LOG)).containsExactly("-5 192.0.2.0/24");
+    }
+
+    @Test
+    void reportOnlyAdmitsARouteThatWasNotEvaluated() {
+        candidates.send(ROUTE);
+        assertThat(reportReason(Reason.STALE_LOG)).isEmpty();
+        assertThat(applyRules(verdicts, Mode.REPORT_ONLY, 9)).containsExactly(describeVerdict(3));
+        assertThat(applyRules(verdicts, Mode.ENFORCE, 9)).containsExactly("-5 192.0.2.0/24");
+    }
+}
