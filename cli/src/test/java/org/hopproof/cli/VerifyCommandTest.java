@@ -6,7 +6,6 @@ import static org.hopproof.cli.CommandOutput.runCommand;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -19,8 +18,6 @@ import org.hopproof.daemon.PrivateFederation;
 import org.hopproof.formats.text.JsonValues;
 import org.hopproof.formats.text.UpdateJson;
 import org.hopproof.gateway.client.ClientProfile;
-import org.hopproof.log.directory.Block;
-import org.hopproof.log.storage.HistoryFormat;
 import org.hopproof.net.Environment;
 import org.hopproof.net.Polling;
 import org.hopproof.prover.budget.BudgetState;
@@ -62,14 +59,7 @@ class VerifyCommandTest {
         federation.getDaemon().whenReady().join();
         profile = directory.resolve("profile.toml");
         federation.getProfiles().get(4).save(profile);
-        logExport = directory.resolve("log.export");
-        try (OutputStream output = Files.newOutputStream(logExport)) {
-            output.write(HistoryFormat.encodeHeader(
-                    federation.getLog().getFederation().publicKey()));
-            for (Block block : federation.getLog().getBlocks()) {
-                output.write(HistoryFormat.encodeBlock(block));
-            }
-        }
+        logExport = LogExports.writeExport(federation, directory);
         // On a starved machine a cold request can miss the deadline. Afterwards its answers are cached.
         Path input = writeFile(formatPeeringUpdate() + "\n" + LEAKED_PATH + "\n1 0\n");
         savedEvidence = Polling.waitUntil(

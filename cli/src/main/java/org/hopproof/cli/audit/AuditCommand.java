@@ -85,7 +85,8 @@ public final class AuditCommand implements Callable<Integer> {
         }
         return "\nEvidence: " + evidence.confirmedCount() + " results confirmed with " + evidence.proofCount()
                 + " proofs, " + evidence.unprovenCount() + " refused or without citations, " + evidence.aspaCount()
-                + " with public ASPA records that the log cannot confirm, "
+                + " with public ASPA records that the log cannot confirm, " + evidence.unconfirmedCount()
+                + " with other statements that have no proof, "
                 + evidence.failures().size() + " failed."
                 + evidence.findings().stream()
                         .map(AuditCommand::describeFinding)
@@ -94,9 +95,10 @@ public final class AuditCommand implements Callable<Integer> {
     }
 
     private static String describeFinding(EvidenceAudit.Finding finding) {
-        String leak = finding.leaker() == null ? "no leak is proven" : "leaker AS" + finding.leaker();
-        return "\n  result " + finding.number() + ": " + finding.verdict() + ", " + leak
-                + (finding.isConfirmed() ? "" : " if its public ASPA records are authentic") + ": "
-                + finding.explanation();
+        String leak = finding.leaker() != null
+                ? "leaker AS" + finding.leaker()
+                : finding.leakProven() ? "a leak is proven" : "no leak is proven";
+        return "\n  result " + finding.number() + ": " + finding.verdict() + ", " + leak + ": " + finding.explanation()
+                + (finding.isConfirmed() ? "" : ". Not checked: " + finding.unchecked());
     }
 }

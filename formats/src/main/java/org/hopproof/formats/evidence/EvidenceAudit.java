@@ -13,7 +13,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.Labels;
 import org.hopproof.core.commitment.OpeningVerifier;
@@ -26,6 +29,7 @@ import org.hopproof.core.policy.Relation;
 import org.hopproof.core.verdict.Answer;
 import org.hopproof.core.verdict.Evidence;
 import org.hopproof.core.verdict.HopType;
+import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.core.verdict.Verdict;
 import org.hopproof.core.verdict.VerdictRules;
@@ -40,8 +44,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Checks saved results without trusting the node that issued them: every citation must be proven against the root that
- * the log holds for its epoch, and the verdict must follow from the citations. It cannot tell whether those epochs were
- * current when the verdict was issued.
+ * the log holds for its epoch, and the verdict must follow from the citations. Each finding is computed from the checked proofs
+ * alone. It cannot tell whether those epochs were current when the verdict was issued.
  */
 public final class EvidenceAudit {
     /** The value of the {@code version} field of each line of an evidence file. */
@@ -50,28 +54,40 @@ public final class EvidenceAudit {
     /** Version 1 has no {@code leak_proven}, and omits the last hop of a neighbor that is not in the policy. */
     private static final int FIRST_FORMAT_VERSION = 1;
 
+    private static final Set<Reason> REASONS_OF_OTHER_VERDICTS =
+            EnumSet.of(Reason.NONE, Reason.ROUTE_LEAK, Reason.MALFORMED_PATH);
+
     /**
      * @param confirmedCount the results whose proofs and verdict are right
      * @param unprovenCount the refused results, and the Unknown ones with no citation, which claim nothing
      * @param aspaCount the results that are right if their public ASPA records are, which the log cannot show
-     * @param findings what each confirmed result, or one with ASPA records, shows
+     * @param unconfirmedCount the other results that are right only if a statement without a proof is
+     * @param findings what the proofs of each confirmed, ASPA or unconfirmed result show
      * @param failures one message for each of the other results
      */
     public record Report(
             long confirmedCount,
             long unprovenCount,
             long aspaCount,
+            long unconfirmedCount,
             long proofCount,
             List<Finding> findings,
             List<String> failures) {}
 
     /**
      * @param number counts the file's results from 1
-     * @param leaker null unless a leak is proven
-     * @param isConfirmed false if the result cites public ASPA records
+     * @param leaker null unless the proofs show a leak and which network caused it
+     * @param isConfirmed whether the proofs show all that the result states
+     * @param unchecked what else the result depends on; null if it is confirmed
      */
     public record Finding(
-            long number, String verdict, @Nullable Long leaker, boolean isConfirmed, String explanation) {}
+            long number,
+            String verdict,
+            boolean leakProven,
+            @Nullable Long leaker,
+            boolean isConfirmed,
+            @Nullable String unchecked,
+            String explanation) {}
 
     private static final class MismatchException extends Exception {
         private static final long serialVersionUID = 1;
@@ -88,6 +104,7 @@ public final class EvidenceAudit {
     private long resultCount;
     private long unprovenCount;
     private long aspaCount;
+    private long unconfirmedCount;
     private long proofCount;
     private int lineVersion;
 
@@ -112,9 +129,15 @@ public final class EvidenceAudit {
         if (audit.resultCount == 0) {
             throw new BadInputException(file + " holds no result");
         }
-        long confirmedCount = audit.resultCount - audit.unprovenCount - audit.aspaCount - audit.failures.size();
+        long confirmedCount = audit.findings.size() - audit.aspaCount - audit.unconfirmedCount;
         return new Report(
-                confirmedCount, audit.unprovenCount, audit.aspaCount, audit.proofCount, audit.findings, audit.failures);
+                confirmedCount,
+                audit.unprovenCount,
+                audit.aspaCount,
+                audit.unconfirmedCount,
+                audit.proofCount,
+                audit.findings,
+                audit.failures);
     }
 
     private EvidenceAudit checkValues(BufferedReader reader) throws IOException {
@@ -150,10 +173,10 @@ public final class EvidenceAudit {
             return;
         }
         try {
-            UpdateLine route = UpdateJson.parseLine(object.toString());
-            checkResult(route, result);
-            findings.add(createFinding(result, route.update.role));
+            Finding finding = checkResult(object, result);
+            findings.add(finding);
             aspaCount += result.hasAspaAnswers ? 1 : 0;
+            unconfirmedCount += finding.isConfirmed() || result.hasAspaAnswers ? 0 : 1;
         } catch (MismatchException e) {
             failures.add("result " + resultCount + ": " + e.getMessage());
         }
@@ -170,25 +193,14 @@ public final class EvidenceAudit {
         }
     }
 
-    private Finding createFinding(Result result, Role role) {
-        // No proof covers the file's own text.
-        result.detail = null;
-        int[] leakHops = VerdictRules.findLeakHops(result, role);
-        return new Finding(
-                resultCount,
-                Labels.format(result.verdict),
-                leakHops.length == 0 ? null : Asn.toLong(ResultText.findLeaker(result, leakHops[0])),
-                !result.hasAspaAnswers,
-                ResultText.describeCause(result, role));
-    }
-
     private static void require(boolean condition, String failure) throws MismatchException {
         if (!condition) {
             throw new MismatchException(failure);
         }
     }
 
-    private void checkResult(UpdateLine route, Result result) throws MismatchException {
+    private Finding checkResult(JsonNode object, Result result) throws MismatchException {
+        UpdateLine route = UpdateJson.parseLine(object.toString());
         NormalizedPath path = new NormalizedPath();
         String problem = path.loadUpdate(route.update);
         require(problem == null, "the path is malformed: " + problem);
@@ -196,8 +208,7 @@ public final class EvidenceAudit {
         boolean hasOwnHop = result.hopCount == hopCount + 1;
         require(
                 (hasOwnHop || result.hopCount == hopCount)
-                        && (result.hopCount == 0
-                                || Arrays.equals(result.asns, 0, path.length, path.asns, 0, path.length)),
+                        && Arrays.equals(result.asns, 0, path.length, path.asns, 0, path.length),
                 "the hops are not those of as_path");
         if (hasOwnHop) {
             require(
@@ -209,23 +220,90 @@ public final class EvidenceAudit {
                             || (path.getRole() == Role.UNSPECIFIED && lineVersion == FIRST_FORMAT_VERSION),
                     "the hop to the verifier is missing");
         }
+        BitSet provenEnds = checkHops(result, hopCount);
+        boolean hasOwnProof = provenEnds.get(2 * hopCount + 1) || path.getRole() == Role.OBSERVER;
+        checkVerdict(result, path, object.has("leak_proven") || lineVersion != FIRST_FORMAT_VERSION);
+        checkLeaker(object.path("leaker"), result, path.getRole());
+        ProvenResult proven = new ProvenResult(result, path, provenEnds);
+        String unchecked = null;
+        if (result.hasAspaAnswers) {
+            unchecked = "its public ASPA records, and that their networks were not members";
+        } else if (!proven.confirmsStatement(result)) {
+            unchecked = hasOwnProof
+                    ? "its answers without a proof"
+                    : "the verifier's relationship with its neighbor, which has no proof";
+        }
+        return proven.createFinding(resultCount, unchecked);
+    }
+
+    /** Returns the ends whose answer has a valid proof, indexed as in {@link NormalizedPath}. */
+    private BitSet checkHops(Result result, int pathHopCount) throws MismatchException {
         Int2IntMap epochs = new Int2IntOpenHashMap();
+        BitSet provenEnds = new BitSet();
         for (int hop = 0; hop < result.hopCount; hop++) {
             int sender = result.asns[hop];
             int receiver = result.asns[hop + 1];
-            checkCitation(result, epochs, sender, receiver, result.getSenderAnswer(hop), result.getSenderEpoch(hop));
-            checkCitation(
-                    result, epochs, receiver, sender, result.getReceiverAnswer(hop), result.getReceiverEpoch(hop));
+            provenEnds.set(
+                    2 * hop,
+                    checkCitation(
+                            result, epochs, sender, receiver, result.getSenderAnswer(hop), result.getSenderEpoch(hop)));
+            provenEnds.set(
+                    2 * hop + 1,
+                    checkCitation(
+                            result,
+                            epochs,
+                            receiver,
+                            sender,
+                            result.getReceiverAnswer(hop),
+                            result.getReceiverEpoch(hop)));
             require(
-                    hasProvenType(result, hop, hop == hopCount),
+                    hasProvenType(result, hop, hop == pathHopCount),
                     "the type of hop " + hop + " contradicts its citations");
         }
-        Result recomputed = result.copy();
-        Relation relation = hasOwnHop ? VerdictRules.getNeighborRelation(result) : Relation.PROVIDER;
-        VerdictRules.decidePath(recomputed, hopCount, relation, path.getRole(), result.reason);
+        return provenEnds;
+    }
+
+    /** Requires that a node could have derived the stated verdict from the stated citations. */
+    private static void checkVerdict(Result stated, NormalizedPath path, boolean statesLeakProven)
+            throws MismatchException {
         require(
-                describeVerdict(recomputed).equals(describeVerdict(result)),
-                "it states " + describeVerdict(result) + ", but its citations give " + describeVerdict(recomputed));
+                stated.verdict != Verdict.UNKNOWN || !REASONS_OF_OTHER_VERDICTS.contains(stated.reason),
+                "the verdict unknown cannot have the reason " + Labels.format(stated.reason));
+        String expected = describeVerdict(stated, statesLeakProven);
+        List<String> derived = new ArrayList<>();
+        for (Relation relation : listNeighborRelations(stated, path.getHopCount())) {
+            Result recomputed = stated.copy();
+            VerdictRules.decidePath(recomputed, path.getHopCount(), relation, path.getRole(), stated.reason);
+            if (recomputed.reason == Reason.PEERING_UNCONFIRMED && stated.verdict == Verdict.UNKNOWN) {
+                // A node states why it could not fetch the peer claims.
+                recomputed.reason = stated.reason;
+            }
+            derived.add(describeVerdict(recomputed, statesLeakProven));
+        }
+        require(derived.contains(expected), "it states " + expected + ", but its citations give " + derived.get(0));
+    }
+
+    /** A verifier that cites nothing for its own hop has selected the procedure from its private policy. */
+    private static List<Relation> listNeighborRelations(Result result, int pathHopCount) {
+        if (result.hopCount == pathHopCount) {
+            return List.of(Relation.PROVIDER);
+        }
+        return result.getReceiverAnswer(pathHopCount) == Answer.NONE
+                ? List.of(Relation.NONE, Relation.PROVIDER, Relation.PEER, Relation.CUSTOMER)
+                : List.of(VerdictRules.getNeighborRelation(result));
+    }
+
+    /** Version 1 states the sender of the leak hop even if the path is poisoned. */
+    private static void checkLeaker(JsonNode statedLeaker, Result result, Role role) throws MismatchException {
+        int leaker = (int) statedLeaker.asLong();
+        require(
+                !statedLeaker.isValueNode()
+                        || statedLeaker.isNull()
+                        || Arrays.stream(VerdictRules.findLeakHops(result, role))
+                                .limit(1)
+                                .anyMatch(hop ->
+                                        leaker == result.asns[hop] || leaker == ResultText.findLeaker(result, hop)),
+                "its citations do not give the leaker that it states");
     }
 
     /** Mutual transit may read as down. Customers are not committed, so the verifier's own hop may read as up. */
@@ -241,16 +319,17 @@ public final class EvidenceAudit {
         return type == VerdictRules.getHopType(result.getSenderAnswer(hop), receiver);
     }
 
-    private String describeVerdict(Result result) {
+    private static String describeVerdict(Result result, boolean withLeakProven) {
         String reason = result.verdict == Verdict.VALID ? "" : " (" + Labels.format(result.reason) + ")";
         return Labels.format(result.verdict) + reason + " with ramp_check " + Labels.format(result.rampCheck)
-                + (lineVersion == FIRST_FORMAT_VERSION ? "" : " and leak_proven " + result.leakProven);
+                + (withLeakProven ? " and leak_proven " + result.leakProven : "");
     }
 
-    private void checkCitation(Result result, Int2IntMap epochs, int asn, int subject, Answer answer, int epoch)
+    /** Returns false for no answer, and for one of version 1 about a subject without a leaf, which had no proof. */
+    private boolean checkCitation(Result result, Int2IntMap epochs, int asn, int subject, Answer answer, int epoch)
             throws MismatchException {
         if (answer == Answer.NONE) {
-            return;
+            return false;
         }
         String name = "the answer of " + Asn.format(asn) + " about " + Asn.format(subject) + " in epoch " + epoch;
         require(epochs.getOrDefault(asn, epoch) == epoch, "it cites two epochs of " + Asn.format(asn));
@@ -263,7 +342,7 @@ public final class EvidenceAudit {
         boolean hasLeaf = subjectIndex >= 0 && subjectIndex < commitment.leafCount();
         require(hasLeaf || answer == Answer.NOT_PROVIDER, name + " has no leaf in that commitment");
         if (!hasLeaf && lineVersion == FIRST_FORMAT_VERSION) {
-            return;
+            return false;
         }
         // A provider byte of 1 in the network's own leaf excludes every subject without a leaf.
         int leafSubject = hasLeaf ? subject : asn;
@@ -296,5 +375,6 @@ public final class EvidenceAudit {
                                 && openings.verifyPeerKey(opening, OpeningVerifier.getPeerLockOffset(0), peerKey, 0)),
                 name + " has no key that opens its peer claim");
         proofCount++;
+        return true;
     }
 }
