@@ -24,6 +24,13 @@ final class SuggestionText {
                     && neighbor.path("relation").asText().equals("none")) {
                 comments.add("AS" + neighbor.path("asn") + " sends " + neighbor.path("route_count")
                         + " routes, but no router states its role; add it to one of the lists.");
+            } else if (neighbor.path("relation").asText().equals("provider")
+                    && !neighbor.path("roles").isEmpty()
+                    && neighbor.path("roles")
+                            .valueStream()
+                            .noneMatch(role -> role.asText().equals("provider"))) {
+                comments.add("AS" + neighbor.path("asn") + " stays a provider, although its routes have only the roles "
+                        + neighbor.path("roles") + "; remove it if it no longer provides transit.");
             }
         }
         if (!suggestion.path("absent_neighbors").isEmpty()) {

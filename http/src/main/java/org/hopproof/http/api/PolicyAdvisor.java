@@ -47,7 +47,7 @@ final class PolicyAdvisor {
     private final Set<Integer> routeServers;
     private final Map<Integer, Neighbor> neighbors = new TreeMap<>(Integer::compareUnsigned);
 
-    /** @param routeServers the ASNs of the route servers with which the routers have sessions */
+    /** @param routeServers the route servers whose ASN a router states as its session's peer */
     PolicyAdvisor(Policy current, List<NeighborCount> counts, Set<Integer> routeServers) {
         this.current = current;
         this.routeServers = routeServers;
@@ -81,12 +81,15 @@ final class PolicyAdvisor {
 
     /**
      * Returns the policy in which each neighbor with a stated role has that role. Other entries stay, since a session
-     * may be down. A neighbor that is a provider on one session and a peer on another is a provider.
+     * may be down. A neighbor that is a provider on one session and a peer on another is a provider, so a listed provider
+     * stays one whatever its other sessions state.
      */
     Policy suggestPolicy() {
-        int[] providers = suggestList(current.providers(), Relation.PROVIDER);
+        int[] providers = IntStream.concat(Arrays.stream(current.providers()), streamStatedNeighbors(Relation.PROVIDER))
+                .toArray();
         int[] peers = Arrays.stream(suggestList(current.peers(), Relation.PEER))
-                .filter(asn -> !hasStatedRelation(asn, Relation.PROVIDER))
+                .filter(asn ->
+                        current.getRelation(asn) != Relation.PROVIDER && !hasStatedRelation(asn, Relation.PROVIDER))
                 .toArray();
         return new Policy(current.asn(), providers, peers, suggestList(current.customers(), Relation.CUSTOMER));
     }
@@ -94,10 +97,12 @@ final class PolicyAdvisor {
     private int[] suggestList(int[] currentList, Relation relation) {
         return IntStream.concat(
                         Arrays.stream(currentList).filter(asn -> getRoles(asn).isEmpty()),
-                        neighbors.keySet().stream()
-                                .mapToInt(Integer::intValue)
-                                .filter(asn -> hasStatedRelation(asn, relation)))
+                        streamStatedNeighbors(relation))
                 .toArray();
+    }
+
+    private IntStream streamStatedNeighbors(Relation relation) {
+        return neighbors.keySet().stream().mapToInt(Integer::intValue).filter(asn -> hasStatedRelation(asn, relation));
     }
 
     private Set<Role> getRoles(int asn) {
@@ -115,10 +120,7 @@ final class PolicyAdvisor {
             case PROVIDER -> Relation.PROVIDER;
             case PEER -> Relation.PEER;
             case CUSTOMER, ROUTE_SERVER_CLIENT -> Relation.CUSTOMER;
-            case ROUTE_SERVER ->
-                routeServers.contains(asn) || current.getRelation(asn) == Relation.PROVIDER
-                        ? Relation.PROVIDER
-                        : Relation.PEER;
+            case ROUTE_SERVER -> routeServers.contains(asn) ? Relation.PROVIDER : Relation.PEER;
             case UNSPECIFIED, OBSERVER -> Relation.NONE;
         };
     }

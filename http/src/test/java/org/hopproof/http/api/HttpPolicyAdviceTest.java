@@ -79,4 +79,14 @@ class HttpPolicyAdviceTest extends HttpTestBase {
                     result -> result.path("leak_proven").asBoolean());
         }
     }
+
+    @Test
+    void keepsAProviderWhoseTransitSessionIsDown() {
+        Policy current = new Policy(9, new int[] {1, 2, 3}, new int[0], new int[] {2});
+        List<NeighborCount> counts = List.of(
+                new NeighborCount(1, Role.PEER, 5),
+                new NeighborCount(2, Role.CUSTOMER, 5),
+                new NeighborCount(3, Role.ROUTE_SERVER, 5));
+        assertThat(new PolicyAdvisor(current, counts, Set.of()).suggestPolicy()).isEqualTo(current);
+    }
 }

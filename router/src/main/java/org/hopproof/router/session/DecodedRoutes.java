@@ -85,7 +85,8 @@ public final class DecodedRoutes {
         // A chain of its own, so that the multiplications of the two overlap.
         long communityHash = SecretHash.addInts(0, route.communities, 0, 3 * route.communityCount);
         lastContentHash = SecretHash.finishHash(SecretHash.addWord(hash, communityHash)) | 1;
-        lastContentWord = (long) (route.neighborAsn == 0 ? route.path[0] : route.neighborAsn) << 32 | offset;
+        boolean isFirstAsNeighbor = route.neighborAsn == 0 && route.role != Role.ROUTE_SERVER;
+        lastContentWord = (long) (isFirstAsNeighbor ? route.path[0] : route.neighborAsn) << 32 | offset;
         return lastContentHash;
     }
 
@@ -148,7 +149,7 @@ public final class DecodedRoutes {
         return (int) rows[ROW_LENGTH * row + CONTENT_OFFSET];
     }
 
-    /** Returns the stated neighbor, or else the first AS of the path. */
+    /** Returns the stated neighbor, or else the first AS of the path; 0 for a route server that is not stated. */
     int getNeighborAsn(int row) {
         return (int) (rows[ROW_LENGTH * row + CONTENT_OFFSET] >> 32);
     }

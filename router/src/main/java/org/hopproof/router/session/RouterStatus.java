@@ -28,7 +28,8 @@ public record RouterStatus(
     /**
      * An external neighbor.
      *
-     * @param asn the session's peer where the router states it, and otherwise the first AS of the paths
+     * @param asn the session's peer where the router states it, and otherwise the first AS of the paths; 0 for a
+     *     route server that is not stated, since the first AS may be its client
      * @param role as the router states it, or {@link Role#UNSPECIFIED}
      */
     public record Neighbor(long asn, Role role, long routeCount) {}
