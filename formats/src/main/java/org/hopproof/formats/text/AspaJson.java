@@ -26,6 +26,10 @@ import org.jspecify.annotations.Nullable;
  * a single one. The ROAs, which are most of a validator's output, are skipped without being held in memory.
  */
 public final class AspaJson {
+    public static final String NO_RECORDS_MESSAGE =
+            "no ASPA record has been found: expected a JSON object with aspas, aspa or"
+                    + " provider_authorizations. Routinator before 0.16 writes them only with --enable-aspa";
+
     private static final int MAX_RECORD_COUNT = 1_000_000;
 
     /** Older rpki-client versions have one list for each address family. */
@@ -87,19 +91,33 @@ public final class AspaJson {
 
     /** @throws BadInputException if any record is malformed, or the document has no list of ASPA records */
     public static Document readDocument(Reader input) throws IOException {
+        Document document = findDocument(input);
+        if (document == null) {
+            throw new BadInputException(NO_RECORDS_MESSAGE);
+        }
+        return document;
+    }
+
+    /**
+     * Returns null for complete JSON without a list of ASPA records.
+     *
+     * @throws BadInputException if {@code input} is empty or not valid JSON, or any record is malformed
+     */
+    public static @Nullable Document findDocument(Reader input) throws IOException {
         AspaJson reader = new AspaJson();
         try (JsonParser parser = Json.MAPPER.createParser(input)) {
-            while (parser.nextToken() != null) {
-                reader.readValue(parser);
+            if (parser.nextToken() == null) {
+                throw new BadInputException("the document is empty, so no ASPA record has been found");
             }
+            do {
+                reader.readValue(parser);
+            } while (parser.nextToken() != null);
         } catch (JacksonException e) {
             throw new BadInputException(Json.describeError(e), e);
         }
-        if (!reader.hasRecordList && reader.recordCount == 0) {
-            throw new BadInputException("no ASPA record has been found: expected a JSON object with aspas, aspa or"
-                    + " provider_authorizations. Routinator before 0.16 writes them only with --enable-aspa");
-        }
-        return new Document(reader.attestations, reader.generated);
+        return reader.hasRecordList || reader.recordCount > 0
+                ? new Document(reader.attestations, reader.generated)
+                : null;
     }
 
     /** Reads a record, or a list or an object that holds records. */

@@ -1,6 +1,5 @@
 package org.hopproof.http.aspa;
 
-import com.fasterxml.jackson.core.JacksonException;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.InputStream;
@@ -40,18 +39,15 @@ public final class AspaSource implements AutoCloseable {
     private static final int FIRST_RETRY_SECONDS = 10;
     private static final int MAX_RETRY_SECONDS = 300;
 
-    /** Each header of a conditional request, and the response header that gives its value. */
-    private static final Map<String, String> CONDITION_HEADERS =
-            Map.of("If-None-Match", "ETag", "If-Modified-Since", "Last-Modified");
-
     /**
      * The last complete response, which status 304 repeats.
      *
+     * @param conditions the headers of a conditional request
      * @param modifiedMillis 0 without a Last-Modified header
-     * @param document null if it was refused with {@code error}
+     * @param document null if it is JSON without a list of ASPA records
      */
     private record Download(
-            Map<String, String> conditions, long modifiedMillis, AspaJson.@Nullable Document document, String error) {}
+            Map<String, String> conditions, long modifiedMillis, AspaJson.@Nullable Document document) {}
 
     /** @param generatedSeconds the Unix time that the document states, or else that of its file or its download */
     private record Snapshot(AspaJson.Document document, long generatedSeconds) {}
@@ -68,7 +64,7 @@ public final class AspaSource implements AutoCloseable {
     /** Identifies the version of the file that was parsed last. Only the refresh uses this and the next two. */
     private List<Object> fileVersion = List.of();
 
-    private Download lastDownload = new Download(Map.of(), 0, null, "the validator has sent no document");
+    private Download lastDownload = new Download(Map.of(), 0, null);
     private int failureCount;
 
     private @Nullable Snapshot snapshot;
@@ -137,6 +133,10 @@ public final class AspaSource implements AutoCloseable {
                                 readDocument(input),
                                 attributes.lastModifiedTime().toInstant()),
                         null);
+            } catch (IOException e) {
+                // The same version may be readable at the next attempt.
+                fileVersion = List.of();
+                throw e;
             }
         }
     }
@@ -149,7 +149,9 @@ public final class AspaSource implements AutoCloseable {
         connection.setReadTimeout(TIMEOUT_MILLIS);
         connection.setRequestProperty("Accept", "application/json");
         connection.setRequestProperty("Accept-Encoding", "gzip");
-        lastDownload.conditions().forEach(connection::setRequestProperty);
+        if (!isTimestampDue()) {
+            lastDownload.conditions().forEach(connection::setRequestProperty);
+        }
         try {
             int status = connection.getResponseCode();
             if (status == HttpURLConnection.HTTP_OK) {
@@ -162,7 +164,7 @@ public final class AspaSource implements AutoCloseable {
         }
         AspaJson.Document document = lastDownload.document();
         if (document == null) {
-            throw new BadInputException(lastDownload.error());
+            throw new BadInputException(AspaJson.NO_RECORDS_MESSAGE);
         }
         long modifiedMillis = lastDownload.modifiedMillis();
         setSnapshot(
@@ -171,20 +173,25 @@ public final class AspaSource implements AutoCloseable {
                 null);
     }
 
-    /** @throws BadInputException on a syntax error, which may be a truncated transfer and so is not cached */
-    private static Download readDownload(HttpURLConnection connection) throws IOException {
+    /** A validator's tag may stay the same while its timestamp advances, which only a full download shows. */
+    private boolean isTimestampDue() {
+        Long ageSeconds = getStatus().ageSeconds();
+        return lastDownload.document() != null
+                && ageSeconds != null
+                && ageSeconds + settings.refreshSeconds() >= settings.maxAgeSeconds() / 2;
+    }
+
+    /** Throws unless the body is complete JSON, so that no tag is cached with a part of its document. */
+    private Download readDownload(HttpURLConnection connection) throws IOException {
         Map<String, String> conditions = new HashMap<>();
-        CONDITION_HEADERS.forEach((requestHeader, responseHeader) ->
-                conditions.computeIfAbsent(requestHeader, unused -> connection.getHeaderField(responseHeader)));
-        try {
-            return new Download(
-                    conditions, connection.getLastModified(), readDocument(connection.getInputStream()), "");
-        } catch (BadInputException e) {
-            if (e.getCause() instanceof JacksonException) {
-                throw e;
-            }
-            return new Download(conditions, 0, null, String.valueOf(e.getMessage()));
+        conditions.computeIfAbsent("If-None-Match", unused -> connection.getHeaderField("ETag"));
+        // The document can change again within the second of its modification.
+        if (connection.getLastModified() != connection.getDate()) {
+            conditions.computeIfAbsent("If-Modified-Since", unused -> connection.getHeaderField("Last-Modified"));
         }
+        InputStream body = new ResponseBody(connection.getInputStream(), connection.getContentLengthLong(), clock);
+        AspaJson.Document document = AspaJson.findDocument(TextLines.createReader(body));
+        return new Download(conditions, connection.getLastModified(), document);
     }
 
     private static AspaJson.Document readDocument(InputStream input) throws IOException {

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.hopproof.net.Polling.waitUntil;
 
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -13,6 +16,8 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
@@ -25,6 +30,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Execution(ExecutionMode.CONCURRENT)
 class AspaSourceTest {
@@ -172,5 +179,98 @@ class AspaSourceTest {
                 .containsExactly(10L, 20L, 40L, 160L, 300L, 300L);
         assertThat(AspaSettings.of("rpki.json").maxAgeSeconds()).isEqualTo(7200);
         assertThat(new AspaSettings("rpki.json", 10_000, null).maxAgeSeconds()).isEqualTo(20_000);
+    }
+
+    private static HttpServer startValidator(HttpHandler handler) throws IOException {
+        HttpServer validator = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        validator.createContext("/json", handler);
+        validator.start();
+        return validator;
+    }
+
+    private static String formatUrl(HttpServer validator) {
+        return "http://127.0.0.1:" + validator.getAddress().getPort() + "/json";
+    }
+
+    /** Responds with a constant tag, and sends at most {@code maxLength} bytes of {@code body}. */
+    private static void sendTagged(HttpExchange exchange, String body, int maxLength) throws IOException {
+        try (exchange) {
+            exchange.getResponseHeaders().set("ETag", "\"1\"");
+            if (exchange.getRequestHeaders().containsKey("If-None-Match")) {
+                exchange.sendResponseHeaders(304, -1);
+                return;
+            }
+            exchange.sendResponseHeaders(200, body.length());
+            exchange.getResponseBody().write(body.getBytes(UTF_8), 0, Math.min(maxLength, body.length()));
+            exchange.getResponseBody().flush();
+            if (maxLength < body.length()) {
+                throw new IOException("the server closes the connection when its handler fails");
+            }
+        }
+    }
+
+    /** The body ends before its first value, or after the first of two. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 35})
+    void downloadsTheDocumentAgainAfterAnInterruptedResponse(int sentLength) throws Exception {
+        String body = "\n{\"customer\": 7, \"providers\": [8]}\n{\"customer\": 1, \"providers\": [2]}";
+        AtomicInteger requestCount = new AtomicInteger();
+        HttpServer validator = startValidator(exchange ->
+                sendTagged(exchange, body, requestCount.getAndIncrement() == 0 ? sentLength : body.length()));
+        try (AspaSource source = startSource(formatUrl(validator))) {
+            awaitAnswer(1, 2, Answer.PROVIDER);
+            assertThat(source.getStatus().error()).isNull();
+        } finally {
+            validator.stop(0);
+        }
+    }
+
+    @Test
+    void followsTheTimestampOfAValidatorWhoseTagDoesNotChange() throws Exception {
+        HttpServer validator = startValidator(exchange -> sendTagged(
+                exchange, "{\"metadata\": {\"generated\": " + nowSeconds + "}, " + RECORDS + "}", Integer.MAX_VALUE));
+        try (AspaSource source = startSource(formatUrl(validator))) {
+            awaitAnswer(1, 2, Answer.PROVIDER);
+            nowSeconds.addAndGet(1800);
+            waitUntil(source::getStatus, new AspaStatus(State.CURRENT, 1, 0L, null)::equals);
+        } finally {
+            validator.stop(0);
+        }
+    }
+
+    @Test
+    void abandonsADownloadAtItsDeadline() throws Exception {
+        AtomicLong nowNanos = new AtomicLong();
+        AtomicInteger requestCount = new AtomicInteger();
+        HttpServer validator = startValidator(exchange -> {
+            if (requestCount.getAndIncrement() > 0) {
+                sendTagged(exchange, "{" + RECORDS + "}", Integer.MAX_VALUE);
+                return;
+            }
+            exchange.sendResponseHeaders(200, 0);
+            while (true) {
+                exchange.getResponseBody().write(' ');
+                exchange.getResponseBody().flush();
+                nowNanos.addAndGet(TimeUnit.SECONDS.toNanos(1));
+            }
+        });
+        Clock clock = new Clock() {
+            @Override
+            public long getMonotonicNanos() {
+                return nowNanos.get();
+            }
+
+            @Override
+            public long getWallMillis() {
+                return 1000 * nowSeconds.get();
+            }
+        };
+        try (AspaSource source = new AspaSource(
+                new AspaSettings(formatUrl(validator), 1, 3600), directory::resolve, clock, records::set)) {
+            awaitAnswer(1, 2, Answer.PROVIDER);
+            assertThat(source.getStatus().error()).isNull();
+        } finally {
+            validator.stop(0);
+        }
     }
 }
