@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 public interface VerdictListener {
     void onVerdict(long requestId, Result result);
 
-    /** Reports that the verdict, the reason or a flag of a watched route differs from the last one reported. */
+    /** Reports that the verdict, the reason, a flag or the leaking hops of a watched route differ from the last report. */
     default void onVerdictChange(long routeId, Result result) {}
 
     /** Follows each burst of results, so that the listener can send what it has buffered. */

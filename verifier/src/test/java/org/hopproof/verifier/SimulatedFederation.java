@@ -22,6 +22,7 @@ import org.hopproof.log.client.InMemoryLog;
 import org.hopproof.log.client.LogView;
 import org.hopproof.log.directory.Commands;
 import org.hopproof.log.directory.Directory;
+import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.net.Clock;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.net.Identity;
@@ -54,6 +55,9 @@ final class SimulatedFederation implements Clock {
     /** The questions of one event loop that the transport holds, past which it refuses. */
     int transportWindowSize = Integer.MAX_VALUE;
 
+    /** The time that passes with each reading of the monotonic clock, which makes the event loops slow. */
+    int clockReadMicros;
+
     int refusedQuestionCount;
     int maxInFlightCount;
     long nowMillis = 1_000;
@@ -62,6 +66,7 @@ final class SimulatedFederation implements Clock {
     private final PriorityQueue<Reply> replies =
             new PriorityQueue<>(Comparator.comparingLong(Reply::dueMillis).thenComparingLong(Reply::sequence));
     private long sequence;
+    private long busyMicros;
     private long busyUntilMicros;
     private LogView view;
 
@@ -116,11 +121,16 @@ final class SimulatedFederation implements Clock {
     }
 
     void admitMember(int asn) {
-        SimulatedProver prover = new SimulatedProver();
-        provers.put(asn, prover);
-        log.admit(List.of(prover.keys.createAdmission(asn)));
-        log.appendAll(List.of(Commands.bindHost(log.getDirectory(), asn, prover.keys, HOST, null)))
+        admitMemberWithoutHost(asn);
+        log.appendAll(List.of(Commands.bindHost(log.getDirectory(), asn, provers.get(asn).keys, HOST, null)))
                 .join();
+        syncLog();
+    }
+
+    void admitMemberWithoutHost(int asn) {
+        SimulatedProver prover = provers.computeIfAbsent(asn, unused -> new SimulatedProver());
+        prover.keys = NetworkKeys.generate();
+        log.admit(List.of(prover.keys.createAdmission(asn)));
         syncLog();
     }
 
@@ -147,6 +157,10 @@ final class SimulatedFederation implements Clock {
                 syncLog();
             }
             channels.forEach(channel -> channel.advanceTimeBy(1, TimeUnit.MILLISECONDS));
+            busyMicros = Math.max(0, busyMicros - 1_000);
+            if (busyMicros > 0) {
+                continue;
+            }
             while (!replies.isEmpty() && replies.peek().dueMillis() <= nowMillis) {
                 replies.remove().delivery().run();
             }
@@ -162,7 +176,8 @@ final class SimulatedFederation implements Clock {
 
     @Override
     public long getMonotonicNanos() {
-        return TimeUnit.MILLISECONDS.toNanos(nowMillis);
+        busyMicros += clockReadMicros;
+        return TimeUnit.MILLISECONDS.toNanos(nowMillis) + TimeUnit.MICROSECONDS.toNanos(busyMicros);
     }
 
     @Override
@@ -172,7 +187,7 @@ final class SimulatedFederation implements Clock {
 
     private void syncLog() {
         if (isLogReachable) {
-            view = new LogView(log.getDirectory(), getMonotonicNanos(), nowMillis);
+            view = new LogView(log.getDirectory(), TimeUnit.MILLISECONDS.toNanos(nowMillis), nowMillis);
         }
     }
 

@@ -63,7 +63,7 @@ final class SimulatedProver {
     static final long INHERITING_TOKEN = -1;
     static final long PLAIN_TOKEN = 1;
 
-    final NetworkKeys keys = NetworkKeys.generate();
+    NetworkKeys keys;
     Behavior behavior = Behavior.ANSWERS;
     int roundTripMillis = 2;
 

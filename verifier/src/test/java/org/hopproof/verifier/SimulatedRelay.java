@@ -3,6 +3,8 @@ package org.hopproof.verifier;
 import io.netty.channel.EventLoop;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import org.hopproof.core.commitment.OwnCommitment;
@@ -14,6 +16,9 @@ import org.hopproof.transport.SealedAnswerSource;
 final class SimulatedRelay implements SealedAnswerSource.Factory {
     /** Applied to each sealed answer. Null is a miss. */
     UnaryOperator<byte[]> answerFilter = UnaryOperator.identity();
+
+    /** The networks of which it has no bundle. */
+    final Set<Integer> unsealedAsns = new HashSet<>();
 
     boolean isConnected = true;
     int windowSize = SealedAnswerSource.MAX_WINDOW_SIZE;
@@ -69,6 +74,11 @@ final class SimulatedRelay implements SealedAnswerSource.Factory {
     private byte[] findAnswer(int prover, int epoch, byte[] id) {
         Directory directory = federation.log.getDirectory();
         OwnCommitment commitment = federation.provers.get(prover).findCommitment(epoch, directory);
+        if (commitment == null
+                || directory.getEpoch(directory.findIndex(prover)) == 0
+                || unsealedAsns.contains(prover)) {
+            return null;
+        }
         SealedAnswerCipher cipher = new SealedAnswerCipher();
         byte[] idAndKey = new byte[id.length + SealedAnswerCipher.KEY_LENGTH];
         for (int index = 0; index < commitment.getLeafCount(); index++) {

@@ -45,6 +45,9 @@ public final class Directory {
     /** For each network, the host of each slot and then the leaf count. A question needs both, and both change rarely. */
     final int[] proverRows;
 
+    /** 1 for a member, and 0 for any other network. */
+    final int[] memberFlags;
+
     final int memberCount;
 
     Directory(DirectoryEditor editor, ChainHead head) {
@@ -59,6 +62,7 @@ public final class Directory {
         networks = editor.buildNetworks();
         asns = editor.buildColumn(base -> base.asns, NetworkRecord::asn);
         epochs = editor.buildColumn(base -> base.epochs, NetworkRecord::getEpoch);
+        memberFlags = editor.buildColumn(base -> base.memberFlags, network -> network.isMember() ? 1 : 0);
         roots = editor.buildRoots();
         proverRows = editor.buildColumn(
                 base -> base.proverRows,
@@ -77,6 +81,7 @@ public final class Directory {
         hostsVersion = new Object();
         asns = new int[0];
         epochs = asns;
+        memberFlags = asns;
         roots = new byte[0][];
         proverRows = asns;
         memberCount = 0;
@@ -121,9 +126,10 @@ public final class Directory {
         return hostsVersion == older.hostsVersion;
     }
 
-    /** Returns the networks that are new since {@code older}, or have another epoch or other hosts. Takes linear time. */
+    /** Returns the networks that are new since {@code older}, or differ in membership, epoch or hosts. Takes linear time. */
     public IntSet findChangedAsns(Directory older) {
         IntSet changed = new IntOpenHashSet();
+        addMismatches(older.memberFlags, memberFlags, 1, changed);
         addMismatches(older.epochs, epochs, 1, changed);
         addMismatches(older.proverRows, proverRows, ROW_WIDTH, changed);
         return changed;

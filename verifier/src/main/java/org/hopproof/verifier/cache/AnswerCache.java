@@ -39,7 +39,7 @@ public final class AnswerCache {
     /** An entry is the key, the state, and the words of the ends. End 0 has the smaller ASN. */
     private static final int STRIDE = 4;
 
-    /** The time of the last failure (32 bits), the flags of each end (4 and 4), and the id of the details (24). */
+    /** The flags of each end (4 and 4 bits), and the id of the details (24). */
     private static final int STATE = 1;
 
     private static final int ENDS = 2;
@@ -144,14 +144,14 @@ public final class AnswerCache {
         entries[getStateIndex(end)] = isSet ? state | shiftFlags(end, flags) : state & ~shiftFlags(end, flags);
     }
 
-    /** Returns the monotonic time of the last failure at either end. It wraps. */
-    public int getFailureMillis(int end) {
-        return (int) (table[getStateIndex(end)] >> 32);
+    /** Returns the time since the last live question to {@code end} was answered or failed. */
+    public long getOutcomeAgeMillis(int end, long nowMillis) {
+        // The absolute value, because another event loop may have read the clock later than this one.
+        return Math.abs((long) ((int) nowMillis - details.getOutcomeMillis(getDetailsId(end))));
     }
 
-    public void setFailureMillis(int end, int millis) {
-        long[] entries = table;
-        entries[getStateIndex(end)] = (long) millis << 32 | (entries[getStateIndex(end)] & 0xFFFF_FFFFL);
+    public void setOutcomeMillis(int end, long millis) {
+        details.setOutcomeMillis(getDetailsId(end), (int) millis);
     }
 
     /** Returns the token that {@code end} returned with its last answer, or 0. */

@@ -15,7 +15,7 @@ final class LinkDetails {
     /** The hash of the shared lookup (upper half) and that of the last live question's tokens. */
     private static final int HASHES = 1;
 
-    /** The first node of the list of waiters, or 0. A node is a waiter and, below it, the index of the next node. */
+    /** The time of the last live outcome (upper half), and the index of the first node of the waiters. */
     private static final int WAITERS = 2;
 
     private static final int STRIDE = 3;
@@ -31,7 +31,7 @@ final class LinkDetails {
     private long[][] pages = new long[1][];
     private int endCount;
 
-    /** The nodes after the first. Index 0 ends a list. */
+    /** A node is a waiter and, below it, the index of the next node. Index 0 ends a list. */
     private long[] nodes = new long[2];
 
     private int nodeCount = 1;
@@ -86,20 +86,29 @@ final class LinkDetails {
         getPage(id)[getOffset(id) + HASHES] = (long) lookupHash << 32 | Integer.toUnsignedLong(tokenHash);
     }
 
+    int getOutcomeMillis(int id) {
+        return (int) (getPage(id)[getOffset(id) + WAITERS] >> 32);
+    }
+
+    void setOutcomeMillis(int id, int millis) {
+        long[] page = getPage(id);
+        page[getOffset(id) + WAITERS] = (long) millis << 32 | (page[getOffset(id) + WAITERS] & NEXT_MASK);
+    }
+
     void addWaiter(int id, long waiter) {
         long[] page = getPage(id);
-        long first = page[getOffset(id) + WAITERS];
-        page[getOffset(id) + WAITERS] = waiter << NEXT_BITS | (first == 0 ? 0 : storeNode(first));
+        long word = page[getOffset(id) + WAITERS];
+        page[getOffset(id) + WAITERS] = (word & ~NEXT_MASK) | storeNode(waiter << NEXT_BITS | (word & NEXT_MASK));
     }
 
     void removeWaiters(int id, LongArrayList target) {
         long[] page = getPage(id);
-        long node = page[getOffset(id) + WAITERS];
-        page[getOffset(id) + WAITERS] = 0;
-        while (node != 0) {
+        int index = (int) page[getOffset(id) + WAITERS];
+        page[getOffset(id) + WAITERS] &= ~NEXT_MASK;
+        while (index != 0) {
+            long node = removeNode(index);
             target.add(node >>> NEXT_BITS);
-            int next = (int) node & NEXT_MASK;
-            node = next == 0 ? 0 : removeNode(next);
+            index = (int) node & NEXT_MASK;
         }
     }
 

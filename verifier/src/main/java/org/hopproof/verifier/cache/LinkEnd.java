@@ -19,6 +19,9 @@ public final class LinkEnd {
     /** The last failure was that of a question without link tokens, so it says nothing about one with them. */
     public static final int FAILED_WITHOUT_TOKEN = 1 << 8;
 
+    /** The end's sealed answer was opened, so another lookup in this epoch would add nothing. */
+    public static final int UNSEALED = 1 << 9;
+
     private static final int ANSWER_MASK = 3;
     private static final int FAILURE_SHIFT = 2;
     private static final int FAILURE_MASK = 15;

@@ -27,8 +27,11 @@ import org.jspecify.annotations.Nullable;
  * it for longer pass a {@link TokenSearcher} first.
  */
 final class AnswerFetcher {
-    /** How long a network that has refused the question about its own leaf, as release 0.2.0 does, is not asked again. */
-    private static final int OWN_LEAF_REFUSAL_MILLIS = 30_000;
+    /**
+     * How long a network that has refused the question about its own leaf, as release 0.2.0 does, is not asked again. A block
+     * has the same effect, and its end must reach watched routes within 30 s.
+     */
+    private static final int OWN_LEAF_REFUSAL_MILLIS = 20_000;
 
     /** How long refreshes wait for a bundle that the relay awaits, before they ask its prover. */
     private static final int MAX_BUNDLE_WAIT_MILLIS = 900;
@@ -95,6 +98,26 @@ final class AnswerFetcher {
             }
         }
         return fetchLiveAnswer(querier, endIndex, end, needsClaim);
+    }
+
+    /**
+     * Looks up the sealed answer of an end that has answered not_provider live, since only the sealed one has the peer
+     * key. Returns whether the evaluation now waits or is blocked.
+     */
+    boolean awaitPeerKey(int endIndex) {
+        Querier querier = evaluation.getOwner().querier;
+        AnswerCache cache = querier.cache();
+        int end = cache.findEnd(evaluation.path.getEndAsn(endIndex), evaluation.path.getEndAsn(endIndex ^ 1));
+        long firstHalf = evaluation.getTokenHalf(endIndex, 0);
+        long secondHalf = evaluation.getTokenHalf(endIndex, 1);
+        boolean mayGetPeerKey = end != AnswerCache.NO_END
+                && firstHalf > 0
+                && secondHalf > 0
+                && (cache.getWord(end) & LinkEnd.UNSEALED) == 0
+                && LinkEnd.getCurrentAnswer(cache.getWord(end), log.getDirectory()) == Answer.NOT_PROVIDER;
+        // A result without the lookup is not final.
+        evaluation.isRetryable |= mayGetPeerKey && !evaluation.mayWait;
+        return mayGetPeerKey && evaluation.mayWait && awaitLookup(querier, endIndex, end, firstHalf, secondHalf);
     }
 
     /**
@@ -318,9 +341,8 @@ final class AnswerFetcher {
         Reason failure = LinkEnd.getFailure(word);
         int cacheMillis =
                 failure == Reason.NO_COMMITMENT ? OWN_LEAF_REFUSAL_MILLIS : TokenSearcher.FAILURE_CACHE_MILLIS;
-        // The absolute value, because another event loop may have read the clock later than this one.
         return failure != Reason.NONE
-                        && Math.abs((long) ((int) log.getNowMillis() - cache.getFailureMillis(end))) < cacheMillis
+                        && cache.getOutcomeAgeMillis(end, log.getNowMillis()) < cacheMillis
                         && LinkEnd.getEpoch(word) == getCurrentEpoch(word)
                 ? failure
                 : Reason.NONE;

@@ -97,7 +97,8 @@ final class PathEvaluator {
         }
         VerdictRules.decidePath(result, path.getHopCount(), RELATIONS[relationOrdinal], path.getRole(), missingCause);
         if (result.verdict.isDecided()) {
-            evaluation.isRetryable = false;
+            // A missing answer may still show another leaker.
+            evaluation.isRetryable &= result.leakProven;
         } else if (result.reason == Reason.PEERING_UNCONFIRMED && missingCause != Reason.NONE) {
             // Both ends have answered, but their claims could not be fetched together.
             result.reason = missingCause;

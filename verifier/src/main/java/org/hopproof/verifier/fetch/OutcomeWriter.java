@@ -44,14 +44,20 @@ final class OutcomeWriter {
         AnswerCache cache = questions.getOwner().cache();
         int end = closeQuestion(cache);
         Answer answer = OpeningVerifier.isProvider(bytes, offset) ? Answer.PROVIDER : Answer.NOT_PROVIDER;
-        if (end != AnswerCache.NO_END && getAnswer(cache, end) == Answer.NONE) {
+        // Another event loop may have written the answer of a later epoch.
+        if (end != AnswerCache.NO_END
+                && LinkEnd.getEpoch(cache.getWord(end)) <= questions.getInt(OpenQuestions.EPOCH)) {
             int keyOffset = offset + openingLength;
             if (answer == Answer.NOT_PROVIDER
                     && openingVerifier.verifyPeerKey(
                             bytes, OpeningVerifier.getPeerLockOffset(offset), bytes, keyOffset)) {
                 answer = Answer.PEER;
             }
-            storeAnswer(cache, end, answer, bytes, offset, openingLength);
+            Answer cachedAnswer = getAnswer(cache, end);
+            if (cachedAnswer == Answer.NONE || (cachedAnswer == Answer.NOT_PROVIDER && answer == Answer.PEER)) {
+                storeAnswer(cache, end, answer, bytes, offset, openingLength);
+            }
+            cache.setWord(end, cache.getWord(end) | LinkEnd.UNSEALED);
             EvidenceCollector evidence = questions.getOwner().evidence();
             if (evidence != null && answer == Answer.PEER) {
                 evidence.addPeerKey(
@@ -71,10 +77,13 @@ final class OutcomeWriter {
         AnswerCache cache = questions.getOwner().cache();
         int end = closeQuestion(cache);
         boolean isProvider = OpeningVerifier.isProvider(bytes, offset);
+        long unsealedFlag = getAnswer(cache, end) == Answer.NONE ? 0 : cache.getWord(end) & LinkEnd.UNSEALED;
         // A claim that was opened stays open for its epoch.
         Answer answer =
                 isProvider ? Answer.PROVIDER : getAnswer(cache, end) == Answer.PEER ? Answer.PEER : Answer.NOT_PROVIDER;
         storeAnswer(cache, end, answer, bytes, offset, openingLength);
+        cache.setWord(end, cache.getWord(end) | unsealedFlag);
+        cache.setOutcomeMillis(end, log.getNowMillis());
         cache.setAnswerToken(end, answerToken);
         cache.setTokenHash(end, questions.getInt(OpenQuestions.TOKEN_HASH));
         boolean hasOtherMember = !questions.isAboutOwnLeaf() && questions.getInt(OpenQuestions.SUBJECT_EPOCH) != 0;
@@ -129,7 +138,7 @@ final class OutcomeWriter {
         if (LinkEnd.hasFailedForLackOfToken(word)) {
             cache.setTokenHash(end, questions.getInt(OpenQuestions.TOKEN_HASH));
         }
-        cache.setFailureMillis(end, (int) log.getNowMillis());
+        cache.setOutcomeMillis(end, log.getNowMillis());
     }
 
     /** Returns the question's end. A private lookup may find its link evicted. */

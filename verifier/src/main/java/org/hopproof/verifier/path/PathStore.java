@@ -21,7 +21,7 @@ public class PathStore {
     public static final long AMBIGUOUS = -1;
 
     /** The ints at the start of the header that belong to a subclass. */
-    protected static final int OWN_FIELD_COUNT = 4;
+    protected static final int OWN_FIELD_COUNT = 7;
 
     static final int KEY = OWN_FIELD_COUNT;
     static final int EVALUATION = KEY + 2;

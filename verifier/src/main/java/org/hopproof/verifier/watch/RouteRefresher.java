@@ -14,6 +14,8 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongOpenCustomHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.hopproof.core.crypto.SecretHash;
 import org.hopproof.verifier.cache.AnswerCache;
@@ -35,6 +37,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Retries have queues of their own. The scan for changes never waits for a prover: when too many requests are
  * open, it evaluates a path from the cache and leaves the questions to a retry. It also ends the verdicts that have
  * expired, so no other member can delay that.
+ *
+ * <p>Scans share one cursor that wraps around, so a change does not wait for the scan of an earlier one. A verdict expires
+ * earlier by the time that a scan takes, so that the last path of a large table is also in time.
  */
 final class RouteRefresher {
     @FunctionalInterface
@@ -59,6 +64,16 @@ final class RouteRefresher {
     /** Expiries within this time share one scan. */
     private static final int EXPIRY_RESOLUTION_MILLIS = 500;
 
+    /** A scan joins a running one at most this often, which bounds their number. */
+    private static final int SCAN_INTERVAL_MILLIS = 2_000;
+
+    /** A scan that has run this long gets most of its event loop. */
+    private static final int OVERDUE_SCAN_MILLIS = 3_000;
+
+    /** The time that a scan is assumed to need until a longer one has been measured. */
+    private static final int ASSUMED_ROUTES_PER_MILLI = 100;
+
+    private static final int MAX_SCAN_ESTIMATE_MILLIS = 21_000;
     private static final int MAX_TRACKED_CHANGES = 4_096;
     /** The refused paths that are retried in each tick even without spare capacity, so that no load starves them. */
     private static final int MIN_POSTPONED_COUNT = 8;
@@ -104,7 +119,26 @@ final class RouteRefresher {
         }
     }
 
+    /** One pass over all paths, for new changes or for the paths with one of {@code flags}. */
+    private static final class Scan {
+        final @Nullable Changes changes;
+        final int flags;
+        final int startMillis;
+        long endPosition;
+
+        @Nullable
+        LongSet deferredLinks;
+
+        Scan(@Nullable Changes changes, int flags, int startMillis, long endPosition) {
+            this.changes = changes;
+            this.flags = flags;
+            this.startMillis = startMillis;
+            this.endPosition = endPosition;
+        }
+    }
+
     private final WatchedPaths paths;
+    private final WatchScheduler watcher;
     private final OwnPolicy ownPolicy;
     private final AnswerCache cache;
     private final LogReader log;
@@ -119,15 +153,21 @@ final class RouteRefresher {
     private final Timer retryTimer = new Timer();
     private final Timer tokenTimer = new Timer();
     private @Nullable Changes waitingChanges;
-    private @Nullable Changes scannedChanges;
-    private @Nullable LongSet deferredLinks;
+
+    /** The running scans, oldest first. */
+    private final List<Scan> scans = new ArrayList<>();
+
     private OwnPolicy.@Nullable Snapshot lastSnapshot;
     private int lastOutcomeCount;
     private boolean wasLogUsable;
-    private int scannedFlags;
+    private int lastScanMillis;
+    private int scanEstimateMillis;
+    private boolean prefersTokenless;
 
-    /** The next path of the running scan for changes, or 0. */
-    private int cursor;
+    /** The next path of the running scans, and how often it has wrapped. */
+    private int cursor = WatchedPaths.FIRST_ID;
+
+    private long lapCount;
 
     RouteRefresher(
             WatchedPaths paths,
@@ -136,6 +176,7 @@ final class RouteRefresher {
             WatchScheduler watcher,
             PathRefresher pathRefresher) {
         this.paths = paths;
+        this.watcher = watcher;
         this.ownPolicy = ownPolicy;
         this.cache = cache;
         log = watcher.log;
@@ -159,7 +200,7 @@ final class RouteRefresher {
 
     /** Evaluates every path again at once. */
     void refreshAllPaths() {
-        openChanges(getNowMillis() + REFRESH_MARGIN_MILLIS, 0).affectsAllPaths = true;
+        openChanges(getScanEndMillis() + REFRESH_MARGIN_MILLIS, 0).affectsAllPaths = true;
     }
 
     /** Retries a path that lacks a link token, once the cache has an answer that another route may have got. */
@@ -187,11 +228,33 @@ final class RouteRefresher {
 
     /** Returns the expiry for a verdict whose renewal failed before a scan reached its path. */
     int getExpiryMillis() {
-        Changes oldest = scannedChanges != null ? scannedChanges : waitingChanges;
-        return oldest != null ? oldest.expiryMillis : getNowMillis() + REFRESH_MARGIN_MILLIS;
+        for (Scan scan : scans) {
+            if (scan.changes != null) {
+                return scan.changes.expiryMillis;
+            }
+        }
+        return waitingChanges != null ? waitingChanges.expiryMillis : getScanEndMillis() + REFRESH_MARGIN_MILLIS;
     }
 
-    /** Starts a scan if one is due and none is running. */
+    /** Returns whether a later scan might reach the path only after its expiry. */
+    boolean hasExpired(int pathId) {
+        return paths.getExpiryMillis(pathId) - getScanEndMillis() <= 0;
+    }
+
+    /** Returns when a scan that starts now is expected to have ended. */
+    private int getScanEndMillis() {
+        return getNowMillis() + scanEstimateMillis;
+    }
+
+    boolean hasOverdueScan() {
+        return getRunningMillis() >= OVERDUE_SCAN_MILLIS;
+    }
+
+    private int getRunningMillis() {
+        return scans.isEmpty() ? 0 : getNowMillis() - scans.get(0).startMillis;
+    }
+
+    /** Starts the scans and retries that are due. */
     @SuppressWarnings("ReferenceEquality")
     void startScanIfDue() {
         int nowMillis = getNowMillis();
@@ -201,14 +264,22 @@ final class RouteRefresher {
         }
         lastSnapshot = snapshot;
         wasLogUsable = log.isUsable();
-        if (cursor == 0) {
+        // Twice the measured time, since a scan that pushes results is slower than one that keeps them.
+        long measuredMillis = 2L * Math.max(lastScanMillis, getRunningMillis());
+        scanEstimateMillis = (int) Math.min(
+                Math.max(measuredMillis, watcher.watchedRouteCount / ASSUMED_ROUTES_PER_MILLI),
+                MAX_SCAN_ESTIMATE_MILLIS);
+        if (scans.isEmpty() || nowMillis - scans.get(scans.size() - 1).startMillis >= SCAN_INTERVAL_MILLIS) {
+            Changes changes = null;
             if (changeTimer.resetIfDue(nowMillis)) {
-                scannedChanges = waitingChanges;
+                changes = waitingChanges;
                 waitingChanges = null;
             }
-            scannedFlags = (deferredTimer.resetIfDue(nowMillis) ? DEFERRED : 0)
-                    | (expiryTimer.resetIfDue(nowMillis) ? EXPIRING : 0);
-            cursor = scannedChanges != null || scannedFlags != 0 ? WatchedPaths.FIRST_ID : 0;
+            int flags = (deferredTimer.resetIfDue(nowMillis) ? DEFERRED : 0)
+                    | (expiryTimer.resetIfDue(getScanEndMillis()) ? EXPIRING : 0);
+            if (changes != null || flags != 0) {
+                scans.add(new Scan(changes, flags, nowMillis, getPosition(lapCount + 1)));
+            }
         }
         if (wasLogUsable && failedPaths.getDueCount() == 0 && retryTimer.resetIfDue(nowMillis)) {
             failedPaths.setDueCount(Integer.MAX_VALUE);
@@ -222,20 +293,23 @@ final class RouteRefresher {
     }
 
     boolean isScanning() {
-        return cursor != 0 || findDueQueue() != null;
+        return !scans.isEmpty() || findDueQueue() != null;
     }
 
+    /** The failed paths and those that lack a token take turns, so that neither can starve the other. */
     private @Nullable RetryQueue findDueQueue() {
-        return postponedPaths.getDueCount() > 0
-                ? postponedPaths
-                : failedPaths.getDueCount() > 0
-                        ? failedPaths
-                        : tokenlessPaths.getDueCount() > 0 ? tokenlessPaths : null;
+        if (postponedPaths.getDueCount() > 0) {
+            return postponedPaths;
+        }
+        if (tokenlessPaths.getDueCount() > 0 && (prefersTokenless || failedPaths.getDueCount() == 0)) {
+            return tokenlessPaths;
+        }
+        return failedPaths.getDueCount() > 0 ? failedPaths : null;
     }
 
     /** Continues a scan for about {@code workUnits} paths. Returns false if it must wait for open requests to end. */
     boolean continueScan(int workUnits) {
-        if (cursor != 0) {
+        if (!scans.isEmpty()) {
             scanChanges(workUnits);
             return true;
         }
@@ -243,6 +317,7 @@ final class RouteRefresher {
             postponedPaths.setDueCount(0);
         }
         RetryQueue queue = findDueQueue();
+        prefersTokenless = !prefersTokenless;
         if (queue == null || !scheduler.acceptsRetry()) {
             return false;
         }
@@ -255,40 +330,61 @@ final class RouteRefresher {
         return true;
     }
 
+    private long getPosition(long lap) {
+        return lap << 32 | cursor;
+    }
+
     private void scanChanges(int workUnits) {
         int remainingUnits = workUnits;
-        while (remainingUnits > 0 && cursor < paths.getEndId()) {
-            int pathId = cursor;
-            cursor = paths.getNextId(pathId);
-            remainingUnits -= SCAN_COST;
-            // An evaluation ends on the newest view, so its path needs nothing.
-            if (paths.hasFlag(pathId, FREE | EVALUATING)) {
-                continue;
+        while (remainingUnits > 0 && !scans.isEmpty()) {
+            if (cursor < paths.getEndId()) {
+                int pathId = cursor;
+                cursor = paths.getNextId(pathId);
+                remainingUnits -= scanPath(pathId) ? SCAN_COST + EVALUATION_COST : SCAN_COST;
+            } else {
+                cursor = WatchedPaths.FIRST_ID;
+                lapCount++;
             }
-            if (markIfChanged(pathId) || paths.hasFlag(pathId, scannedFlags & DEFERRED)) {
-                // Paths that wait for a silent prover must not occupy the requests of the others.
-                boolean isRetry = paths.hasFlag(pathId, RETRY);
-                boolean mayAsk = isRetry ? scheduler.acceptsRetry() : scheduler.acceptsBackgroundPath();
-                pathRefresher.refreshPath(
-                        pathId, !mayAsk ? Evaluation.CACHE_ONLY : isRetry ? Evaluation.RETRY : Evaluation.BACKGROUND);
-                remainingUnits -= EVALUATION_COST;
-            } else if (paths.hasFlag(pathId, scannedFlags & EXPIRING) && paths.hasFlag(pathId, DECIDED)) {
-                if (paths.getExpiryMillis(pathId) - getNowMillis() > 0) {
-                    scheduleExpiry(pathId);
-                } else {
-                    pathRefresher.refreshPath(pathId, Evaluation.CACHE_ONLY);
-                    remainingUnits -= EVALUATION_COST;
-                }
+            while (!scans.isEmpty() && getPosition(lapCount) >= scans.get(0).endPosition) {
+                finishScan(scans.remove(0));
             }
-        }
-        if (cursor >= paths.getEndId()) {
-            finishScan();
         }
     }
 
+    /** Returns whether the path was submitted for an evaluation. */
+    private boolean scanPath(int pathId) {
+        // An evaluation ends on the newest view, so its path needs nothing.
+        if (paths.hasFlag(pathId, FREE | EVALUATING)) {
+            return false;
+        }
+        boolean isDue = false;
+        int scannedFlags = 0;
+        for (int index = 0; index < scans.size(); index++) {
+            isDue |= markIfChanged(pathId, scans.get(index));
+            scannedFlags |= scans.get(index).flags;
+        }
+        if (isDue || paths.hasFlag(pathId, scannedFlags & DEFERRED)) {
+            // Paths that wait for a silent prover must not occupy the requests of the others.
+            boolean isRetry = paths.hasFlag(pathId, RETRY);
+            boolean mayAsk = isRetry ? scheduler.acceptsRetry() : scheduler.acceptsBackgroundPath();
+            pathRefresher.refreshPath(
+                    pathId, !mayAsk ? Evaluation.CACHE_ONLY : isRetry ? Evaluation.RETRY : Evaluation.BACKGROUND);
+            return true;
+        }
+        if (!paths.hasFlag(pathId, scannedFlags & EXPIRING) || !paths.hasFlag(pathId, DECIDED)) {
+            return false;
+        }
+        if (!hasExpired(pathId)) {
+            scheduleExpiry(pathId);
+            return false;
+        }
+        pathRefresher.refreshPath(pathId, Evaluation.CACHE_ONLY);
+        return true;
+    }
+
     /** Returns whether the path must be refreshed now. A path that only rests on a changed peering is deferred. */
-    private boolean markIfChanged(int pathId) {
-        Changes changes = scannedChanges;
+    private boolean markIfChanged(int pathId, Scan scan) {
+        Changes changes = scan.changes;
         if (changes == null) {
             return false;
         }
@@ -306,27 +402,26 @@ final class RouteRefresher {
         }
         if (isDeferred) {
             paths.setFlags(pathId, DEFERRED, true);
-            if (deferredLinks == null) {
-                deferredLinks = new LongOpenCustomHashSet(SecretHash.LONG_STRATEGY);
+            if (scan.deferredLinks == null) {
+                scan.deferredLinks = new LongOpenCustomHashSet(SecretHash.LONG_STRATEGY);
             }
-            deferredLinks.add(
+            scan.deferredLinks.add(
                     AnswerCache.getKey(paths.getAsn(pathId, peeringHop), paths.getAsn(pathId, peeringHop + 1)));
         }
         return isDue;
     }
 
-    private void finishScan() {
-        if (scannedChanges != null && deferredLinks != null) {
+    private void finishScan(Scan scan) {
+        // A short scan may have touched few paths, so it lowers the estimate only by an eighth.
+        lastScanMillis = Math.max(getNowMillis() - scan.startMillis, lastScanMillis / 8 * 7);
+        if (scan.changes != null && scan.deferredLinks != null) {
             // A running window is kept, so that a network that changes every second is refreshed once per window.
             if (!deferredTimer.isSet) {
                 deferredTimer.setIfEarlier(
-                        getNowMillis() + getDelayMillis(deferredLinks.size(), MAX_DEFERRED_WINDOW_MILLIS));
+                        getNowMillis() + getDelayMillis(scan.deferredLinks.size(), MAX_DEFERRED_WINDOW_MILLIS));
             }
-            deferredTimer.setIfEarlier(scannedChanges.expiryMillis - REFRESH_MARGIN_MILLIS);
+            deferredTimer.setIfEarlier(scan.changes.expiryMillis - REFRESH_MARGIN_MILLIS - scanEstimateMillis);
         }
-        deferredLinks = null;
-        scannedChanges = null;
-        cursor = 0;
     }
 
     private Changes openChanges(int expiryMillis, int delayMillis) {

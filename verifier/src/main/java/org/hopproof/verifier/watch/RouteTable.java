@@ -42,6 +42,14 @@ public final class RouteTable extends PathSource {
         void onBlockedHop(int prover, int subject);
     }
 
+    private enum Change {
+        NONE,
+        /** A leak is reported again, and the result is pushed to the routes that were told another code. */
+        DETAILS,
+        /** The result is pushed to every route. */
+        LEAK_HOPS
+    }
+
     /** Sixteen full tables. */
     private static final int MAX_ROUTE_COUNT = 16_000_000;
 
@@ -129,33 +137,51 @@ public final class RouteTable extends PathSource {
         int pathId = evaluation.getPathId();
         int resultCode = ResultCodes.encodeResult(result);
         boolean keepsOldResult = keepsOldResult(evaluation, result, pathId);
-        boolean updatesAllRoutes =
-                !keepsOldResult && (resultCode != paths.getResultCode(pathId) || paths.hasFlag(pathId, MIXED));
+        Change change = keepsOldResult ? Change.NONE : storeResult(evaluation, result, resultCode);
         if (keepsOldResult) {
             paths.setFlags(pathId, EVALUATING | DEFERRED, false);
-            paths.setFlags(pathId, MIXED, true);
             refresher.scheduleExpiry(pathId);
-        } else {
-            paths.setResult(pathId, resultCode, findPeeringHop(result, evaluation.path.getHopCount()));
-            paths.setFlags(pathId, DECIDED, result.verdict == Verdict.VALID || result.leakProven);
         }
         scheduleRetry(evaluation, result, pathId);
         // The routes that await their first result are the newest, and so come first.
         for (int route = paths.getFirstRoute(pathId); route != NO_ROUTE; route = routes.getNext(route)) {
             int oldCode = routes.getResultCode(route);
-            if (oldCode != ResultCodes.AWAITING && !updatesAllRoutes) {
+            if (oldCode != ResultCodes.AWAITING && change == Change.NONE) {
                 break;
             }
-            if (oldCode != resultCode) {
-                routes.setResultCode(route, resultCode);
-                if (result.leakProven) {
-                    startLeak(route, evaluation.path, result, !ResultCodes.isLeakProven(oldCode));
-                } else {
-                    endLeak(routes.getRouteId(route), oldCode);
-                }
+            if (keepsOldResult) {
+                paths.setFlags(pathId, MIXED, true);
+            }
+            routes.setResultCode(route, resultCode);
+            if (result.leakProven) {
+                startLeak(route, evaluation.path, result, !ResultCodes.isLeakProven(oldCode));
+            } else {
+                endLeak(routes.getRouteId(route), oldCode);
+            }
+            if (oldCode != resultCode || change == Change.LEAK_HOPS) {
                 listener.onRouteResult(routes.getRouteId(route), result, oldCode == ResultCodes.AWAITING);
             }
         }
+    }
+
+    /** Makes {@code result} that of all of the path's routes, and returns how it may differ from what they were told. */
+    private Change storeResult(Evaluation evaluation, Result result, int resultCode) {
+        int pathId = evaluation.getPathId();
+        boolean isMixed = paths.hasFlag(pathId, MIXED);
+        boolean isSameCode = resultCode == paths.getResultCode(pathId) && !isMixed;
+        paths.setResult(pathId, resultCode, findPeeringHop(result, evaluation.path.getHopCount()));
+        paths.setFlags(pathId, DECIDED, result.verdict == Verdict.VALID || result.leakProven);
+        if (!result.leakProven) {
+            return isSameCode ? Change.NONE : Change.DETAILS;
+        }
+        int citationHash = LeakSummary.hashCitations(result);
+        if (isSameCode && citationHash == paths.getCitationHash(pathId)) {
+            return Change.NONE;
+        }
+        int leakHopHash = LeakSummary.hashLeakHops(result, evaluation.path.getRole());
+        boolean hasSameLeakHops = leakHopHash == paths.getLeakHopHash(pathId) && !isMixed;
+        paths.setLeak(pathId, citationHash, leakHopHash, LeakSummary.findCitedEnds(result));
+        return hasSameLeakHops ? Change.DETAILS : Change.LEAK_HOPS;
     }
 
     @Override
@@ -192,7 +218,7 @@ public final class RouteTable extends PathSource {
 
     /**
      * Valid and a proven leak outlast a failed renewal while their epochs are usable, so that a slow prover causes no
-     * flap. Answers that contradict them end them at once.
+     * flap. Answers that contradict them end them at once, and so does a result that has renewed every answer of the leak.
      */
     private boolean keepsOldResult(Evaluation evaluation, Result result, int pathId) {
         boolean isRefused = result.verdict == Verdict.REFUSED;
@@ -203,11 +229,15 @@ public final class RouteTable extends PathSource {
             return false;
         }
         boolean hadLeak = ResultCodes.isLeakProven(paths.getResultCode(pathId));
-        if (hadLeak ? result.rampCheck == Verdict.VALID : result.leakProven) {
+        boolean isContradicted = hadLeak
+                ? result.rampCheck == Verdict.VALID
+                        || (paths.getCitedEnds(pathId) & ~LeakSummary.findCitedEnds(result)) == 0
+                : result.leakProven;
+        if (isContradicted) {
             return false;
         }
         paths.startExpiry(pathId, refresher.getExpiryMillis());
-        return paths.getExpiryMillis(pathId) - (int) watcher.log.getNowMillis() > 0;
+        return !refresher.hasExpired(pathId);
     }
 
     private void scheduleRetry(Evaluation evaluation, Result result, int pathId) {
@@ -216,7 +246,7 @@ public final class RouteTable extends PathSource {
             refresher.postponeRetry(pathId);
         } else if (evaluation.isRetryable || result.verdict == Verdict.REFUSED) {
             refresher.scheduleRetry(pathId);
-        } else if (evaluation.lacksLinkToken && !result.verdict.isDecided()) {
+        } else if (evaluation.lacksLinkToken && result.verdict != Verdict.VALID) {
             refresher.scheduleTokenRetry(pathId);
         }
     }

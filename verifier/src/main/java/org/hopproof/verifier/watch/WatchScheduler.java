@@ -27,6 +27,9 @@ public final class WatchScheduler {
     /** A refresh leaves most of the event loop to new updates, also while its code is not compiled. */
     private static final long SLICE_NANOS = TimeUnit.MICROSECONDS.toNanos(300);
 
+    /** The 30 s in which a verdict must reflect a change come before the latency of new updates. */
+    private static final long OVERDUE_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+
     private static final int SLICE_PAUSE_MICROS = 500;
     private static final int WORK_UNITS_PER_STEP = 256;
 
@@ -97,11 +100,6 @@ public final class WatchScheduler {
         addChanges(
                 current.directory().findChangedAsns(previous.directory()),
                 LogReader.toMillis(previous.syncSendMonotonicNanos()) + OLD_VERDICT_LIFETIME_MILLIS);
-        // The record of a new member stops counting before that member has an epoch.
-        if (aspaRecords.getSize() > 0
-                && current.directory().getMemberCount() != previous.directory().getMemberCount()) {
-            tables.forEach(table -> table.refresher.refreshAllPaths());
-        }
     }
 
     private void addChanges(IntCollection asns, long expiryMillis) {
@@ -146,12 +144,16 @@ public final class WatchScheduler {
     /** After a failure, the next tick continues the scans. */
     private void runSlice() {
         isSliceScheduled = false;
-        long endNanos = log.readNanos() + SLICE_NANOS;
+        long startNanos = log.readNanos();
+        long elapsedNanos = 0;
         int waitingCount = 0;
-        while (waitingCount < scanningTables.size() && endNanos - log.readNanos() > 0) {
+        for (;
+                waitingCount < scanningTables.size() && elapsedNanos < OVERDUE_SLICE_NANOS;
+                elapsedNanos = log.readNanos() - startNanos) {
             log.refresh();
             RouteTable table = scanningTables.removeFirst();
-            waitingCount = table.refresher.continueScan(WORK_UNITS_PER_STEP) ? 0 : waitingCount + 1;
+            boolean mayRun = elapsedNanos < SLICE_NANOS || table.refresher.hasOverdueScan();
+            waitingCount = mayRun && table.refresher.continueScan(WORK_UNITS_PER_STEP) ? 0 : waitingCount + 1;
             pipeline.runStages();
             if (table.refresher.isScanning()) {
                 scanningTables.add(table);

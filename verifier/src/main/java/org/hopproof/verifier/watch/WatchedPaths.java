@@ -54,6 +54,12 @@ final class WatchedPaths extends PathStore {
     private static final int EXPIRY = 2;
     private static final int ROUTE_COUNT = 3;
 
+    /** These three are from {@link LeakSummary}, and have a meaning only while the last result has a proven leak. */
+    private static final int CITATION_HASH = 4;
+
+    private static final int LEAK_HOP_HASH = 5;
+    private static final int CITED_ENDS = 6;
+
     private final HashIndex idsByKey = new HashIndex(this::getKey);
 
     /** The head of the free list of each record size. */
@@ -140,6 +146,24 @@ final class WatchedPaths extends PathStore {
     /** Records the result that all routes were told, and clears the flags. */
     void setResult(int id, int resultCode, int peeringHop) {
         resetState(id, (peeringHop + 1) << 24 | resultCode << 16);
+    }
+
+    int getCitationHash(int id) {
+        return readField(id, CITATION_HASH);
+    }
+
+    int getLeakHopHash(int id) {
+        return readField(id, LEAK_HOP_HASH);
+    }
+
+    int getCitedEnds(int id) {
+        return readField(id, CITED_ENDS);
+    }
+
+    void setLeak(int id, int citationHash, int leakHopHash, int citedEnds) {
+        writeField(id, CITATION_HASH, citationHash);
+        writeField(id, LEAK_HOP_HASH, leakHopHash);
+        writeField(id, CITED_ENDS, citedEnds);
     }
 
     private void resetState(int id, int state) {
