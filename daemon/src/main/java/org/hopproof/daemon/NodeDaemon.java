@@ -240,8 +240,14 @@ public final class NodeDaemon implements Closeable {
         public boolean isServing() {
             return host.whenReady().isDone()
                     && host.isConnected()
-                    && !host.getProvers().isCatchingUp()
+                    && host.getProvers().isServingAny()
                     && host.getMirror().getView().isUsable(host.getClock());
+        }
+
+        @Override
+        public boolean isServing(int asn) {
+            Node node = host.findNode(asn);
+            return node != null && host.getProvers().getAnswerCheck().isServing(node.getProver());
         }
 
         @Override

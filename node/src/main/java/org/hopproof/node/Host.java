@@ -15,6 +15,7 @@ import org.hopproof.net.Clock;
 import org.hopproof.net.Environment;
 import org.hopproof.net.Identity;
 import org.hopproof.net.Transport;
+import org.hopproof.prover.AnswerCheck;
 import org.hopproof.prover.ProverGroup;
 import org.hopproof.prover.budget.BudgetGroup;
 import org.hopproof.transport.HostTransport;
@@ -70,8 +71,11 @@ public final class Host implements Closeable {
                 hostTransport.getEndpoint(),
                 mirror::getView,
                 clock);
+        AnswerCheck answerCheck = provers.getAnswerCheck();
         nodes = provers.getProvers().stream()
-                .map(prover -> new Node(prover, verifiers.createVerifier(prover.getAsn(), prover::findCommitted)))
+                .map(prover -> new Node(
+                        prover,
+                        verifiers.createVerifier(prover.getAsn(), epoch -> answerCheck.findCommitted(prover, epoch))))
                 .toList();
         nodes.forEach(node -> nodesByAsn.put(node.getAsn(), node));
         provers.whenReady().whenComplete((unused, failure) -> {

@@ -17,6 +17,7 @@ import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.core.policy.Relation;
+import org.hopproof.log.client.LogMirror;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.prover.budget.Budget;
 import org.hopproof.prover.budget.BudgetState;
@@ -40,6 +41,7 @@ public final class Prover {
     private final int asn;
     private final Consumer<ChangeRequest> committer;
     private final PartnerTable partnerTable;
+    private final LogMirror mirror;
     private final AtomicLong credentialVersion;
     private final Semaphore queueSlots = new Semaphore(MAX_QUEUED_CHANGE_COUNT);
     private volatile StoredNetwork network;
@@ -52,12 +54,18 @@ public final class Prover {
     private volatile List<Partner> partners;
     private volatile List<Fingerprint> mergedHosts = List.of();
     private volatile boolean isLastChangeReplicated;
-    private @Nullable NetworkSecrets appliedSecrets;
+
+    /** The secrets that the budget follows. Written under this object's lock. */
+    private volatile @Nullable NetworkSecrets appliedSecrets;
+
+    /** The secrets of the last {@link #updateCredentialVersion}; null if they were outdated. */
+    private @Nullable NetworkSecrets announcedSecrets;
 
     Prover(
             StoredNetwork network,
             Consumer<ChangeRequest> committer,
             PartnerTable partnerTable,
+            LogMirror mirror,
             AtomicLong credentialVersion,
             QuestionCounters questionCounters,
             int groupIndex) {
@@ -66,6 +74,8 @@ public final class Prover {
         this.network = network;
         this.committer = committer;
         this.partnerTable = partnerTable;
+        this.mirror = mirror;
+        announcedSecrets = network.secrets();
         this.credentialVersion = credentialVersion;
         asn = network.asn();
         partners = partnerTable.assignHosts(asn, network.secrets().hosts());
@@ -90,18 +100,35 @@ public final class Prover {
 
     /** Returns what {@code credential} permits; null if it is not one of this network, or may have been replaced. */
     public @Nullable Access authenticate(String credential) {
-        return isOutdated ? null : network.secrets().authenticate(credential);
+        NetworkSecrets secrets = findCurrentSecrets();
+        return secrets == null ? null : secrets.authenticate(credential);
     }
 
     /** Returns the credential that opens only the host's metrics; null if it may have been replaced. */
     public @Nullable String findMetricsCredential() {
-        return isOutdated ? null : network.secrets().deriveMetricsCredential();
+        NetworkSecrets secrets = findCurrentSecrets();
+        return secrets == null ? null : secrets.deriveMetricsCredential();
+    }
+
+    /**
+     * Returns the stored secrets that the mirror shows as current, also if the committer has yet to promote them; null if
+     * the store lacks them.
+     */
+    private @Nullable NetworkSecrets findCurrentSecrets() {
+        // Read before the network, which holds a pending change before the log does.
+        LoggedNetwork logged = LoggedNetwork.find(mirror.getView().directory(), asn);
+        StoredNetwork promoted = logged == null ? network : logged.promoteSecrets(network);
+        return isOutdated || (logged != null && logged.isOutdated(promoted)) ? null : promoted.secrets();
     }
 
     /** Raises {@link ProverUnavailableException} if the prover accepts no credential because its store is outdated. */
     public void checkCredentialsCurrent() {
-        if (isOutdated) {
-            throw createUnavailable();
+        if (isOutdated()) {
+            ProverStatus.State state =
+                    hasPartners() ? ProverStatus.State.CATCHING_UP : ProverStatus.State.SECRETS_OUTDATED;
+            throw isOutdated
+                    ? createUnavailable()
+                    : createFailure(ProverStatus.of(state, 0).describeCause());
         }
     }
 
@@ -348,28 +375,44 @@ public final class Prover {
         if (!previous.hosts().equals(newNetwork.secrets().hosts())) {
             partners = partnerTable.assignHosts(asn, newNetwork.secrets().hosts());
         }
-        if (!previous.hasSameCredentials(newNetwork.secrets())) {
-            credentialVersion.incrementAndGet();
-        }
+        updateCredentialVersion();
     }
 
     /** Puts the stored secrets into effect, unless the log shows them to be outdated. For the committer's thread. */
     void applyLog(@Nullable Fingerprint loggedCommitter, boolean isBehindLog) {
         committerHost = loggedCommitter;
-        NetworkSecrets secrets = network.secrets();
-        if (!isBehindLog && !secrets.equals(appliedSecrets)) {
-            getBudget().setState(BudgetState.decode(secrets.budgetState()));
-            applyShare(getBudget());
-            appliedSecrets = secrets;
+        isOutdated = isBehindLog;
+        applySecrets();
+        updateCredentialVersion();
+    }
+
+    /** Makes the budget follow the secrets that the mirror shows as current. Returns false if the store lacks them. */
+    boolean applySecrets() {
+        NetworkSecrets secrets = findCurrentSecrets();
+        return secrets != null && (secrets.equals(appliedSecrets) || applyChangedSecrets());
+    }
+
+    /** Reads the secrets again under the lock, so that a slow thread cannot put older ones back. */
+    private synchronized boolean applyChangedSecrets() {
+        NetworkSecrets secrets = findCurrentSecrets();
+        Budget opened = budget;
+        if (secrets != null && opened != null) {
+            configureBudget(opened, secrets);
         }
-        if (isOutdated != isBehindLog) {
-            isOutdated = isBehindLog;
+        return secrets != null;
+    }
+
+    /** Has open sessions authenticated again if the accepted credentials have changed since the last call. */
+    synchronized void updateCredentialVersion() {
+        NetworkSecrets secrets = findCurrentSecrets();
+        if (announcedSecrets != null && (secrets == null || !secrets.hasSameCredentials(announcedSecrets))) {
             credentialVersion.incrementAndGet();
         }
+        announcedSecrets = secrets;
     }
 
     boolean isOutdated() {
-        return isOutdated;
+        return findCurrentSecrets() == null;
     }
 
     List<Partner> getPartners() {
@@ -423,18 +466,20 @@ public final class Prover {
         isLastChangeReplicated = hasAllCopies();
     }
 
-    void setBudget(Budget budget) {
-        if (!isOutdated) {
-            applyShare(budget);
+    synchronized void setBudget(Budget budget) {
+        NetworkSecrets secrets = findCurrentSecrets();
+        if (secrets != null) {
+            configureBudget(budget, secrets);
         }
         this.budget = budget;
     }
 
-    private void applyShare(Budget target) {
-        NetworkSecrets secrets = network.secrets();
+    private void configureBudget(Budget target, NetworkSecrets secrets) {
+        target.setState(BudgetState.decode(secrets.budgetState()));
         target.setShare(
                 Math.max(0, secrets.findHostPosition(partnerTable.getLocalFingerprint())),
                 Math.max(1, secrets.hosts().size()));
+        appliedSecrets = secrets;
     }
 
     /** {@code newAnswerable} includes {@code newCurrent}, so a reader between the two writes finds either epoch. */

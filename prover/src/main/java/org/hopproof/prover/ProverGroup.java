@@ -18,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.hopproof.core.path.Asn;
@@ -72,10 +73,11 @@ public final class ProverGroup implements QuestionHandler, Closeable {
     private final AtomicLong credentialVersion = new AtomicLong();
     private final Queue<Delivery> deliveries = new ConcurrentLinkedQueue<>();
     private final Responder responder;
+    private final AnswerCheck answerCheck;
     private final ReadBarrier readBarrier;
     private final Queue<ChangeRequest> requests = new ConcurrentLinkedQueue<>();
     private final Semaphore wakeups = new Semaphore(0);
-    private final Consumer<LogView> syncListener = this::wakeCommitter;
+    private final Consumer<LogView> syncListener = this::handleSync;
     private final CompletableFuture<Void> ready = new CompletableFuture<>();
     private final Thread thread = new DefaultThreadFactory("committer", true).newThread(this::runCommitter);
     private volatile @Nullable BudgetGroup budgets;
@@ -84,6 +86,7 @@ public final class ProverGroup implements QuestionHandler, Closeable {
     private volatile boolean hasLoggedLedger;
     private volatile boolean isStopped;
     private Map<State, Integer> loggedCounts = Map.of();
+    private @Nullable Directory lastSyncDirectory;
 
     private ProverGroup(
             Path dataDirectory,
@@ -107,6 +110,7 @@ public final class ProverGroup implements QuestionHandler, Closeable {
                         networks.get(index),
                         this::submitRequest,
                         partnerTable,
+                        mirror,
                         credentialVersion,
                         questionCounters,
                         index))
@@ -114,7 +118,8 @@ public final class ProverGroup implements QuestionHandler, Closeable {
         provers.forEach(prover -> proverByAsn.put(prover.getAsn(), prover));
         committer = new Committer(provers, store, mirror, host, clock, wakeups::release);
         responder = new Responder(mirror, questionCounters);
-        readBarrier = new ReadBarrier(mirror, host, new LocalNetworks());
+        answerCheck = new AnswerCheck(mirror, host, clock, committer::getAppliedView);
+        readBarrier = new ReadBarrier(mirror, host, answerCheck, new LocalNetworks());
         lock = DataDirectoryLock.acquire(dataDirectory);
     }
 
@@ -171,6 +176,7 @@ public final class ProverGroup implements QuestionHandler, Closeable {
 
     /** Stops all provers for good, because another process has started with this host's key. */
     public void markReplaced() {
+        answerCheck.markReplaced();
         committer.markReplaced();
         wakeups.release();
     }
@@ -196,6 +202,10 @@ public final class ProverGroup implements QuestionHandler, Closeable {
                 && (view.isUsable(clock) || !(prover.hasPartners() || mirror.isDenied()));
     }
 
+    public AnswerCheck getAnswerCheck() {
+        return answerCheck;
+    }
+
     public ReadBarrier getReadBarrier() {
         return readBarrier;
     }
@@ -219,15 +229,19 @@ public final class ProverGroup implements QuestionHandler, Closeable {
                 && getPartners().stream().allMatch(partner -> partner.isUp() || partner.isDown());
     }
 
-    /** Returns whether every network is behind its other hosts, so that routers should use one of those. */
-    public boolean isCatchingUp() {
-        return provers.stream().allMatch(prover -> prover.getStatus().state() == State.CATCHING_UP);
+    /** Returns whether routers should use this host for any of its networks. */
+    public boolean isServingAny() {
+        return provers.stream().anyMatch(answerCheck::isServing);
     }
 
     /** Returns the number of provers in each state that has any. */
     public Map<State, Integer> countByState() {
+        return countStates(answerCheck::getStatus);
+    }
+
+    private Map<State, Integer> countStates(Function<Prover, ProverStatus> statusReader) {
         Map<State, Integer> counts = new EnumMap<>(State.class);
-        provers.forEach(prover -> counts.merge(prover.getStatus().state(), 1, Integer::sum));
+        provers.forEach(prover -> counts.merge(statusReader.apply(prover).state(), 1, Integer::sum));
         return counts;
     }
 
@@ -238,19 +252,23 @@ public final class ProverGroup implements QuestionHandler, Closeable {
 
     @Override
     public void handleQuestions(Question[] questions, int count, AnswerWriter writer) {
-        // Without the log, this host cannot know of a revocation, a move or a change of the secrets.
-        LogView view = mirror.getView();
-        LogView applied = committer.getAppliedView();
-        boolean isUsable = (view.directory().sharesNetworks(applied.directory()) ? view : applied).isUsable(clock);
+        boolean isFollowingLog = answerCheck.isFollowingLog();
         @Nullable Prover[] batch = new Prover[count];
-        for (int index = 0; isUsable && index < count; index++) {
-            batch[index] = proverByAsn.get(questions[index].prover);
+        for (int index = 0; isFollowingLog && index < count; index++) {
+            Prover prover = proverByAsn.get(questions[index].prover);
+            batch[index] = prover == null || answerCheck.findDenial(prover) != null ? null : prover;
         }
         responder.answerQuestions(batch, questions, writer);
     }
 
-    private void wakeCommitter(LogView unused) {
+    /** Runs on the mirror's thread, so that open sessions lose a replaced credential while the committer is blocked. */
+    private void handleSync(LogView view) {
         wakeups.release();
+        Directory previous = lastSyncDirectory;
+        lastSyncDirectory = view.directory();
+        if (previous == null || !view.directory().sharesNetworks(previous)) {
+            provers.forEach(Prover::updateCredentialVersion);
+        }
     }
 
     private void submitRequest(ChangeRequest request) {
@@ -264,7 +282,6 @@ public final class ProverGroup implements QuestionHandler, Closeable {
     private void runCommitter() {
         try {
             waitForFirstSync();
-            markOutdatedProvers(mirror.getView().directory());
             openBudgets(mirror.getView().directory());
             committer.rebuildTrees();
             runRounds();
@@ -290,16 +307,6 @@ public final class ProverGroup implements QuestionHandler, Closeable {
             drainRequests();
             committer.stopIfExcluded();
             wakeups.tryAcquire(POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
-        }
-    }
-
-    /** Ends the credentials of an old disk now, because the first round follows the rebuilding of the trees by seconds. */
-    private void markOutdatedProvers(Directory directory) {
-        for (Prover prover : provers) {
-            LoggedNetwork logged = LoggedNetwork.find(directory, prover.getAsn());
-            if (logged != null && logged.isOutdatedAfterPromotion(prover.getNetwork())) {
-                prover.applyLog(logged.findCommitter(), true);
-            }
         }
     }
 
@@ -462,7 +469,7 @@ public final class ProverGroup implements QuestionHandler, Closeable {
     }
 
     private void reportStates() {
-        Map<State, Integer> counts = countByState();
+        Map<State, Integer> counts = countStates(Prover::getStatus);
         counts.forEach((state, count) -> {
             if (!count.equals(loggedCounts.get(state))) {
                 logState(state, count);

@@ -3,13 +3,11 @@ package org.hopproof.prover;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.hopproof.log.client.LogMirror;
 import org.hopproof.net.Address;
 import org.hopproof.net.Fingerprint;
-import org.hopproof.prover.ProverStatus.State;
 import org.hopproof.prover.replication.Partner;
 import org.hopproof.prover.replication.Replicator;
 import org.hopproof.prover.store.StoredNetwork;
@@ -24,16 +22,15 @@ public final class ReadBarrier {
     /** A network's only host has made every change itself unless the network has moved, so it can do without the log. */
     private static final long SINGLE_HOST_TIMEOUT_MILLIS = 500;
 
-    /** The states in which no other host has a newer policy. */
-    private static final Set<State> READABLE_STATES = Set.of(State.READY, State.NO_POLICY, State.COMMITMENT_LOST);
-
     private final LogMirror mirror;
     private final Fingerprint host;
+    private final AnswerCheck answerCheck;
     private final Replicator.Local local;
 
-    ReadBarrier(LogMirror mirror, Fingerprint host, Replicator.Local local) {
+    ReadBarrier(LogMirror mirror, Fingerprint host, AnswerCheck answerCheck, Replicator.Local local) {
         this.mirror = mirror;
         this.host = host;
+        this.answerCheck = answerCheck;
         this.local = local;
     }
 
@@ -48,25 +45,12 @@ public final class ReadBarrier {
                         .orTimeout(SINGLE_HOST_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
                         .handle((view, failure) -> List.of());
         return unreachableHosts.thenApply(addresses -> {
-            ProverStatus status = getStatus(prover);
-            if (!READABLE_STATES.contains(status.state())) {
+            ProverStatus status = answerCheck.getStatus(prover);
+            if (!AnswerCheck.CURRENT_STATES.contains(status.state())) {
                 throw prover.createFailure(status.describeCause());
             }
             return addresses;
         });
-    }
-
-    /** Like {@link Prover#getStatus}, but not ready if the mirror already shows a move or an epoch that the prover lacks. */
-    public ProverStatus getStatus(Prover prover) {
-        ProverStatus status = prover.getStatus();
-        LoggedNetwork logged = LoggedNetwork.find(mirror.getView().directory(), prover.getAsn());
-        if (status.state() != State.READY || logged == null) {
-            return status;
-        }
-        if (!logged.isHostedBy(host)) {
-            return ProverStatus.of(State.MOVED, 0);
-        }
-        return prover.findCommitted(logged.getLastEpoch()) == null ? ProverStatus.of(State.CATCHING_UP, 0) : status;
     }
 
     /** The sync follows the copies, because a merge needs a directory that is at least as new as they are. */
@@ -84,8 +68,9 @@ public final class ReadBarrier {
                         .orTimeout(CATCH_UP_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS))
                 .handle((merged, failure) -> {
                     if (failure != null) {
-                        throw prover.getStatus().operatorAction() != null
-                                ? prover.createUnavailable()
+                        ProverStatus status = answerCheck.getStatus(prover);
+                        throw status.operatorAction() != null
+                                ? prover.createFailure(status.describeCause())
                                 : prover.createFailure("this host cannot catch up with the log, so it may lack a change"
                                         + " made at another host; try again, or use another host");
                     }

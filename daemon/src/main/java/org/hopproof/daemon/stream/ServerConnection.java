@@ -277,12 +277,18 @@ final class ServerConnection extends FrameDecoder {
 
     private boolean isHeartbeatDue() {
         return version > 1
-                ? tickCount % TICKS_PER_HEARTBEAT == 0 || authenticator.isServing() != isReportedAsServing
+                ? tickCount % TICKS_PER_HEARTBEAT == 0 || isServing() != isReportedAsServing
                 : version == 1 && tickCount % TICKS_PER_SECOND == 0;
     }
 
+    /** A heartbeat has one flag for all sessions of the connection. */
+    private boolean isServing() {
+        return authenticator.isServing()
+                && loginsBySession.values().stream().allMatch(login -> authenticator.isServing(login.asn));
+    }
+
     private void writeHeartbeat() {
-        isReportedAsServing = authenticator.isServing();
+        isReportedAsServing = isServing();
         Frames.writeHeartbeat(replies.getBuffer(), version, isReportedAsServing);
     }
 

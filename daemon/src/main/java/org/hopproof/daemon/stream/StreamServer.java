@@ -44,6 +44,11 @@ public final class StreamServer implements AutoCloseable {
         default boolean isServing() {
             return true;
         }
+
+        /** Returns whether the host can also decide the routes of {@code asn}, which may be behind its other hosts. */
+        default boolean isServing(int asn) {
+            return true;
+        }
     }
 
     private static final int MAX_CONSOLIDATED_FLUSHES = 64;

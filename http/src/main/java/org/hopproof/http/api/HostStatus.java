@@ -127,7 +127,7 @@ public record HostStatus(
                     + " s ago; verdicts are unknown (stale_log)");
         }
         for (Node node : host.getNodes()) {
-            ProverStatus status = host.getProvers().getReadBarrier().getStatus(node.getProver());
+            ProverStatus status = host.getProvers().getAnswerCheck().getStatus(node.getProver());
             boolean isStarting = view.isSynced() && status.state() == ProverStatus.State.STARTING;
             if ((isStarting || status.operatorAction() != null) && problems.size() < MAX_PROBLEM_COUNT) {
                 problems.add(Asn.format(node.getAsn()) + ": " + (isStarting ? "starting" : status.operatorAction()));

@@ -116,7 +116,7 @@ record StatusEndpoints(Host host, NodeServices services, EventLoopMonitor eventL
 
     private NetworkStatus getNetworkStatus(ApiRequest request) {
         Node node = request.getNode();
-        ProverStatus status = host.getProvers().getReadBarrier().getStatus(node.getProver());
+        ProverStatus status = host.getProvers().getAnswerCheck().getStatus(node.getProver());
         LeakCounts leaks = services.leaks().getCounts(node.getAsn());
         List<RouterStatus> routers = services.getRouters(node.getAsn());
         List<NetworkStatus.BlockedHop> blockedHops = node.getWatchedTable().listBlockedHops().stream()
