@@ -130,15 +130,14 @@ public final class VerifyCommand implements Callable<Integer> {
     }
 
     private Route parseArguments() throws IOException {
-        Update update = PastedText.parseRoute(String.join(" ", pathWords));
-        applyDefaultRole(update);
-        return new Route(0, createRequest(target.selectStreamProfile(target.requireAsn()), update));
+        InputRecord record = PastedText.parseRecord(String.join(" ", pathWords));
+        int verifier = record.verifier != 0 ? record.verifier : target.requireAsn();
+        resolveSession(record, verifier, parseRouteServers());
+        return new Route(0, createRequest(target.selectStreamProfile(verifier), record.update));
     }
 
-    private void applyDefaultRole(Update update) {
-        if (update.role == Role.UNSPECIFIED) {
-            update.role = role;
-        }
+    private IntSet parseRouteServers() {
+        return IntOpenHashSet.toSet(routeServerTexts.stream().mapToInt(Asn::parse));
     }
 
     private VerifyClient.Request createRequest(ClientProfile profile, Update update) {
@@ -183,7 +182,7 @@ public final class VerifyCommand implements Callable<Integer> {
 
     private void readRoutes(UpdateReader reader, int defaultVerifier, RoutePipeline pipeline) throws IOException {
         InputRecord record = new InputRecord();
-        IntSet routeServers = IntOpenHashSet.toSet(routeServerTexts.stream().mapToInt(Asn::parse));
+        IntSet routeServers = parseRouteServers();
         while (reader.readRecord(record)) {
             if (record.error != null) {
                 pipeline.addRoute(new Route(record.number, null, Result.refuse(Reason.MALFORMED_PATH, record.error)));
@@ -200,11 +199,7 @@ public final class VerifyCommand implements Callable<Integer> {
 
     private void resolveSession(InputRecord record, int verifier, IntSet routeServers) {
         Update update = record.update;
-        applyDefaultRole(update);
-        if (verifier == 0 && update.role == Role.UNSPECIFIED) {
-            update.role = Role.OBSERVER;
-        }
-        record.resolveNeighbor(verifier);
+        record.resolveSession(verifier, verifier == 0 && role == Role.UNSPECIFIED ? Role.OBSERVER : role);
         if (routeServers.contains(update.neighborAsn)) {
             if (update.role == Role.OBSERVER) {
                 update.neighborAsn = 0;

@@ -1,7 +1,11 @@
 package org.hopproof.formats.input;
 
+import org.hopproof.core.BadInputException;
+import org.hopproof.core.path.Asn;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
+import org.hopproof.formats.bgp.RouteDecoder;
+import org.hopproof.formats.text.UpdateLine;
 import org.jspecify.annotations.Nullable;
 
 /** One announced route of an input, or the error that replaces it. Mutable; not thread-safe. */
@@ -24,11 +28,41 @@ public final class InputRecord {
     /** Names the input, the line and the value of a bad record, whose {@link #update} is then undefined. */
     public @Nullable String error;
 
-    /** Makes {@link #peerAsn} the update's neighbor if the route is the verifier's own and came over eBGP. */
-    public void resolveNeighbor(int verifierAsn) {
-        if (peerAsn != 0 && peerAsn != verifierAsn && update.role != Role.OBSERVER) {
+    public void loadLine(UpdateLine line) {
+        update = line.update;
+        verifier = line.verifier;
+        peerAsn = line.peerAsn;
+        timeMillis = line.timeMillis;
+    }
+
+    /**
+     * Gives the update {@code defaultRole} and the neighbor {@link #peerAsn}, unless it states its own. The peer counts only
+     * if the route is the verifier's own and came over eBGP.
+     */
+    public void resolveSession(int verifierAsn, Role defaultRole) {
+        if (update.role == Role.UNSPECIFIED) {
+            update.role = defaultRole;
+        }
+        if (update.neighborAsn == 0
+                && peerAsn != verifierAsn
+                && peerAsn != RouteDecoder.AS_TRANS
+                && update.role != Role.OBSERVER) {
             update.neighborAsn = peerAsn;
         }
+    }
+
+    /**
+     * Returns the update of a request that only {@code verifierAsn} can serve, after {@link #resolveSession}.
+     *
+     * @throws BadInputException if the record names another verifier
+     */
+    public Update resolveUpdate(int verifierAsn, Role defaultRole) {
+        if (verifier != 0 && verifier != verifierAsn) {
+            throw new BadInputException(
+                    "verifier is " + Asn.format(verifier) + ", but the request is to " + Asn.format(verifierAsn));
+        }
+        resolveSession(verifierAsn, defaultRole);
+        return update;
     }
 
     void copyFrom(InputRecord source) {

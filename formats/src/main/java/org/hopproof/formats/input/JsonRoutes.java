@@ -7,10 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.hopproof.formats.bgp.RouteDecoder;
-import org.hopproof.formats.text.JsonValues;
 import org.hopproof.formats.text.SkippedInput;
 import org.hopproof.formats.text.UpdateJson;
-import org.hopproof.formats.text.UpdateLine;
 import org.hopproof.net.Json;
 import org.jspecify.annotations.Nullable;
 
@@ -36,17 +34,8 @@ final class JsonRoutes {
         }
     }
 
-    static void copyLine(UpdateLine line, InputRecord record) {
-        record.update = line.update;
-        record.verifier = line.verifier;
-        record.timeMillis = line.timeMillis;
-    }
-
     static void addUpdate(ObjectNode update, RouteQueue routes) {
-        routes.addRoute(record -> {
-            copyLine(UpdateJson.parseLine(update.toString()), record);
-            record.peerAsn = update.hasNonNull("peer_asn") ? JsonValues.readAsn("peer_asn", update.get("peer_asn")) : 0;
-        });
+        routes.addRoute(record -> record.loadLine(UpdateJson.parseLine(update.toString())));
     }
 
     /** Returns whether {@code value} holds a route or an item that was counted as skipped. */

@@ -7,11 +7,13 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.hopproof.core.BadInputException;
-import org.hopproof.core.path.Update;
 import org.hopproof.formats.text.SkippedInput;
 
 /** Parses text that a user typed or pasted, in any form that a route file may have. Thread-safe. */
 public final class PastedText {
+    /** Enough to tell the user how many routes a text has, or which line is bad, in place of the one expected route. */
+    private static final int MAX_RECORD_COUNT = 32;
+
     private PastedText() {}
 
     /**
@@ -20,8 +22,13 @@ public final class PastedText {
      * @throws BadInputException if there is neither, or if the text cannot be read to its end
      */
     public static List<InputRecord> parseRoutes(String text) {
+        return parseRoutes(text, Long.MAX_VALUE);
+    }
+
+    private static List<InputRecord> parseRoutes(String text, long maxRecordCount) {
         SkippedInput skipped = new SkippedInput();
-        TextSource source = new TextSource(new BufferedReader(new StringReader(text)), skipped);
+        TextSource source =
+                new TextSource(new BufferedReader(new StringReader(text)), new RouteQueue(skipped, maxRecordCount));
         List<InputRecord> records = new ArrayList<>();
         try {
             for (InputRecord record = new InputRecord(); source.readRecord(record); record = new InputRecord()) {
@@ -38,8 +45,8 @@ public final class PastedText {
     }
 
     /** @throws BadInputException unless {@code text} holds exactly one route and no bad line */
-    public static Update parseRoute(String text) {
-        List<InputRecord> records = parseRoutes(text);
+    public static InputRecord parseRecord(String text) {
+        List<InputRecord> records = parseRoutes(text, MAX_RECORD_COUNT);
         for (InputRecord record : records) {
             if (record.error != null) {
                 throw new BadInputException((records.size() == 1 ? "" : "line " + record.number + ": ") + record.error);
@@ -49,6 +56,6 @@ public final class PastedText {
             throw new BadInputException(
                     "the text holds " + records.size() + " routes; give one, or verify them as a file");
         }
-        return records.get(0).update;
+        return records.get(0);
     }
 }

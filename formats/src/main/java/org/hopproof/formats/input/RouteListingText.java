@@ -1,5 +1,6 @@
 package org.hopproof.formats.input;
 
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.hopproof.core.BadInputException;
@@ -26,13 +27,15 @@ final class RouteListingText {
     static final String DESTINATION = "(?:\\[[\\d.]+:\\d+]|[\\d.]+:\\d+:(?=\\d+\\.)|(?:\\d{5,}|\\d+\\.[\\d.]+):\\d+:)?("
             + RouteTableText.PREFIX + ")";
 
+    private static final String BIRD_ROUTE_TYPE = "(?:unicast|unreachable|blackhole|prohibit|multipath|via|dev)\\s";
+
     private static final String UNWRAP_ADVICE =
             "; turn off the terminal's line wrapping, or give JSON or only the ASNs";
 
     private static final Pattern PATH_START = Pattern.compile(
-            "(?i)[\\s\"'\u2018\u201C{(\\[]*(?:(?:AS ?)?\\d(?!\\d*(?:\\.\\d+\\.\\d|\\p{XDigit}*:))|local\\s*(?:[,(]|$)|[ie?]])");
+            "(?i)[\\s\"'\u2018\u201C{(\\[]*(?:(?:AS ?)?\\d(?!\\d*+(?:\\.\\d+\\.\\d|\\p{XDigit}*:))|local\\s*(?:[,(]|$)|[ie?]])");
     private static final Pattern PATH_LABEL = Pattern.compile(
-            "(?i)(BGP\\.as_path|bgp_path|AS[ _-]?path)(?:\\s*[:=]|\\s(?=\\s*(?:\\d|nil\\b)))\\s*(?:Merged\\[\\d+]:)?(.*)");
+            "(?is)(BGP\\.as_path|bgp_path|AS[ _-]?path)(?:\\s*[:=]|\\s(?=\\s*(?:\\d|nil\\b)))\\s*(?:Merged\\[\\d+]:)?(.*)");
 
     /** Junos uses the label of the path for its parts and for an annotation as well. */
     private static final Pattern NOT_A_PATH = Pattern.compile("\\s*(?:Recorded|AS[24] PA\\[.*)");
@@ -43,10 +46,14 @@ final class RouteListingText {
     private static final Pattern ENTRY_HEADER =
             Pattern.compile("BGP routing table entry (?:for|information of) (?:" + DESTINATION + "\\b)?");
     private static final Pattern ROUTE_HEADER = Pattern.compile(
-            "(?:\\* )?" + DESTINATION
-                    + "\\s+(?:[*+@#-]?\\[[A-Za-z]{3}|\\(\\d+ entr|(?:unicast|unreachable|blackhole|prohibit|multipath|via|dev)\\s)");
+            "(?:\\* )?" + DESTINATION + "(?:\\s*[*+@#-]?\\[[A-Za-z]{3}|\\s+(?:\\(\\d+ entr|" + BIRD_ROUTE_TYPE + "))");
+
+    /** The start of a further route of the same prefix. Any other text there is a destination that is not understood. */
+    private static final Pattern FURTHER_ROUTE =
+            Pattern.compile("[*+@#-]?(?:\\[[A-Za-z_]|\\w+ +Preference: )|" + BIRD_ROUTE_TYPE);
+
     private static final Pattern BIRD_ROUTE = Pattern.compile(
-            "\\[[A-Za-z_][\\w.:-]* [^\\]]*].{0,24}\\(\\d+[/\\d?-]*\\)(?: (\\[(?:AS(\\d{1,10}))?[ie?]]))?");
+            "\\[[A-Za-z_][\\w.:-]* [^\\[\\]]*].{0,24}\\(\\d[/\\d?-]*\\)(?: (\\[(?:AS(\\d{1,10}))?[ie?]]))?");
     private static final Pattern JUNOS_ROUTE = Pattern.compile("\\[(\\w+)/\\d|^[*+@#-]?(\\w+) +Preference: ");
     private static final Pattern NEXT_HOP_LINE =
             Pattern.compile("\\S+ .{0,60}from \\S+ \\(\\d+\\.|Nexthop \\S+ \\(via ");
@@ -58,6 +65,14 @@ final class RouteListingText {
     private final CommunityLines communities = new CommunityLines();
     private @Nullable String prefix;
     private boolean hasEntry;
+
+    /** The line that stands where the entry's prefix should, if it has none that can be read. Its routes are refused. */
+    private @Nullable String unreadDestination;
+
+    /** An unknown line since the prefix that is no attribute, and so may have named another destination. */
+    private @Nullable String possibleDestination;
+
+    private int prefixIndentation;
 
     /** Lines that are indented further are attributes, even if they start with a number. */
     private int attributeIndentation = Integer.MAX_VALUE;
@@ -119,9 +134,22 @@ final class RouteListingText {
         hasEntry = false;
     }
 
-    void startEntry(@Nullable String entryPrefix, int entryAttributeIndentation) {
+    /** Starts an entry of BIRD or Junos, whose further routes omit {@code entryPrefix}. */
+    void startPrefix(String entryPrefix, int indentation) {
+        startEntry(entryPrefix, 0);
+        prefixIndentation = indentation;
+    }
+
+    /** Returns whether the entry is in the layout of BIRD or Junos, in which no attribute is a prefix alone. */
+    boolean hasRouteSummaries() {
+        return attributeIndentation == 0;
+    }
+
+    private void startEntry(@Nullable String entryPrefix, int entryAttributeIndentation) {
         finishRoute();
         prefix = entryPrefix;
+        unreadDestination = null;
+        possibleDestination = null;
         hasEntry = true;
         attributeIndentation = entryAttributeIndentation;
         listIndentation = -1;
@@ -146,9 +174,9 @@ final class RouteListingText {
     }
 
     /** Returns whether {@code content} starts the description of a prefix, or of one of its routes in BIRD or Junos. */
-    boolean parseEntryHeader(String content) {
+    boolean parseEntryHeader(String content, int indentation) {
         Matcher entry = ENTRY_HEADER.matcher(content);
-        if (entry.lookingAt()) {
+        if (entry.find()) {
             startEntry(entry.group(1), Integer.MAX_VALUE);
             return true;
         }
@@ -161,7 +189,15 @@ final class RouteListingText {
         if (!hasPrefix && !isBirdRoute && !isJunosRoute) {
             return false;
         }
-        startEntry(hasPrefix ? header.group(1) : prefix, 0);
+        if (hasPrefix) {
+            startPrefix(header.group(1), indentation);
+        } else {
+            String destination = !FURTHER_ROUTE.matcher(content).lookingAt()
+                    ? content
+                    : possibleDestination != null ? possibleDestination : unreadDestination;
+            startEntry(prefix, 0);
+            unreadDestination = destination;
+        }
         if (isBirdRoute && bird.group(1) != null) {
             summaryOrigin = bird.group(2);
             routeWithoutPath = routes.addError(PathText.describeOriginOnly(bird.group(1)));
@@ -186,7 +222,7 @@ final class RouteListingText {
             routes.cancelRecord(routeWithoutPath);
         }
         String origin = summaryOrigin;
-        InputRecord route = addPath(text, isInEntry ? prefix : null);
+        InputRecord route = addEntryPath(text, isInEntry);
         openRoute = route;
         if (label.group(1).equals("AS path") && !JUNOS_ORIGIN_CODE.matcher(text).find()) {
             refuseIncompletePath(route, "it has no origin code");
@@ -220,27 +256,35 @@ final class RouteListingText {
             isAfterRefusedPath = true;
             routes.skipped.countItem(RouterOutput.REFUSED_LINES);
         } else {
-            openRoute = addPath(content, prefix);
+            openRoute = addEntryPath(content, true);
             needsNextHop = !ANNOTATION.matcher(content).find();
         }
     }
 
     /** An indented path may be the start of a partial listing, so its communities may follow. */
     InputRecord addTypedPath(String content, boolean isIndented) {
-        InputRecord route = addPath(content, null);
+        InputRecord route = addPath(update -> PathText.parseTyped(TextLines.removeComment(content), update));
         openRoute = isIndented ? route : null;
         return route;
     }
 
-    private InputRecord addPath(String text, @Nullable String routePrefix) {
+    private InputRecord addEntryPath(String text, boolean isInEntry) {
+        return addPath(update -> {
+            if (isInEntry && unreadDestination != null) {
+                throw new BadInputException("the route follows '" + JsonValues.abbreviate(unreadDestination)
+                        + "', which does not start with an IPv4 or IPv6 prefix, so its prefix is unknown");
+            }
+            if (isInEntry && prefix != null) {
+                PrefixText.parse(prefix, update);
+            }
+            PathText.parse(TextLines.removeComment(text), update);
+        });
+    }
+
+    private InputRecord addPath(Consumer<Update> parser) {
         finishRoute();
         hasPath = true;
-        return routes.addRoute(record -> {
-            if (routePrefix != null) {
-                PrefixText.parse(routePrefix, record.update);
-            }
-            PathText.parse(TextLines.removeComment(text), record.update);
-        });
+        return routes.addRoute(record -> parser.accept(record.update));
     }
 
     /** Returns whether {@code content} is an attribute that only a router's listing has. */
@@ -280,7 +324,15 @@ final class RouteListingText {
         }
     }
 
-    void skipLine() {
+    /** Skips a line that is no known attribute. */
+    void skipUnknownLine(String content, int indentation) {
+        if (indentation <= prefixIndentation && hasRouteSummaries()) {
+            possibleDestination = content;
+        }
+        skipLine();
+    }
+
+    private void skipLine() {
         refuseUnconfirmedPath();
         isAfterRefusedPath = false;
         routes.skipped.countItem(RouterOutput.OTHER_LINES);

@@ -1,7 +1,7 @@
 package org.hopproof.formats.input;
 
 import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.Deque;
 import java.util.function.Consumer;
 import org.hopproof.core.BadInputException;
 import org.hopproof.formats.text.SkippedInput;
@@ -14,14 +14,23 @@ final class RouteQueue {
     /** The line that new records get as their number. */
     long lineNumber;
 
-    private final Queue<InputRecord> records = new ArrayDeque<>();
+    private final Deque<InputRecord> records = new ArrayDeque<>();
 
-    RouteQueue(SkippedInput skipped) {
+    private final long maxRecordCount;
+    private long recordCount;
+
+    /** @param maxRecordCount bounds the work on a text that repeats one long path for many prefixes */
+    RouteQueue(SkippedInput skipped, long maxRecordCount) {
         this.skipped = skipped;
+        this.maxRecordCount = maxRecordCount;
     }
 
     /** Queues and returns the route that {@code parser} fills in, or the error that it throws. */
     InputRecord addRoute(Consumer<InputRecord> parser) {
+        if (++recordCount > maxRecordCount) {
+            throw new BadInputException("the text holds over " + maxRecordCount
+                    + " routes or bad lines; give one route, or verify them as a file");
+        }
         InputRecord record = new InputRecord();
         record.number = lineNumber;
         try {
@@ -38,7 +47,8 @@ final class RouteQueue {
     }
 
     void cancelRecord(InputRecord record) {
-        records.remove(record);
+        records.removeLastOccurrence(record);
+        recordCount--;
     }
 
     @Nullable

@@ -30,15 +30,22 @@ final class RouteTableText {
 
     static final String PREFIX = "(?:\\d{1,3}(?:\\.\\d{1,3}){3}|\\p{XDigit}{0,4}:[\\p{XDigit}:.]{1,44})/\\d{1,3}";
 
+    private static final String GOBGP_ATTRIBUTES = "[{Origin:";
     private static final String STATUS = "[\\s*>=a-zA-Z?!#%&+|-]{0,20}";
 
     private static final Pattern HEADER = Pattern.compile(
-            "(?i)(?:ID\\s+)?(?:Network|Prefix)\\s+Next[ -]?hop\\b.*path.*|flags\\s.*destination\\s+gateway\\s.*"
+            "(?is)(?:ID\\s+)?(?:Network|Prefix)\\s+Next[ -]?hop\\b.*path.*|flags\\s.*destination\\s+gateway\\s.*"
                     + "|A (?:V )?Destination\\s.*AS path");
     private static final Pattern ROW_START = Pattern.compile("(?<status>" + STATUS + "?)(?:(?<prefix>" + PREFIX
             + ")|(?<classful>\\d{1,3}(?:\\.\\d{1,3}){3})(?=\\s+(?:\\d+\\.\\d+\\.\\d+\\.\\d|\\p{XDigit}*:)))(?=\\s|$)");
-    private static final Pattern GOBGP_ROW = Pattern.compile("\\S{0,10}\\s*?(" + PREFIX
-            + ")\\s+\\S+([^:]*?)(?:\\s(?:\\d+d )?\\d\\d:\\d\\d:\\d\\d)?\\s*+(\\[\\{Origin:.*)");
+
+    /** A word, which status codes never form. */
+    private static final Pattern LABEL = Pattern.compile("[A-Za-z][a-z]{3}");
+
+    /** The columns of GoBGP before the attributes. The age is the only one with a colon after the next hop. */
+    private static final Pattern GOBGP_COLUMNS =
+            Pattern.compile("\\S{0,10}\\s*+(" + PREFIX + ")\\s++\\S++([^:]*?)(?:\\s(?:\\d++d )?\\d\\d:\\d\\d:\\d\\d)?");
+
     private static final Pattern VALIDATION_STATE = Pattern.compile(".*(?:[NV!]-[?V!]|[*>]\\s+[NV!])\\s+");
 
     /** IOS XR prints the origin validation state after it, and EOS the attributes of a reflected route. */
@@ -57,7 +64,10 @@ final class RouteTableText {
     private static final Pattern FIELD = Pattern.compile("\\S+");
     private static final Pattern NUMERIC_FIELD = Pattern.compile("(?!\\d+\\.\\d+\\.\\d+\\.)[\\d.,{}()\\[\\]]+|-");
     private static final Pattern COLUMN_GAP = Pattern.compile("\\s{2,}|\\t");
-    private static final Pattern DEFAULT_WEIGHT = Pattern.compile("^(?:(?:\\d+ ){0,2}0(?: |$)|(?:\\d+ ){0,2}32768$)");
+    private static final Pattern DEFAULT_WEIGHT = Pattern.compile("^(?:0(?: |$)|32768$)");
+
+    /** The metric, the preference and a default weight, in a row that has lost its spacing. */
+    private static final Pattern COLLAPSED_COLUMNS = Pattern.compile("^(?:\\d+ ){0,2}(?:0(?: |$)|32768$)");
 
     private final RouteQueue routes;
     private Layout layout = Layout.UNKNOWN;
@@ -132,12 +142,13 @@ final class RouteTableText {
             // The wrapped validation state of the row above.
             return true;
         }
-        if (line.contains("[{Origin:")) {
+        if (line.contains(GOBGP_ATTRIBUTES)) {
             routes.addRoute(record -> parseGobgpRow(line, record.update));
             return true;
         }
         Matcher start = ROW_START.matcher(line);
-        boolean hasPrefix = start.lookingAt();
+        boolean hasPrefix =
+                start.lookingAt() && !LABEL.matcher(start.group("status")).find();
         String rest = hasPrefix ? line.substring(start.end()) : line;
         if (layout == Layout.TERSE) {
             return parseTerseRow(hasPrefix ? start : null, rest);
@@ -247,15 +258,14 @@ final class RouteTableText {
         String[] columns = COLUMN_GAP.split(numbers, -1);
         String lastColumn = columns[columns.length - 1].strip();
         boolean isAligned = columns.length > 1;
-        if (isAligned
-                && (rowLayout == Layout.OWN_COLUMN || numbers.indexOf('\t') >= 0)
-                && !lastColumn.startsWith("0 ")) {
+        boolean isTabSeparated = numbers.endsWith("\t" + columns[columns.length - 1]);
+        if (isAligned && (rowLayout == Layout.OWN_COLUMN || isTabSeparated)) {
             return lastColumn;
         }
-        if (isAligned && rowLayout == Layout.WEIGHT_FIRST && !lastColumn.contains(" 0 ")) {
+        if (isAligned && rowLayout == Layout.WEIGHT_FIRST) {
             return removeFields(lastColumn, 1);
         }
-        Matcher weight = DEFAULT_WEIGHT.matcher(lastColumn);
+        Matcher weight = (isAligned ? DEFAULT_WEIGHT : COLLAPSED_COLUMNS).matcher(lastColumn);
         if (!weight.find() && !lastColumn.isEmpty()) {
             throw new BadInputException("cannot tell the path from the metric, preference and weight in '"
                     + JsonValues.abbreviate(numbers.strip())
@@ -270,16 +280,16 @@ final class RouteTableText {
     }
 
     private static void parseGobgpRow(String line, Update update) {
-        Matcher row = GOBGP_ROW.matcher(line);
+        int attributesIndex = line.indexOf(GOBGP_ATTRIBUTES);
+        Matcher row = GOBGP_COLUMNS.matcher(line.substring(0, attributesIndex).stripTrailing());
         if (!row.matches()) {
             throw new BadInputException("the GoBGP row has no IPv4 or IPv6 prefix and next hop");
         }
         PrefixText.parse(row.group(1), update);
         PathText.parseSegments(row.group(2), update);
-        int communitiesIndex = row.group(3).indexOf("{LargeCommunity:");
+        int communitiesIndex = line.indexOf("{LargeCommunity:", attributesIndex);
         if (communitiesIndex >= 0) {
-            CollectorText.addLargeCommunities(
-                    row.group(3).substring(communitiesIndex).split("}", 2)[0], update);
+            CollectorText.addLargeCommunities(line.substring(communitiesIndex).split("}", 2)[0], update);
         }
     }
 }

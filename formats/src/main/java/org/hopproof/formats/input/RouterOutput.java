@@ -108,7 +108,7 @@ final class RouterOutput {
             // In a table of EOS, an indented '#' is a status code.
             if (TextLines.isEmptyRow(content) && !(indentation > 0 && table.startsPrefixRow(content))) {
                 isAtBoundary = true;
-            } else if (!parseSectionStart(content)) {
+            } else if (!parseSectionStart(content, indentation)) {
                 parseContent(content, indentation, wasAtBoundary);
             }
         } catch (BadInputException e) {
@@ -116,7 +116,7 @@ final class RouterOutput {
         }
     }
 
-    private boolean parseSectionStart(String content) {
+    private boolean parseSectionStart(String content, int indentation) {
         Matcher junosTable = JUNOS_TABLE.matcher(content);
         if (junosTable.lookingAt()) {
             startSection(JUNOS_IP_TABLE.matcher(junosTable.group(1)).matches() ? State.OUTPUT : State.OTHER_FAMILY);
@@ -134,7 +134,7 @@ final class RouterOutput {
             table.finishPrefix();
             listing.finishListing();
             state = State.OUTPUT;
-        } else if (listing.parseEntryHeader(content)) {
+        } else if (listing.parseEntryHeader(content, indentation)) {
             table.finishTable();
             state = State.OUTPUT;
         } else {
@@ -182,13 +182,13 @@ final class RouterOutput {
     private void parseOutputLine(String content, int indentation, boolean isPath) {
         table.finishPrefix();
         Matcher prefixOnlyLine = PREFIX_ONLY_LINE.matcher(content);
-        if (prefixOnlyLine.matches() && indentation <= 1) {
-            listing.startEntry(prefixOnlyLine.group(1), 0);
+        if (prefixOnlyLine.matches() && (indentation <= 1 || listing.hasRouteSummaries())) {
+            listing.startPrefix(prefixOnlyLine.group(1), indentation);
         } else if (isPath && !table.hasHeader() && !listing.isAttributeIndentation(indentation)) {
             listing.addUnlabeledPath(content);
         } else if ((listing.hasEntry() && indentation > 0)
                 || (!isPath && !ROUTE_PART.matcher(content).find())) {
-            listing.skipLine();
+            listing.skipUnknownLine(content, indentation);
         } else {
             listing.finishListing();
             routes.addError(describeUnknownLine(content));

@@ -35,8 +35,12 @@ final class TextSource implements UpdateReader.Source {
     private long lineNumber;
 
     TextSource(BufferedReader reader, SkippedInput skipped) {
+        this(reader, new RouteQueue(skipped, Long.MAX_VALUE));
+    }
+
+    TextSource(BufferedReader reader, RouteQueue routes) {
         this.reader = reader;
-        routes = new RouteQueue(skipped);
+        this.routes = routes;
         routerOutput = new RouterOutput(routes);
     }
 
@@ -90,7 +94,7 @@ final class TextSource implements UpdateReader.Source {
     private void parseObjectLine(String content) throws IOException {
         try {
             UpdateLine update = UpdateJson.parseLine(content);
-            routes.addRoute(record -> JsonRoutes.copyLine(update, record));
+            routes.addRoute(record -> record.loadLine(update));
         } catch (BadInputException notAnUpdate) {
             try {
                 JsonNode value = STRICT_READER.readTree(content);
@@ -114,7 +118,8 @@ final class TextSource implements UpdateReader.Source {
 
     /** Distinguishes an indented object from a truncated line of JSON Lines, which must not cost the following lines. */
     private boolean isContinued() throws IOException {
-        reader.mark(1);
+        // After a line that ended with CR, the read first skips the LF.
+        reader.mark(2);
         int next = reader.read();
         reader.reset();
         return next > 0 && " \t\"}\u00A0".indexOf(next) >= 0;

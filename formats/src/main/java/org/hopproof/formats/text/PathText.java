@@ -20,7 +20,7 @@ public final class PathText {
     private static final Pattern EMPTY_PATH = Pattern.compile("(?i)local|none|nil");
 
     /** The last columns before the path in a router's table. A weight of 0 cannot be taken for an ASN. */
-    private static final Pattern ZERO_WEIGHT = Pattern.compile("^(?:\\d+\\s+){0,2}0(?:\\s+|$)");
+    private static final Pattern ZERO_WEIGHT = Pattern.compile("^(?:\\d+(?:\\s{2,}+|\\t)){0,2}0(?:\\s+|$)");
 
     private static final Pattern ORIGIN_ONLY = Pattern.compile("\\[(?:AS\\d+)?[ie?]]");
     private static final Pattern LIST = Pattern.compile("\\[([^\\[\\]]*)]");
@@ -37,6 +37,15 @@ public final class PathText {
      * @throws BadInputException naming the invalid value
      */
     public static void parse(String text, Update update) {
+        parse(text, update, false);
+    }
+
+    /** As {@link #parse}, for a line of its own, which may be the end of a table's row from its metric or weight on. */
+    public static void parseTyped(String text, Update update) {
+        parse(text, update, true);
+    }
+
+    private static void parse(String text, Update update, boolean mayHaveWeight) {
         String path = text.strip();
         Matcher prefix = LEADING_PREFIX.matcher(path);
         if (prefix.lookingAt()) {
@@ -50,7 +59,9 @@ public final class PathText {
         Matcher originCode = ORIGIN_CODE.matcher(path);
         if (originCode.find()) {
             path = path.substring(0, originCode.start()).strip();
-            path = path.startsWith("0") ? ZERO_WEIGHT.matcher(path).replaceFirst("") : path;
+            path = mayHaveWeight && path.startsWith("0")
+                    ? ZERO_WEIGHT.matcher(path).replaceFirst("")
+                    : path;
         }
         if (path.indexOf('{') < 0 && GROUPED_DIGITS.matcher(path).find()) {
             throw new BadInputException("'" + JsonValues.abbreviate(path) + "' may have thousands separators; write"

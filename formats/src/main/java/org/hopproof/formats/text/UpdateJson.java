@@ -68,6 +68,7 @@ public final class UpdateJson {
                 case "time_ms" -> line.timeMillis = readTime(parser);
                 case "verifier" -> line.verifier = readAsn(parser, field);
                 case "neighbor_asn" -> update.neighborAsn = readAsn(parser, field);
+                case "peer_asn" -> line.peerAsn = readAsn(parser, field);
                 case "neighbor_role" -> update.role = readRole(parser.getText());
                 case "prefix" -> PrefixText.parse(parser.getText(), update);
                 case "large_communities" -> readCommunities(parser, update);

@@ -107,7 +107,7 @@ class PastedTextTest {
                 "{\"as_path\": [\n  7,\n  8, 9]}"
             })
     void readsAPathWithWhatSurroundsIt(String text) {
-        assertThat(describeRoute(PastedText.parseRoute(text))).isEqualTo("7 8 9");
+        assertThat(describeRoute(PastedText.parseRecord(text).update)).isEqualTo("7 8 9");
     }
 
     @ParameterizedTest
@@ -128,7 +128,7 @@ class PastedTextTest {
                 "U|A|1700000000|ris|rrc01|7|198.51.100.1|192.0.2.0/24|198.51.100.1|7 8 9|9|||"
             })
     void readsOneRowWithoutItsHeader(String text) {
-        assertThat(describeRoute(PastedText.parseRoute(text))).isEqualTo("192.0.2.0/24 7 8 9");
+        assertThat(describeRoute(PastedText.parseRecord(text).update)).isEqualTo("192.0.2.0/24 7 8 9");
     }
 
     @ParameterizedTest
@@ -157,7 +157,7 @@ class PastedTextTest {
                 "`  ` ~ no AS path"
             })
     void refusesWhatItCannotReadWhole(String text, String expectedMessage) {
-        assertThatThrownBy(() -> PastedText.parseRoute(text))
+        assertThatThrownBy(() -> PastedText.parseRecord(text))
                 .isInstanceOf(BadInputException.class)
                 .hasMessageContaining(expectedMessage);
     }
@@ -165,7 +165,7 @@ class PastedTextTest {
     @Test
     void readsARowWithThousandsOfPrepends() {
         String row = "*> 192.0.2.0/24     198.51.100.1             0             0 " + "7 ".repeat(4000) + "9 i";
-        assertThat(PastedText.parseRoute(row).pathLength).isEqualTo(4001);
+        assertThat(PastedText.parseRecord(row).update.pathLength).isEqualTo(4001);
     }
 
     static List<Path> listTextOutputs() throws IOException {

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Random;
 import org.apache.commons.compress.compressors.CompressorStreamFactory;
 import org.hopproof.core.BadInputException;
+import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -256,7 +257,7 @@ class UpdateReaderTest {
             InputRecord record = new InputRecord();
             for (int verifier : new int[] {64510, 64510, 64510, 64501}) {
                 assertThat(reader.readRecord(record)).isTrue();
-                record.resolveNeighbor(verifier);
+                record.resolveSession(verifier, Role.UNSPECIFIED);
                 neighbors.add(record.update.neighborAsn);
             }
         }

@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -52,7 +53,7 @@ final class Dispatcher {
 
     private final Host host;
     private final OriginGuard guard;
-    private final Executor workers;
+    private final WorkerPools workers;
     private final Quota routerQuota = new Quota(Access.ROUTER);
     private final Quota operatorQuota = new Quota(Access.OPERATOR);
     private final Quota metricsQuota = Quota.createForMetrics();
@@ -60,7 +61,10 @@ final class Dispatcher {
     private final Map<String, Operation> hostOperations = new HashMap<>();
     private final Map<String, Map<HttpMethod, Operation>> operations = new HashMap<>();
 
-    Dispatcher(Host host, OriginGuard guard, Executor workers) {
+    /** Serves the metrics credential. */
+    private @Nullable ExchangeFactory metricsFactory;
+
+    Dispatcher(Host host, OriginGuard guard, WorkerPools workers) {
         this.host = host;
         this.guard = guard;
         this.workers = workers;
@@ -74,6 +78,9 @@ final class Dispatcher {
     /** Serves a GET about the whole host, to a credential of any of its networks. */
     void addHostPath(String path, Access access, Endpoint.Handler handler) {
         hostOperations.put(path, new Operation(path, access, createFactory(handler), null));
+        if (path.equals(METRICS_PATH)) {
+            metricsFactory = createFactory(handler, unused -> workers.getMetricsPool());
+        }
     }
 
     void addEndpoint(Endpoint endpoint) {
@@ -83,9 +90,13 @@ final class Dispatcher {
     }
 
     private ExchangeFactory createFactory(Endpoint.Handler handler) {
+        return createFactory(handler, workers::getHandlerPool);
+    }
+
+    private static ExchangeFactory createFactory(Endpoint.Handler handler, Function<Access, Executor> poolSelector) {
         return (node, access, query, connection) -> new BufferedExchange(
                 connection,
-                workers,
+                poolSelector.apply(access),
                 body -> handler.handleRequest(new ApiRequest(node, access, query, body, List.of())));
     }
 
@@ -148,7 +159,7 @@ final class Dispatcher {
             throws ApiException {
         Node node = findOwner(owner -> hasMetricsCredential(owner, credential));
         connection.admitRequest(metricsQuota, () -> hasMetricsCredential(node, credential));
-        return operation.factory().openExchange(node, operation.access(), query, connection);
+        return Objects.requireNonNull(metricsFactory).openExchange(node, operation.access(), query, connection);
     }
 
     private static boolean hasMetricsCredential(Node node, String credential) {
@@ -180,9 +191,10 @@ final class Dispatcher {
             return operation.factory().openExchange(node, access, query, connection);
         }
         Endpoint.Handler handler = Objects.requireNonNull(endpoint).handler();
+        Executor pool = workers.getHandlerPool(access);
         return new BufferedExchange(
                 connection,
-                workers,
+                pool,
                 body -> host.getProvers()
                         .getReadBarrier()
                         .awaitCurrent(node.getProver())
@@ -195,7 +207,7 @@ final class Dispatcher {
                                                     new ApiRequest(node, access, query, content, unreachableHosts));
                                         },
                                         body),
-                                workers));
+                                pool));
     }
 
     /**

@@ -5,14 +5,11 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import org.hopproof.net.Address;
 import org.hopproof.net.Transport;
 import org.hopproof.node.Host;
@@ -30,16 +27,14 @@ public final class HttpServer implements AutoCloseable {
     private final EventLoopMonitor eventLoops = new EventLoopMonitor();
     private final ListenerSecurity security;
     private final Transport transport;
-    private final ExecutorService handlerWorkers = createWorkers("http-handler", 4);
-    private final ExecutorService batchWorkers =
-            createWorkers("http-batch", Math.min(8, Runtime.getRuntime().availableProcessors()));
+    private final WorkerPools workers = new WorkerPools();
     private final Dispatcher dispatcher;
     private final Address address;
 
     private HttpServer(HttpSettings settings, Host host, NodeServices services) throws IOException {
         security = new ListenerSecurity(settings, host.getIdentity());
-        dispatcher = new Dispatcher(host, new OriginGuard(settings), handlerWorkers);
-        new VerdictEndpoints(host, batchWorkers).addTo(dispatcher);
+        dispatcher = new Dispatcher(host, new OriginGuard(settings), workers);
+        new VerdictEndpoints(host, workers).addTo(dispatcher);
         new LeakEndpoints(services.leaks()).addTo(dispatcher);
         new StatusEndpoints(host, services, eventLoops, security.isTlsOnly()).addTo(dispatcher);
         BudgetEndpoints.createEndpoints().forEach(dispatcher::addEndpoint);
@@ -82,10 +77,6 @@ public final class HttpServer implements AutoCloseable {
         return new HttpServer(settings, host, services);
     }
 
-    private static ExecutorService createWorkers(String name, int threadCount) {
-        return Executors.newFixedThreadPool(threadCount, new DefaultThreadFactory(name, true));
-    }
-
     private void addResource(String path, String fileName, String mediaType) throws IOException {
         try (InputStream input = Objects.requireNonNull(HttpServer.class.getResourceAsStream(fileName), fileName)) {
             ApiResponse response =
@@ -126,7 +117,6 @@ public final class HttpServer implements AutoCloseable {
     public void close() {
         eventLoops.close();
         transport.close();
-        handlerWorkers.shutdown();
-        batchWorkers.shutdown();
+        workers.close();
     }
 }

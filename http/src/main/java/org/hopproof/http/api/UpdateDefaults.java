@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.Labels;
-import org.hopproof.core.path.Asn;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
+import org.hopproof.formats.input.InputRecord;
 import org.hopproof.formats.input.PastedText;
 import org.hopproof.formats.text.UpdateJson;
 import org.hopproof.formats.text.UpdateLine;
@@ -24,19 +24,17 @@ record UpdateDefaults(int verifierAsn, Role role, boolean withEvidence) {
     /** Reads a JSON update without decoding it to a string, or else any other form of one route. */
     Update parseUpdate(byte[] bytes, int offset, int length) {
         UpdateLine line = new UpdateLine();
-        Update update = line.update;
         try {
             UpdateJson.parseLine(bytes, offset, length, line);
         } catch (BadInputException notAnUpdate) {
-            update = PastedText.parseRoute(new String(bytes, offset, length, UTF_8));
+            return parseText(new String(bytes, offset, length, UTF_8));
         }
-        if (line.verifier != 0 && line.verifier != verifierAsn) {
-            throw new BadInputException(
-                    "verifier is " + Asn.format(line.verifier) + ", but the request is to " + Asn.format(verifierAsn));
-        }
-        if (update.role == Role.UNSPECIFIED) {
-            update.role = role;
-        }
-        return update;
+        InputRecord record = new InputRecord();
+        record.loadLine(line);
+        return record.resolveUpdate(verifierAsn, role);
+    }
+
+    Update parseText(String text) {
+        return PastedText.parseRecord(text).resolveUpdate(verifierAsn, role);
     }
 }

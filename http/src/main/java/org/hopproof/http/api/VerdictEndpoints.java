@@ -6,14 +6,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.handler.codec.http.HttpMethod;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import org.hopproof.core.BadInputException;
-import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.formats.evidence.EvidenceAudit;
-import org.hopproof.formats.input.PastedText;
 import org.hopproof.formats.text.JsonValues;
 import org.hopproof.formats.text.ResultJson;
 import org.hopproof.node.Host;
@@ -23,11 +20,11 @@ import org.hopproof.prover.store.Access;
 /** Verifies one path or a batch. These routes are not watched, so they are never listed as leaks. Thread-safe. */
 final class VerdictEndpoints {
     private final Host host;
-    private final Executor workers;
+    private final WorkerPools workers;
     private final StreamLimit batches = new StreamLimit(8, "batches");
     private final AtomicLong spooledBytes = new AtomicLong();
 
-    VerdictEndpoints(Host host, Executor workers) {
+    VerdictEndpoints(Host host, WorkerPools workers) {
         this.host = host;
         this.workers = workers;
     }
@@ -58,17 +55,16 @@ final class VerdictEndpoints {
             return verifyText(request, new String(body, UTF_8));
         }
         UpdateDefaults defaults = UpdateDefaults.read(request.getNode().getAsn(), request.getQuery());
-        return verifyUpdate(request.getNode(), defaults.parseUpdate(body, 0, body.length), defaults.withEvidence());
+        return verifyUpdate(request, defaults.parseUpdate(body, 0, body.length), defaults.withEvidence());
     }
 
     private CompletableFuture<JsonNode> verifyText(ApiRequest request, String text) {
         UpdateDefaults defaults = UpdateDefaults.read(request.getNode().getAsn(), request.getQuery());
-        Update update = PastedText.parseRoute(text);
-        update.role = update.role == Role.UNSPECIFIED ? defaults.role() : update.role;
-        return verifyUpdate(request.getNode(), update, defaults.withEvidence());
+        return verifyUpdate(request, defaults.parseText(text), defaults.withEvidence());
     }
 
-    private CompletableFuture<JsonNode> verifyUpdate(Node node, Update update, boolean withEvidence) {
+    private CompletableFuture<JsonNode> verifyUpdate(ApiRequest request, Update update, boolean withEvidence) {
+        Node node = request.getNode();
         Result[] results = new Result[1];
         return Verification.verifyAll(
                         node.getVerifier().getEventLoop(),
@@ -76,7 +72,9 @@ final class VerdictEndpoints {
                         new Update[] {update},
                         results,
                         withEvidence)
-                .thenApplyAsync(ignored -> explainResult(node, update, results[0]), workers);
+                .thenApplyAsync(
+                        ignored -> explainResult(node, update, results[0]),
+                        workers.getHandlerPool(request.getAccess()));
     }
 
     private JsonNode explainResult(Node node, Update update, Result result) {
@@ -98,7 +96,7 @@ final class VerdictEndpoints {
                 node.getVerifier(),
                 node.getVerifier().createClient("HTTP batch"),
                 UpdateDefaults.read(node.getAsn(), query),
-                workers,
+                workers.getBatchPool(access),
                 connection.getChannel().alloc());
         return new BatchExchange(connection, pipeline, spooledBytes, batches.acquirePermit(node.getAsn()));
     }

@@ -12,6 +12,9 @@ import java.io.InputStreamReader;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.hopproof.http.aspa.AspaStatus;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -112,5 +115,42 @@ class HttpLimitsTest extends HttpTestBase {
         assertThat(fixture.sendAsOperator("GET", "verify?path=" + "64502,".repeat(1500) + "1", "")
                         .body())
                 .contains("8 KiB", "POST verify");
+    }
+
+    @Test
+    void slowHandlersOfTheRouterCredentialDelayNoOtherCredential() throws Exception {
+        int threadCount = 4;
+        AtomicInteger callCount = new AtomicInteger();
+        CompletableFuture<AspaStatus> release = new CompletableFuture<>();
+        NodeServices usual = fixture.createServices();
+        NodeServices services = new NodeServices(
+                usual.leaks(),
+                () -> callCount.incrementAndGet() <= threadCount ? release.join() : AspaStatus.OFF,
+                List::of,
+                usual.enforcement());
+        String metricsCredential = fixture.host.findNode(VERIFIER).getProver().findMetricsCredential();
+        String request = "GET %s HTTP/1.0\r\nAuthorization: Bearer %s\r\n\r\n";
+        try (HttpServer server = HttpServer.start(HttpSettings.of(HttpFixture.FREE_PORT), fixture.host, services)) {
+            for (int index = 0; index < threadCount; index++) {
+                Socket socket = fixture.connect(server);
+                sockets.add(socket);
+                socket.getOutputStream()
+                        .write(request.formatted(
+                                        "/status", fixture.getNetwork(VERIFIER).routerCredential())
+                                .getBytes(UTF_8));
+            }
+            waitUntil(callCount::get, count -> count == threadCount);
+            assertThat(HttpFixture.exchangeText(
+                            fixture.connect(server),
+                            request.formatted(
+                                    "/v1/networks/64510/policy",
+                                    fixture.getNetwork(VERIFIER).operatorCredential())))
+                    .startsWith("HTTP/1.1 200");
+            assertThat(HttpFixture.exchangeText(
+                            fixture.connect(server), request.formatted("/metrics", metricsCredential)))
+                    .startsWith("HTTP/1.1 200");
+        } finally {
+            release.complete(AspaStatus.OFF);
+        }
     }
 }

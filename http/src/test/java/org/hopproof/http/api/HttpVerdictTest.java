@@ -177,4 +177,34 @@ class HttpVerdictTest extends HttpTestBase {
         }
         waitUntil(() -> fixture.sendAsOperator("GET", "events?follow=false", "").statusCode(), status -> status == 200);
     }
+
+    @Test
+    void checksTheFirstAsOfACollectorsRecord() throws Exception {
+        String dumpLine = "BGP4MP|1|A|198.51.100.1|64501|192.0.2.0/24|64502|IGP";
+        String jsonLine = "{\"peer_asn\": 64501, \"as_path\": [64502]}";
+        for (String line : List.of(dumpLine, jsonLine)) {
+            for (String path : List.of("batch", "verify", "verify?text")) {
+                assertThat(fixture.sendAsOperator("POST", path, line).body()).contains("the neighbor is AS64501");
+            }
+            for (String role : List.of("observer", "route_server")) {
+                assertThat(fixture.sendAsOperator("POST", "verify?role=" + role, line)
+                                .body())
+                        .contains("hops")
+                        .doesNotContain("malformed_path");
+            }
+        }
+        assertThat(fixture.sendAsOperator("POST", "verify?text", "{\"verifier\": 7, \"as_path\": [64502]}")
+                        .body())
+                .contains("verifier is AS7");
+    }
+
+    @Test
+    void refusesOnlyTheTruncatedLineOfABatchWithCrLf() throws Exception {
+        assertThat(fixture.sendAsOperator("POST", "batch", "{\"as_path\": [645\r\n64502\r\n")
+                        .body()
+                        .lines())
+                .satisfiesExactly(
+                        line -> assertThat(line).contains("refused", "line 1"),
+                        line -> assertThat(line).doesNotContain("malformed_path"));
+    }
 }

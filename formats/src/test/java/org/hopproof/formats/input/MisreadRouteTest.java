@@ -1,0 +1,125 @@
+package org.hopproof.formats.input;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.hopproof.formats.bgp.TestMessages.describeRoute;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A route of a router's output gets its own prefix and its whole path, or is refused. */
+class MisreadRouteTest {
+    private static final String JUNOS_ROUTE = """
+            inet6.0: 2 destinations, 2 routes (2 active, 0 holddown, 0 hidden)
+            fd00:1000::/32     *[BGP/170] 1d 02:03:04, localpref 100
+                                  AS path: 7 I, validation-state: unverified
+                                >  to 2001:db8::1 via ae0.0
+            """;
+    private static final String JUNOS_ATTRIBUTES = """
+            *[BGP/170] 1d 02:03:04, localpref 100
+                                  AS path: 8 9 I, validation-state: unverified
+                                [BGP/170] 1d 02:03:04, localpref 90
+                                  AS path: 6 9 I, validation-state: unverified
+            """;
+    private static final String TABLE_HEADER = "   Network          Next Hop            Metric LocPrf Weight Path\n";
+
+    private static List<String> parseRoutes(String text) {
+        return PastedText.parseRoutes(text).stream()
+                .map(record -> record.error == null ? describeRoute(record.update) : "refused")
+                .toList();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "\n                   "})
+    void readsAJunosPrefixThatFillsOrExceedsItsColumn(String separator) {
+        String text = JUNOS_ROUTE + "fd00:2000:3000::/48" + separator + JUNOS_ATTRIBUTES;
+        List<String> expected = List.of("fd00:1000::/32 7", "fd00:2000:3000::/48 8 9", "fd00:2000:3000::/48 6 9");
+        assertThat(parseRoutes(text)).isEqualTo(expected);
+        assertThat(parseRoutes(text.indent(4))).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"fd00:2000::/48,*   ", "default            ", "customer-prefix\n                   "})
+    void refusesTheRoutesOfAnUnknownJunosDestination(String destination) {
+        assertThat(parseRoutes(JUNOS_ROUTE + destination + JUNOS_ATTRIBUTES))
+                .containsExactly("fd00:1000::/32 7", "refused", "refused");
+    }
+
+    @Test
+    void refusesARouteOfBirdAfterAReplyCode() {
+        assertThat(parseRoutes("""
+                192.0.2.0/24         unicast [cust 13:43:56.991] * (100) [AS7i]
+                 \tBGP.as_path: 7
+                1007-203.0.113.0/24       unicast [cust 13:43:56.991] * (100) [AS8i]
+                 \tBGP.as_path: 8
+                """)).containsExactly("192.0.2.0/24 7", "refused");
+    }
+
+    @Test
+    void takesNoLabelForARow() {
+        assertThat(parseRoutes("""
+                BGP routing table entry for 192.0.2.0/24, version 9
+                Paths: (1 available, best #1)
+                  Path type: internal, path is valid, is best path
+                             Imported from 645:1:192.0.2.0/24
+                  AS-Path: 9 8 , path sourced external to AS
+                    198.51.100.2 (metric 0) from 198.51.100.2 (10.0.0.9)
+                """)).containsExactly("192.0.2.0/24 9 8");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"7 0 9", "7 8 0 9", "0 9", "0 0 9"})
+    void keepsAs0InAPath(String path) {
+        String row = "*>i192.0.2.0/24     198.51.100.1             0    100      0 " + path + " i\n";
+        String junosRow = "* 192.0.2.0/24            198.51.100.1         0                  " + path + " I\n";
+        for (String text : List.of(
+                TABLE_HEADER + row,
+                row,
+                "  Prefix                  Nexthop              MED     Lclpref    AS path\n" + junosRow,
+                "*>\t192.0.2.0/24\t198.51.100.1\t0\t100\t0\t" + path + " i")) {
+            assertThat(parseRoutes(text)).as(text).containsExactly("192.0.2.0/24 " + path);
+        }
+        for (String text :
+                List.of("0 " + path + " i", "AS path: " + path + " I", "{\"as_path\": \"" + path + " i\"}")) {
+            assertThat(parseRoutes(text)).as(text).containsExactly(path);
+        }
+    }
+
+    @Test
+    void readsIndentedJsonWhoseCrEndsTheReadersBuffer() {
+        String object = "{\r\n  \"as_path\": [7]\r\n}\r\n";
+        for (int length = 8186; length < 8194; length++) {
+            assertThat(parseRoutes(" ".repeat(length) + object)).containsExactly("7");
+        }
+    }
+
+    /** Each line has a million characters, on which a pattern with quadratic time runs for hours. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '~', quoteCharacter = '`', textBlock = """
+            ` ` ~ 9 ~ ``
+            `x ` ~ `[a ` ~ ``
+            `[a b] (` ~ 9 ~ ``
+            AS path: ~ ` ` ~ `\u2028z`
+            `Network Next Hop ` ~ `path ` ~ `\u2028z`
+            `flags ` ~ `destination gateway ` ~ `\u2028z`
+            `*> 192.0.2.0/24 ` ~ 9 ~ ` : [{Origin: i}]`
+            `*> 192.0.2.0/24 x` ~ ` ` ~ `: [{Origin: i}]`
+            `*> 192.0.2.0/24 x ` ~ `[{Origin:` ~ `\u2028z`
+            """)
+    @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void readsALongLineInLinearTime(String start, String unit, String end) {
+        String text = "7\n" + start + unit.repeat(1_000_000 / unit.length()) + end;
+        assertThat(parseRoutes(text)).startsWith("7");
+    }
+
+    @Test
+    void stopsEarlyIfOneRouteIsExpectedAndAMessageHasMany() {
+        String message =
+                "{\"path\": [7], \"announcements\": [{\"prefixes\": [" + "\"::/0\",".repeat(1000) + "\"::/0\"]}]}";
+        assertThatThrownBy(() -> PastedText.parseRecord(message)).hasMessageContaining("over 32 routes");
+    }
+}
