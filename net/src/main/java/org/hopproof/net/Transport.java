@@ -3,15 +3,18 @@ package org.hopproof.net;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
+import io.netty.channel.DefaultChannelPromise;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollDatagramChannel;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -138,11 +141,14 @@ public class Transport implements AutoCloseable {
         return future.channel();
     }
 
-    /** Starts a connection on {@code eventLoop}. The host name is resolved on another thread. */
+    /**
+     * Starts a connection on {@code eventLoop}. The host name is resolved on another thread. The future's listeners run on
+     * {@code eventLoop} and its channel can be closed, even if no socket could be opened.
+     */
     public ChannelFuture connect(EventLoop eventLoop, Address target, Consumer<Channel> initializer) {
         ChannelFuture registration = new Bootstrap()
                 .group(eventLoop)
-                .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
+                .channelFactory((ChannelFactory<Channel>) this::openSocket)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
                 .handler(wrapInitializer(channel -> {
                     SocketTuning.replaceBbr(channel);
@@ -152,7 +158,7 @@ public class Transport implements AutoCloseable {
                 }))
                 .register();
         if (registration.cause() != null) {
-            return registration;
+            return createFailure(eventLoop, registration.cause());
         }
         Channel channel = registration.channel();
         var connected = channel.newPromise();
@@ -164,13 +170,25 @@ public class Transport implements AutoCloseable {
         return connected;
     }
 
+    /** Throws if the process or the machine has no free file descriptor. */
+    protected Channel openSocket() {
+        return Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
+    }
+
+    /** Replaces Netty's failure, which notifies on a global thread and has a channel whose {@code close} throws. */
+    private static ChannelFuture createFailure(EventLoop eventLoop, Throwable cause) {
+        Channel closed = new EmbeddedChannel();
+        closed.close();
+        return new DefaultChannelPromise(closed, eventLoop).setFailure(cause);
+    }
+
     /**
      * Starts to connect a UDP socket with the event loop and both addresses of the TCP {@code connection}.
      *
      * @param target the address that this process dialed for {@code connection}, or null if it accepted it
      */
     public ChannelFuture connectDatagram(Channel connection, @Nullable Address target) {
-        return new Bootstrap()
+        ChannelFuture connected = new Bootstrap()
                 .group(connection.eventLoop())
                 .channel(Epoll.isAvailable() ? EpollDatagramChannel.class : NioDatagramChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
@@ -180,6 +198,7 @@ public class Transport implements AutoCloseable {
                     }
                 }))
                 .connect(connection.remoteAddress(), connection.localAddress());
+        return connected.cause() == null ? connected : createFailure(connection.eventLoop(), connected.cause());
     }
 
     private static ChannelInitializer<Channel> wrapInitializer(Consumer<Channel> initializer) {
