@@ -53,22 +53,10 @@ final class LogReplaceCommand implements Callable<Integer> {
         try (RemoteLogClient client = operator.connect()) {
             Directory directory = client.sync().join();
             List<HostRecord> current = directory.getFederation().replicas();
-            Federation next = Federation.of(directory.getFederation().publicKey(), editReplicas(current));
-            List<HostRecord> added = next.replicas().stream()
-                    .filter(replica -> !current.contains(replica))
-                    .toList();
-            if (readStatuses(client, added).size() < added.size()) {
-                throw new IOException("a new replica does not answer; start it with 'log --config' first");
-            }
-            if (2 * readStatuses(client, next.replicas()).size()
-                    <= next.replicas().size()) {
-                throw new IOException("the replicas that would remain have no reachable majority; nothing was changed");
-            }
-            client.appendAll(List.of(Commands.setReplicas(directory, operator.loadKey(), next.replicas())))
-                    .join();
-            next.save(operator.federationFile);
+            Federation next = isPublished(current) ? directory.getFederation() : publishReplicas(client, directory);
             report.printProgress("published the new list; waiting for the replicas to adopt it");
             waitForVoters(client, next.replicas());
+            next.save(operator.federationFile);
             report.printReport(
                     new Report(next.replicas()),
                     "The replicas are now "
@@ -77,6 +65,41 @@ final class LogReplaceCommand implements Callable<Integer> {
                             + " to the others. Running hosts learn the list from the log.");
         }
         return ExitCode.OK;
+    }
+
+    /** Returns whether an interrupted run of this command has already published {@code current}. */
+    private boolean isPublished(List<HostRecord> current) throws IOException {
+        List<Address> replaced = new ArrayList<>();
+        for (Path file : addedFiles) {
+            HostRecord added = SetupFiles.loadReplica(file);
+            if (!current.contains(added)) {
+                return false;
+            }
+            replaced.add(added.address());
+        }
+        Federation.load(operator.federationFile).replicas().stream()
+                .filter(replica -> !current.contains(replica))
+                .forEach(replica -> replaced.add(replica.address()));
+        return removedAddresses.stream().map(Address::parse).allMatch(replaced::contains);
+    }
+
+    private Federation publishReplicas(RemoteLogClient client, Directory directory) throws IOException {
+        List<HostRecord> current = directory.getFederation().replicas();
+        Federation next = Federation.of(directory.getFederation().publicKey(), editReplicas(current));
+        List<HostRecord> added = next.replicas().stream()
+                .filter(replica -> !current.contains(replica))
+                .toList();
+        if (readStatuses(client, added).size() < added.size()) {
+            throw new IOException("a new replica does not answer; start it with 'log --config' first");
+        }
+        if (2 * readStatuses(client, next.replicas()).size() <= next.replicas().size()) {
+            throw new IOException("the replicas that would remain have no reachable majority; nothing was changed");
+        }
+        client.appendAll(List.of(Commands.setReplicas(directory, operator.loadKey(), next.replicas())))
+                .join();
+        // Until the replacement is complete, the earlier replicas may be the only ones that serve.
+        next.addReplicas(client.getFederation().replicas()).save(operator.federationFile);
+        return next;
     }
 
     private List<HostRecord> editReplicas(List<HostRecord> current) throws IOException {
@@ -125,7 +148,8 @@ final class LogReplaceCommand implements Callable<Integer> {
             }
             TimeUnit.MILLISECONDS.sleep(POLL_INTERVAL_MILLIS);
         }
-        throw new IOException("the change is not complete after " + TIMEOUT_SECONDS
-                + " s; the replicas keep trying, see 'log status'");
+        throw new IOException(
+                "the change is not complete after " + TIMEOUT_SECONDS
+                        + " s; the replicas keep trying. Repeat this command to wait again, or undo it by exchanging --add and --remove");
     }
 }

@@ -13,7 +13,6 @@ import org.hopproof.log.client.RemoteLogClient;
 import org.hopproof.log.directory.Federation;
 import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.replica.ReplicaConfig;
-import org.hopproof.log.wire.Method;
 import org.hopproof.log.wire.ReplicaStatus;
 import org.hopproof.log.wire.RpcClient;
 import org.hopproof.log.wire.RpcException;
@@ -94,8 +93,7 @@ final class LogStatusCommand implements Callable<Integer> {
         try (Transport transport = new Transport("log-status", 1, Transport.Interceptor.NONE)) {
             return readRows(
                     Federation.load(config.federationFile()),
-                    replica -> new RpcClient(transport, identity, replica, null)
-                            .call(Method.STATUS, new byte[0], ReplicaStatus::readFrom));
+                    replica -> new RpcClient(transport, identity, replica, null).readStatus());
         }
     }
 

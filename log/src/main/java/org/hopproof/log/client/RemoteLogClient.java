@@ -37,8 +37,6 @@ import org.hopproof.net.Environment;
 import org.hopproof.net.Identity;
 import org.hopproof.net.Transport;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A client of the replicas. It stays with one replica, chosen at random so that the hosts spread over all of them, and
@@ -48,7 +46,6 @@ public final class RemoteLogClient implements LogClient {
     /** The most commands in one request, and so in one Raft entry. */
     public static final int MAX_BATCH_COUNT = 1024;
 
-    private static final Logger LOGGER = LoggerFactory.getLogger(RemoteLogClient.class);
     private static final int TARGET_BATCH_LENGTH = RpcServer.MAX_CLIENT_PAYLOAD_LENGTH / 4;
     private static final int MAX_CONCURRENT_COUNT = 16;
     private static final long READ_TIMEOUT_MILLIS = 6000;
@@ -62,9 +59,7 @@ public final class RemoteLogClient implements LogClient {
     private final Map<HostRecord, RpcClient> connections = new HashMap<>();
     private final Set<Request<?>> pending = ConcurrentHashMap.newKeySet();
     private final SnapshotCheck snapshotCheck = new SnapshotCheck(this::createConnection);
-    private volatile Federation federation;
-    private volatile @Nullable Path federationFile;
-    private int replicaRevision;
+    private final KnownReplicas knownReplicas;
     private int replicaCursor = ThreadLocalRandom.current().nextInt(1 << 20);
     private int signerCursor;
     private int concurrentCount;
@@ -77,7 +72,7 @@ public final class RemoteLogClient implements LogClient {
         if (federation.replicas().isEmpty() || signers.isEmpty()) {
             throw new BadInputException("a log client needs at least one replica and one network key");
         }
-        this.federation = federation;
+        knownReplicas = new KnownReplicas(federation);
         this.identity = identity;
         this.signers = signers;
         transport = new Transport("log-client", 1, environment.interceptor());
@@ -103,15 +98,15 @@ public final class RemoteLogClient implements LogClient {
         return new RemoteLogClient(federation, Identity.generate(), List.of(Map.entry(0, federationKey)), environment);
     }
 
-    /** Returns the federation with the newest replica list that a sync has shown. */
+    /** Returns the federation with the newest replica list that a sync has shown, and during a replacement the earlier replicas too. */
     @Override
     public Federation getFederation() {
-        return federation;
+        return knownReplicas.getFederation();
     }
 
     /** Rewrites {@code file} whenever a sync shows another replica list, so that a restart finds the replicas. */
     public RemoteLogClient updateFederationFile(Path file) {
-        federationFile = file;
+        knownReplicas.setFederationFile(file);
         return this;
     }
 
@@ -157,15 +152,13 @@ public final class RemoteLogClient implements LogClient {
         }
         Directory directory = response.applyTo(known);
         return snapshotCheck
-                .checkDirectory(directory, server, response.snapshot().length > 0, federation.replicas())
+                .checkDirectory(directory, server, response.snapshot().length > 0, knownReplicas.getReplicas())
                 .whenComplete((ignored, failure) -> {
                     if (failure != null) {
                         selectNextReplica();
-                    } else if (directory.getReplicaRevision() > replicaRevision) {
-                        replicaRevision = directory.getReplicaRevision();
-                        adoptFederation(directory.getFederation());
                     }
                 })
+                .thenCompose(ignored -> updateReplicas(directory, server))
                 .thenApply(ignored -> directory);
     }
 
@@ -173,17 +166,15 @@ public final class RemoteLogClient implements LogClient {
         replicaCursor = (replicaCursor + 1) & Integer.MAX_VALUE;
     }
 
-    private void adoptFederation(Federation next) {
-        Path file = federationFile;
-        if (file != null && !next.replicas().equals(federation.replicas())) {
-            try {
-                next.save(file);
-            } catch (IOException e) {
-                LOGGER.warn(
-                        "the log's replicas have changed; update {}, which cannot be written: {}", file, e.toString());
-            }
-        }
-        federation = next;
+    /** During a replacement, asks {@code server} whether it is complete. A failure only defers that to the next sync. */
+    private CompletableFuture<?> updateReplicas(Directory directory, HostRecord server) {
+        knownReplicas.recordDirectory(directory);
+        return knownReplicas.isReplacementPending()
+                ? getConnection(server)
+                        .readStatus()
+                        .thenAcceptAsync(status -> knownReplicas.recordVoters(status.voters()), eventLoop)
+                        .exceptionally(failure -> null)
+                : CompletableFuture.completedFuture(null);
     }
 
     /** Returns some of the blocks from {@code height} on, with their signatures. Fails if no replica has that block. */
@@ -197,7 +188,7 @@ public final class RemoteLogClient implements LogClient {
     /** Asks one replica, without retrying. The operator's client gets an answer even while the log is unavailable. */
     public CompletableFuture<ReplicaStatus> readStatus(HostRecord replica) {
         return CompletableFuture.supplyAsync(() -> getConnection(replica), eventLoop)
-                .thenCompose(connection -> connection.call(Method.STATUS, new byte[0], ReplicaStatus::readFrom));
+                .thenCompose(RpcClient::readStatus);
     }
 
     private RpcClient getConnection(HostRecord replica) {
@@ -210,7 +201,7 @@ public final class RemoteLogClient implements LogClient {
 
     private SessionGrant signGrant() {
         Map.Entry<Integer, SigningKey> signer = signers.get(signerCursor);
-        return SessionGrant.sign(federation, signer.getKey(), signer.getValue(), identity.getFingerprint());
+        return SessionGrant.sign(getFederation(), signer.getKey(), signer.getValue(), identity.getFingerprint());
     }
 
     private <T> CompletableFuture<T> callAny(Method method, byte[] payload, Function<ByteBuf, T> reader) {
@@ -258,7 +249,8 @@ public final class RemoteLogClient implements LogClient {
             }
             int cursor = replicaCursor;
             concurrentCount++;
-            server = federation.replicas().get(cursor % federation.replicas().size());
+            List<HostRecord> replicas = knownReplicas.getReplicas();
+            server = replicas.get(cursor % replicas.size());
             getConnection(server).call(method, payload, reader).whenComplete((value, failure) -> {
                 concurrentCount--;
                 if (failure == null) {
@@ -278,7 +270,8 @@ public final class RemoteLogClient implements LogClient {
                 denialCount++;
             }
             long timeoutMillis = method == Method.APPEND ? APPEND_TIMEOUT_MILLIS : READ_TIMEOUT_MILLIS;
-            boolean isEachReplicaTried = failureCount >= federation.replicas().size();
+            boolean isEachReplicaTried =
+                    failureCount >= knownReplicas.getReplicas().size();
             if (failure.getCode() == RpcException.Code.MALFORMED || denialCount >= signers.size()) {
                 result.completeExceptionally(failure);
             } else if (eventLoop.isShuttingDown()

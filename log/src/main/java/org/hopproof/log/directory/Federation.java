@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.net.DurableFiles;
 import org.hopproof.net.Json;
@@ -35,6 +36,19 @@ public record Federation(int version, byte[] publicKey, List<HostRecord> replica
             throw new BadInputException(file + ": replicas is missing or empty");
         }
         return federation;
+    }
+
+    /** Appends each of {@code others} whose address and key are not listed, up to {@link #MAX_REPLICA_COUNT}. */
+    public Federation addReplicas(List<HostRecord> others) {
+        Stream<HostRecord> unlisted = others.stream()
+                .filter(other -> replicas.stream()
+                        .noneMatch(replica -> replica.address().equals(other.address())
+                                || replica.fingerprint().equals(other.fingerprint())));
+        return of(
+                publicKey,
+                Stream.concat(replicas.stream(), unlisted)
+                        .limit(MAX_REPLICA_COUNT)
+                        .toList());
     }
 
     public void requireKey(SigningKey federationKey) {

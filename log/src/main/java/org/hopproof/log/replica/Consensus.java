@@ -5,6 +5,7 @@ import io.microraft.QueryPolicy;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
 import io.microraft.RaftNodeStatus;
+import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.model.message.VoteRequest;
@@ -61,6 +62,9 @@ final class Consensus implements Transport, AutoCloseable {
     private final CompletableFuture<Void> stopped;
     private final RaftThread thread;
     private final VoteFence fence = new VoteFence();
+    private final ElectionFilter electionFilter = new ElectionFilter();
+    private final MatchSearch matchSearch = new MatchSearch();
+    private final CatchUp catchUp;
     private final Map<RaftEndpoint, AtomicInteger> unacknowledgedCounts = new ConcurrentHashMap<>();
     private volatile @Nullable RaftNode node;
     private volatile java.time.@Nullable Clock raftClock;
@@ -81,6 +85,11 @@ final class Consensus implements Transport, AutoCloseable {
         this.historyFetcher = historyFetcher;
         this.stopped = stopped;
         thread = new RaftThread(this::reportFailure);
+        catchUp = new CatchUp(file);
+        stopped.exceptionally(failure -> {
+            file.rejectWrites(failure);
+            return null;
+        });
     }
 
     /** Stores {@code image} and starts the node from it. */
@@ -100,6 +109,7 @@ final class Consensus implements Transport, AutoCloseable {
                             .setConfig(RaftThread.createConfig(entriesPerSnapshot))
                             .setClock(scaledClock)
                             .setExecutor(thread)
+                            .setModelFactory(RaftCodec.FACTORY)
                             .setTransport(this)
                             .setStore(file)
                             .setStateMachine(stateMachine)
@@ -190,6 +200,10 @@ final class Consensus implements Transport, AutoCloseable {
                 payload,
                 input -> new Envelope(
                         input.readLong(), input.readLong(), RaftCodec.readMessage(input, new Peer(sender))));
+        if (thread.isStalled() && envelope.message() instanceof AppendEntriesRequest) {
+            // The leader repeats its entries, which would fill the heap while a disk hangs.
+            return fence.getToken();
+        }
         thread.execute(() -> {
             fence.setPeerToken(sender.fingerprint(), envelope.senderToken());
             RaftNode active = findNode();
@@ -199,11 +213,40 @@ final class Consensus implements Transport, AutoCloseable {
                     && ForcedRecovery.isForcedTerm(
                             file.getTerm(), envelope.message().getTerm())) {
                 stopAfterForcedRecovery(sender);
-            } else if (active != null && !isFenced && fetchHistory(envelope.message(), sender)) {
-                active.handle(envelope.message());
+            } else if (active != null && !isFenced) {
+                deliverMessage(active, catchUp.filterReceived(envelope.message()), sender);
             }
         });
         return fence.getToken();
+    }
+
+    private void deliverMessage(RaftNode active, RaftMessage message, HostRecord sender) {
+        matchSearch.recordResponse(message);
+        if (fetchHistory(message, sender)) {
+            electionFilter.filterMessage(active, message).forEach(active::handle);
+        }
+    }
+
+    /** Returns whether this replica, as a follower, lacks entries that its leader has committed. */
+    boolean isLagging() {
+        return catchUp.isLagging();
+    }
+
+    /** See {@link RaftThread#failOnStall}. */
+    <T> CompletableFuture<T> failOnStall(CompletableFuture<T> response) {
+        return thread.failOnStall(response);
+    }
+
+    /** Stops the replica with {@code cause}. At its next start it recovers as from an empty disk. */
+    void discardState(IOException cause) {
+        thread.execute(() -> {
+            try {
+                file.discard(cause);
+            } catch (IOException e) {
+                cause.addSuppressed(e);
+            }
+            stopped.completeExceptionally(cause);
+        });
     }
 
     /**
@@ -241,17 +284,34 @@ final class Consensus implements Transport, AutoCloseable {
         RaftNodeReport report = active.getReport().join().getResult();
         long timeoutMillis = active.getConfig().getLeaderHeartbeatTimeoutSecs() * 1000;
         long nowMillis = Objects.requireNonNull(raftClock).millis();
-        return report.getHeartbeatTimestamps().values().stream()
-                .filter(heartbeatMillis -> nowMillis - heartbeatMillis > timeoutMillis)
+        return report.getHeartbeatTimestamps().entrySet().stream()
+                .filter(heartbeat ->
+                        heartbeat.getKey() instanceof Peer && nowMillis - heartbeat.getValue() > timeoutMillis)
                 .count();
     }
 
-    /** Drops the message if the peer is far behind in reading; Raft sends it again. */
     @Override
     public void send(RaftEndpoint target, RaftMessage message) {
+        RaftNode active = findNode();
+        if (active == null || !(target instanceof Peer)) {
+            return;
+        }
+        if (target.equals(active.getTerm().getLeaderEndpoint())) {
+            catchUp.recordResponse(message);
+        }
+        RaftMessage refusal = matchSearch.findLocalRefusal(target, message);
+        if (refusal == null) {
+            writeMessage(target, CatchUp.limitLength(message));
+        } else {
+            active.handle(refusal);
+        }
+    }
+
+    /** Drops the message if the peer is far behind in reading; Raft sends it again. */
+    private void writeMessage(RaftEndpoint target, RaftMessage message) {
         AtomicInteger unacknowledgedCount =
                 unacknowledgedCounts.computeIfAbsent(target, ignored -> new AtomicInteger());
-        if (stopped.isDone() || unacknowledgedCount.get() >= MAX_UNACKNOWLEDGED_MESSAGE_COUNT) {
+        if (unacknowledgedCount.get() >= MAX_UNACKNOWLEDGED_MESSAGE_COUNT) {
             return;
         }
         HostRecord peer = Peer.toRecord(target);

@@ -2,7 +2,6 @@ package org.hopproof.log.replica;
 
 import io.microraft.statemachine.StateMachine;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -27,6 +26,10 @@ final class DirectoryStateMachine implements StateMachine {
         HEIGHT
     }
 
+    private interface Step<T> {
+        T run() throws IOException;
+    }
+
     private static final long MAX_BYTES_PER_SNAPSHOT = 48L << 20;
 
     private final DirectoryFeed feed;
@@ -38,6 +41,7 @@ final class DirectoryStateMachine implements StateMachine {
     private Executor raftThread = Runnable::run;
     private long appliedByteCount;
     private volatile boolean isSnapshotDue;
+    private boolean hasFailed;
 
     DirectoryStateMachine(DirectoryFeed feed, HistoryFile history, Consumer<Throwable> failureHandler) {
         this.feed = feed;
@@ -57,32 +61,50 @@ final class DirectoryStateMachine implements StateMachine {
         return isSnapshotDue;
     }
 
-    /** MicroRaft would skip an entry that throws, so any failure stops the replica. */
-    @Override
-    public Object runOperation(long commitIndex, Object operation) {
-        if (operation == Query.HEIGHT) {
-            publishBlocks();
-            return feed.getDirectory().getHeight();
+    /**
+     * MicroRaft continues with the next entry, and with a snapshot, after an entry that throws. The first failure
+     * therefore stops the replica, and every later step fails.
+     */
+    private <T> T runStep(long commitIndex, Step<T> step) {
+        if (hasFailed) {
+            throw new IllegalStateException("cannot continue at entry " + commitIndex + " after an earlier failure");
         }
         try {
-            boolean isPublishScheduled = !unpublishedBlocks.isEmpty();
-            List<Outcome> outcomes = executeEntry((byte[]) operation);
-            // With a replica list that is older than Raft's voters, a leader would undo a replacement.
-            if (commitIndex >= lastStoredIndex || editor.hasChangedReplicas()) {
-                publishBlocks();
-            } else if (!isPublishScheduled) {
-                // The commit index stays below lastStoredIndex if the leader has truncated this replica's log.
-                raftThread.execute(this::publishBlocks);
-            }
-            return outcomes;
+            return step.run();
         } catch (IOException | RuntimeException | Error e) {
+            hasFailed = true;
             failureHandler.accept(e);
             throw new IllegalStateException("cannot apply entry " + commitIndex, e);
         }
     }
 
+    @Override
+    public Object runOperation(long commitIndex, Object operation) {
+        return runStep(
+                commitIndex,
+                () -> operation == Query.HEIGHT ? readHeight() : applyEntry(commitIndex, (byte[]) operation));
+    }
+
+    private long readHeight() {
+        publishBlocks();
+        return feed.getDirectory().getHeight();
+    }
+
+    private List<Outcome> applyEntry(long commitIndex, byte[] entry) throws IOException {
+        boolean isPublishScheduled = !unpublishedBlocks.isEmpty();
+        List<Outcome> outcomes = executeEntry(entry);
+        // With a replica list that is older than Raft's voters, a leader would undo a replacement.
+        if (commitIndex >= lastStoredIndex || editor.hasChangedReplicas()) {
+            publishBlocks();
+        } else if (!isPublishScheduled) {
+            // The commit index stays below lastStoredIndex if the leader has truncated this replica's log.
+            raftThread.execute(this::publishBlocks);
+        }
+        return outcomes;
+    }
+
     /** The feed shows the result after {@link #publishBlocks}. */
-    List<Outcome> executeEntry(byte[] entry) throws IOException {
+    private List<Outcome> executeEntry(byte[] entry) throws IOException {
         appliedByteCount += entry.length;
         isSnapshotDue = appliedByteCount > MAX_BYTES_PER_SNAPSHOT;
         DirectoryEditor.Execution execution = editor.executeCommands(decodeEntry(entry));
@@ -94,8 +116,8 @@ final class DirectoryStateMachine implements StateMachine {
         return execution.outcomes();
     }
 
-    void publishBlocks() {
-        if (!unpublishedBlocks.isEmpty()) {
+    private void publishBlocks() {
+        if (!hasFailed && !unpublishedBlocks.isEmpty()) {
             feed.publishBlocks(editor.build(), unpublishedBlocks);
             resetEditor();
         }
@@ -116,27 +138,22 @@ final class DirectoryStateMachine implements StateMachine {
 
     @Override
     public void takeSnapshot(long commitIndex, Consumer<Object> chunkConsumer) {
-        publishBlocks();
-        try {
+        chunkConsumer.accept(runStep(commitIndex, () -> {
+            publishBlocks();
             history.syncFiles();
-        } catch (IOException e) {
-            failureHandler.accept(e);
-            throw new UncheckedIOException(e);
-        }
-        chunkConsumer.accept(Binary.encode(feed.getDirectory()::writeTo));
+            return Binary.encode(feed.getDirectory()::writeTo);
+        }));
         appliedByteCount = 0;
         isSnapshotDue = false;
     }
 
     @Override
     public void installSnapshot(long commitIndex, List<Object> chunks) {
-        try {
+        runStep(commitIndex, () -> {
             feed.publishSnapshot(Binary.decode((byte[]) chunks.get(0), Directory::readFrom));
             resetEditor();
-        } catch (RuntimeException | Error e) {
-            failureHandler.accept(e);
-            throw e;
-        }
+            return editor;
+        });
     }
 
     @Override

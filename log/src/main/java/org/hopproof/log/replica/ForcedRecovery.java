@@ -2,14 +2,19 @@ package org.hopproof.log.replica;
 
 import io.microraft.model.log.LogEntry;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.hopproof.core.BadInputException;
 import org.hopproof.log.directory.Binary;
+import org.hopproof.log.directory.Block;
 import org.hopproof.log.directory.Commands;
 import org.hopproof.log.directory.Directory;
+import org.hopproof.log.directory.DirectoryEditor;
 import org.hopproof.log.directory.Federation;
 import org.hopproof.log.directory.SigningKey;
+import org.hopproof.log.storage.HistoryFile;
+import org.hopproof.log.storage.RaftFile;
 import org.hopproof.log.storage.RaftImage;
 import org.hopproof.net.Identity;
 
@@ -18,6 +23,11 @@ public final class ForcedRecovery {
     /** Puts the new log ahead of any other. The random part orders two logs that were both forced by mistake. */
     private static final int MIN_TERM_INCREASE = 1_000_000;
 
+    /** The newest state on a disk: {@code base}, followed by the encoded commands of {@code entries}. */
+    private record Continuation(Directory base, List<byte[]> entries) {}
+
+    private record Replay(Directory directory, List<Block> blocks) {}
+
     private ForcedRecovery() {}
 
     /** Returns whether only a forced recovery explains the distance from {@code ownTerm} to {@code seenTerm}. */
@@ -25,38 +35,96 @@ public final class ForcedRecovery {
         return seenTerm - ownTerm >= MIN_TERM_INCREASE / 2;
     }
 
-    /** Commits every stored entry, makes the replicas of the federation file the voters, and returns the directory. */
+    /**
+     * Commits every stored entry and block, makes the replicas of the federation file the voters, and returns the
+     * directory.
+     */
     public static Directory forceRecovery(ReplicaConfig config, SigningKey federationKey) throws IOException {
         Federation federation = Federation.load(config.federationFile());
         federation.requireKey(federationKey);
         LogReplica.requireListed(config, federation, Identity.load(config.identityFile()));
         try (DataDirectory data = DataDirectory.openOffline(config.dataDirectory(), federation)) {
             RaftImage image = data.raftFile().getImage();
+            HistoryFile history = data.history();
             if (image.getVoters().isEmpty()) {
                 throw new BadInputException(config.dataDirectory() + " holds no readable log; use another replica");
             }
-            DirectoryFeed feed = new DirectoryFeed(Directory.createEmpty(federation), data.history());
-            DirectoryStateMachine stateMachine = new DirectoryStateMachine(feed, data.history(), failure -> {});
-            if (image.snapshot().getIndex() > 0) {
-                stateMachine.installSnapshot(image.snapshot().getIndex(), List.of(image.getSnapshotBytes()));
+            Directory snapshot = image.snapshot().getIndex() == 0
+                    ? Directory.createEmpty(federation)
+                    : Binary.decode(image.getSnapshotBytes(), Directory::readFrom);
+            if (history.contradictsHead(snapshot.getHead())) {
+                throw new BadInputException(config.dataDirectory() + ": " + HistoryFile.FILE_NAME + " contradicts "
+                        + RaftFile.FILE_NAME + " at " + snapshot.getHead() + "; use another replica");
             }
-            for (LogEntry entry : image.entries()) {
-                if (entry.getOperation() instanceof byte[] commands) {
-                    stateMachine.executeEntry(commands);
-                }
+            Continuation continuation = selectContinuation(snapshot, image, history);
+            Replay stored = replayEntries(continuation.base(), continuation.entries());
+            List<byte[]> entries = new ArrayList<>(continuation.entries());
+            entries.add(DirectoryStateMachine.encodeEntry(
+                    List.of(Commands.setReplicas(stored.directory(), federationKey, federation.replicas()))));
+            Replay forced = replayEntries(stored.directory(), entries.subList(entries.size() - 1, entries.size()));
+            for (Block block : stored.blocks()) {
+                history.appendBlock(block);
             }
-            stateMachine.executeEntry(DirectoryStateMachine.encodeEntry(
-                    List.of(Commands.setReplicas(feed.getDirectory(), federationKey, federation.replicas()))));
-            stateMachine.publishBlocks();
-            data.history().syncFiles();
+            history.cutAfter(stored.directory().getHeight());
+            history.appendBlock(forced.blocks().get(0));
+            history.syncFiles();
             int term = image.term() + ThreadLocalRandom.current().nextInt(MIN_TERM_INCREASE, 2 * MIN_TERM_INCREASE);
+            // Blocks that this history cannot store stay in the Raft log, from which another replica can store them.
+            boolean isHistoryComplete =
+                    history.getHeight() == forced.directory().getHeight();
+            Directory base = isHistoryComplete ? forced.directory() : continuation.base();
             data.raftFile()
                     .replaceImage(RaftImage.createForced(
                             term,
                             image.getLastEntry().getIndex() + 1,
                             federation.replicas(),
-                            Binary.encode(feed.getDirectory()::writeTo)));
-            return feed.getDirectory();
+                            Binary.encode(base::writeTo),
+                            isHistoryComplete ? List.of() : entries));
+            return forced.directory();
         }
+    }
+
+    /** Selects the Raft log, unless the history, which holds only committed blocks, is longer or contradicts it. */
+    private static Continuation selectContinuation(Directory snapshot, RaftImage image, HistoryFile history)
+            throws IOException {
+        List<byte[]> entries = image.entries().stream()
+                .map(LogEntry::getOperation)
+                .filter(byte[].class::isInstance)
+                .map(byte[].class::cast)
+                .toList();
+        Replay replay = replayEntries(snapshot, entries);
+        for (Block block : replay.blocks()) {
+            if (history.contradictsHead(block.head())) {
+                return new Continuation(replayHistory(snapshot, history), List.of());
+            }
+        }
+        Directory extended = replayHistory(replay.directory(), history);
+        return extended.getHeight() > replay.directory().getHeight()
+                ? new Continuation(extended, List.of())
+                : new Continuation(snapshot, entries);
+    }
+
+    private static Replay replayEntries(Directory base, List<byte[]> entries) {
+        DirectoryEditor editor = new DirectoryEditor(base);
+        List<Block> blocks = new ArrayList<>();
+        for (byte[] entry : entries) {
+            Block block = editor.executeCommands(DirectoryStateMachine.decodeEntry(entry))
+                    .block();
+            if (block != null) {
+                blocks.add(block);
+            }
+        }
+        return new Replay(editor.build(), blocks);
+    }
+
+    /** Applies the stored blocks above {@code base}, up to the first damaged one. */
+    private static Directory replayHistory(Directory base, HistoryFile history) throws IOException {
+        DirectoryEditor editor = new DirectoryEditor(base);
+        List<Block> blocks = history.readBlocks(base.getHeight() + 1);
+        while (!blocks.isEmpty()) {
+            blocks.forEach(block -> editor.applyBlock(block.toDelta()));
+            blocks = history.readBlocks(editor.getHead().height() + 1);
+        }
+        return editor.build();
     }
 }

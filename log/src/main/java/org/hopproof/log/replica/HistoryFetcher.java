@@ -5,10 +5,10 @@ import java.io.IOException;
 import java.util.List;
 import org.hopproof.log.directory.Binary;
 import org.hopproof.log.directory.Block;
+import org.hopproof.log.directory.ChainHead;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.storage.HistoryFile;
-import org.hopproof.log.wire.Method;
 import org.hopproof.log.wire.ReplicaStatus;
 import org.hopproof.net.Fingerprint;
 
@@ -34,10 +34,15 @@ final class HistoryFetcher {
      * {@code source} lacks too are not required, so that a damaged history does not stop the log.
      */
     boolean fetchSnapshotHistory(SnapshotChunk snapshot, HostRecord source) throws IOException {
-        long height = snapshot.getIndex() == 0
-                ? 0
-                : Binary.decode((byte[]) snapshot.getOperation(), Directory::readFrom)
-                        .getHeight();
+        long height = 0;
+        if (snapshot.getIndex() > 0) {
+            ChainHead head = Binary.decode((byte[]) snapshot.getOperation(), Directory::readFrom)
+                    .getHead();
+            height = head.height();
+            if (history.contradictsHead(head)) {
+                history.cutAfter(height - 1);
+            }
+        }
         fetchBlocks(height, source);
         history.syncFiles();
         if (history.getHeight() >= height) {
@@ -59,13 +64,14 @@ final class HistoryFetcher {
 
     private void fetchBlocks(long height, HostRecord replica) throws IOException {
         long previousHeight = -1;
-        while (history.getHeight() < height && history.getHeight() > previousHeight) {
+        while (history.getHeight() < height && history.getHeight() != previousHeight) {
             previousHeight = history.getHeight();
-            byte[] request = Binary.encode(output -> output.writeLong(history.getHeight() + 1));
-            List<Block> blocks = PeerConnections.awaitResult(peers.getConnection(replica)
-                    .call(Method.READ_BLOCKS, request, input -> Binary.readList(input, Block::readFrom)));
+            List<Block> blocks = PeerConnections.awaitResult(peers.readBlocks(replica, previousHeight + 1));
             for (Block block : blocks == null ? List.<Block>of() : blocks) {
-                history.appendBlock(block);
+                // Above height, the source may hold blocks that a forced recovery has dropped.
+                if (block.head().height() <= height) {
+                    history.appendBlock(block);
+                }
             }
         }
     }

@@ -13,7 +13,9 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.hopproof.core.BadInputException;
+import org.hopproof.log.directory.ChainHead;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.Federation;
 import org.hopproof.log.directory.HostRecord;
@@ -63,6 +65,8 @@ public final class LogReplica implements AutoCloseable {
     private final Recovery recovery;
     private final HistoryFetcher historyFetcher;
     private final Maintenance maintenance;
+    private final ForkCheck forkCheck;
+    private final List<HostRecord> listedReplicas;
     private final Thread backgroundThread;
     private volatile List<HostRecord> reportedVoters = List.of();
     private volatile @Nullable MetricsServer metricsServer;
@@ -90,6 +94,8 @@ public final class LogReplica implements AutoCloseable {
         recovery =
                 new Recovery(self, federation.replicas(), consensus, peers, historyFetcher, internals.recoveryRule());
         maintenance = new Maintenance(peers);
+        forkCheck = new ForkCheck(peers);
+        listedReplicas = federation.replicas();
         backgroundThread = new DefaultThreadFactory("log-maintenance", true)
                 .newThread(() -> runInBackground(environment, internals));
     }
@@ -183,7 +189,9 @@ public final class LogReplica implements AutoCloseable {
         historyFetcher.repairHistory(feed.getDirectory().getHeight(), getVoters());
         HostRecord leader = consensus.findLeader();
         if (leader == null) {
-            reportedVoters = maintenance.discoverVoters(getVoters());
+            reportedVoters = maintenance.discoverVoters(Stream.of(getVoters(), listedReplicas, reportedVoters)
+                    .flatMap(List::stream)
+                    .toList());
         } else if (getVoters().contains(leader)) {
             reportedVoters = List.of();
         }
@@ -192,6 +200,11 @@ public final class LogReplica implements AutoCloseable {
         }
         if (consensus.isLeader()) {
             maintenance.reconcileVoters(node, feed.getDirectory());
+        }
+        ChainHead head = feed.getDirectory().getHead();
+        if (leader != null && forkCheck.isOutvoted(head, getTerm(), getVoters())) {
+            consensus.discardState(new IOException("this replica's " + head
+                    + " differs from that of a majority; start it again to recover from the other replicas"));
         }
     }
 
@@ -239,10 +252,13 @@ public final class LogReplica implements AutoCloseable {
         if (consensus.findLeader() == null) {
             return State.ELECTING;
         }
-        return isLeader() ? State.LEADER : State.FOLLOWER;
+        if (isLeader()) {
+            return State.LEADER;
+        }
+        return consensus.isLagging() ? State.RECOVERING : State.FOLLOWER;
     }
 
-    /** Returns whether the replica has recovered, votes and knows a leader. */
+    /** Returns whether the replica votes, knows a leader and has its committed entries. */
     public boolean isReady() {
         State state = getState();
         return state == State.LEADER || state == State.FOLLOWER;
@@ -274,8 +290,12 @@ public final class LogReplica implements AutoCloseable {
                     feed.getDirectory().getHeight(),
                     history.getHeight(),
                     probe.voters(),
-                    state == State.RECOVERING ? recovery.getWaitCause() : "");
+                    state == State.RECOVERING ? getWaitCause() : "");
         });
+    }
+
+    private String getWaitCause() {
+        return consensus.findNode() == null ? recovery.getWaitCause() : "fetching entries from the leader";
     }
 
     /**

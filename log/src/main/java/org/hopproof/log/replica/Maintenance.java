@@ -3,12 +3,12 @@ package org.hopproof.log.replica;
 import static org.hopproof.log.replica.PeerConnections.awaitResult;
 
 import io.microraft.MembershipChangeMode;
+import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.storage.Peer;
@@ -27,16 +27,11 @@ final class Maintenance {
     }
 
     /**
-     * Returns the voters in the newest log among {@code replicas}. A replica that was cut off during a replacement needs
+     * Returns the voters in the newest log among {@code replicas}. A replica that was down or cut off during a replacement needs
      * them to accept a leader that it has never heard of.
      */
     List<HostRecord> discoverVoters(List<HostRecord> replicas) {
-        List<ReplicaStatus> statuses = new ArrayList<>();
-        for (CompletableFuture<ReplicaStatus> pending :
-                replicas.stream().map(peers::readStatus).toList()) {
-            Optional.ofNullable(awaitResult(pending)).ifPresent(statuses::add);
-        }
-        return statuses.stream()
+        return peers.readStatuses(replicas).values().stream()
                 .max(Comparator.comparingInt(ReplicaStatus::lastLogTerm).thenComparingLong(ReplicaStatus::lastLogIndex))
                 .map(ReplicaStatus::voters)
                 .orElse(List.of());
@@ -51,26 +46,52 @@ final class Maintenance {
             return;
         }
         var members = leader.getCommittedMembers();
-        var listed = Peer.fromRecords(directory.getFederation().replicas());
-        var missing = listed.stream()
-                .filter(peer -> !members.getMembers().contains(peer))
+        List<HostRecord> voters = Peer.toRecords(members.getMembers());
+        List<HostRecord> listed = directory.getFederation().replicas();
+        List<HostRecord> missing = subtractReplicas(listed, voters);
+        List<HostRecord> surplus = subtractReplicas(voters, listed);
+        if (missing.isEmpty() && surplus.isEmpty()) {
+            return;
+        }
+        boolean isAddition = !missing.isEmpty();
+        Optional<HostRecord> subject = isAddition
+                ? findRunning(missing).stream().findFirst()
+                : selectRemoval(voters, surplus, findRunning(voters), Peer.toRecord(leader.getLocalEndpoint()));
+        subject.ifPresent(replica -> {
+            LOGGER.info("{} replica {}", isAddition ? "adding" : "removing", replica.address());
+            awaitResult(leader.changeMembership(
+                    new Peer(replica),
+                    isAddition ? MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER : MembershipChangeMode.REMOVE_MEMBER,
+                    members.getLogIndex()));
+        });
+    }
+
+    /** Prefers a replica that is down, and takes the leader last. A majority of the remaining voters must be running. */
+    private static Optional<HostRecord> selectRemoval(
+            List<HostRecord> voters, List<HostRecord> surplus, List<HostRecord> running, HostRecord leader) {
+        return surplus.stream()
+                .min(Comparator.<HostRecord, Boolean>comparing(running::contains)
+                        .thenComparing(replica -> replica.fingerprint().equals(leader.fingerprint())))
+                .filter(replica ->
+                        2 * subtractReplicas(running, List.of(replica)).size() > voters.size() - 1);
+    }
+
+    /**
+     * Returns the replicas that can acknowledge entries. A new one need not be {@code JOINING}: its log may hold an
+     * addition that was never committed, or end before its earlier removal.
+     */
+    private List<HostRecord> findRunning(List<HostRecord> replicas) {
+        return peers.readStatuses(replicas).entrySet().stream()
+                .filter(entry -> entry.getValue().state() != ReplicaStatus.State.RECOVERING
+                        && entry.getValue().state() != ReplicaStatus.State.STOPPED)
+                .map(Map.Entry::getKey)
                 .toList();
-        for (var peer : missing) {
-            ReplicaStatus status = awaitResult(peers.readStatus(Peer.toRecord(peer)));
-            if (status != null && status.state() == ReplicaStatus.State.JOINING) {
-                LOGGER.info("adding replica {}", Peer.toRecord(peer).address());
-                awaitResult(leader.changeMembership(
-                        peer, MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER, members.getLogIndex()));
-                return;
-            }
-        }
-        var surplus = members.getMembers().stream()
-                .filter(peer -> !listed.contains(peer))
-                .findFirst();
-        if (missing.isEmpty() && surplus.isPresent()) {
-            LOGGER.info("removing replica {}", Peer.toRecord(surplus.get()).address());
-            awaitResult(
-                    leader.changeMembership(surplus.get(), MembershipChangeMode.REMOVE_MEMBER, members.getLogIndex()));
-        }
+    }
+
+    private static List<HostRecord> subtractReplicas(List<HostRecord> replicas, List<HostRecord> excluded) {
+        List<RaftEndpoint> excludedPeers = Peer.fromRecords(excluded);
+        return replicas.stream()
+                .filter(replica -> !excludedPeers.contains(new Peer(replica)))
+                .toList();
     }
 }

@@ -1,9 +1,14 @@
 package org.hopproof.log.replica;
 
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import org.hopproof.log.directory.Binary;
+import org.hopproof.log.directory.Block;
 import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.wire.Method;
 import org.hopproof.log.wire.ReplicaStatus;
@@ -33,7 +38,24 @@ final class PeerConnections {
     }
 
     CompletableFuture<ReplicaStatus> readStatus(HostRecord replica) {
-        return getConnection(replica).call(Method.STATUS, new byte[0], ReplicaStatus::readFrom);
+        return getConnection(replica).readStatus();
+    }
+
+    /** Blocks until each of {@code replicas} has responded or failed, and returns the responses in that order. */
+    Map<HostRecord, ReplicaStatus> readStatuses(Collection<HostRecord> replicas) {
+        Map<HostRecord, CompletableFuture<ReplicaStatus>> pending = new LinkedHashMap<>();
+        replicas.forEach(replica -> pending.computeIfAbsent(replica, this::readStatus));
+        Map<HostRecord, ReplicaStatus> statuses = new LinkedHashMap<>();
+        pending.forEach((replica, status) -> statuses.compute(replica, (key, absent) -> awaitResult(status)));
+        return statuses;
+    }
+
+    CompletableFuture<List<Block>> readBlocks(HostRecord replica, long height) {
+        return getConnection(replica)
+                .call(
+                        Method.READ_BLOCKS,
+                        Binary.encode(output -> output.writeLong(height)),
+                        input -> Binary.readList(input, Block::readFrom));
     }
 
     /** Blocks until {@code step} is done. Returns null if it fails or exceeds {@link #STEP_TIMEOUT_SECONDS}. */

@@ -6,10 +6,13 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.ZoneOffset;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.hopproof.log.wire.RpcException;
 import org.hopproof.net.Clock;
 
 /**
@@ -24,11 +27,16 @@ final class RaftThread implements RaftNodeExecutor, AutoCloseable {
     private static final long HEARTBEAT_TIMEOUT_MILLIS = 1500;
     private static final long ELECTION_TIMEOUT_MILLIS = 750;
     private static final int MAX_UNCOMMITTED_ENTRY_COUNT = 256;
-    private static final int ENTRIES_PER_MESSAGE = 32;
+    private static final int ENTRIES_PER_MESSAGE = 128;
+    private static final long STALL_TIMEOUT_MILLIS = 2000;
+    private static final Executor STALL_CHECKER =
+            CompletableFuture.delayedExecutor(HEARTBEAT_PERIOD_MILLIS, TimeUnit.MILLISECONDS, Runnable::run);
 
     private final ScheduledThreadPoolExecutor executor =
             new ScheduledThreadPoolExecutor(1, new DefaultThreadFactory("log-raft", true));
     private final Consumer<Throwable> failureHandler;
+    private volatile long taskStartNanos;
+    private volatile boolean isRunningTask;
 
     RaftThread(Consumer<Throwable> failureHandler) {
         this.failureHandler = failureHandler;
@@ -77,11 +85,42 @@ final class RaftThread implements RaftNodeExecutor, AutoCloseable {
         }
     }
 
+    /** Returns whether the current task has run for so long that the other replicas count this one as down. */
+    boolean isStalled() {
+        return isRunningTask
+                && System.nanoTime() - taskStartNanos > TimeUnit.MILLISECONDS.toNanos(STALL_TIMEOUT_MILLIS);
+    }
+
+    /** Returns a copy of {@code response} that fails if this thread stalls first, as it does on a hung disk. */
+    <T> CompletableFuture<T> failOnStall(CompletableFuture<T> response) {
+        CompletableFuture<T> copy = response.copy();
+        scheduleStallCheck(copy);
+        return copy;
+    }
+
+    private void scheduleStallCheck(CompletableFuture<?> response) {
+        if (!response.isDone()) {
+            STALL_CHECKER.execute(() -> checkStall(response));
+        }
+    }
+
+    private void checkStall(CompletableFuture<?> response) {
+        if (isStalled()) {
+            response.completeExceptionally(RpcException.createUnavailable("it has been blocked for over "
+                    + STALL_TIMEOUT_MILLIS + " ms by its disk, a replay or a snapshot"));
+        }
+        scheduleStallCheck(response);
+    }
+
     private void runTask(Runnable task) {
+        taskStartNanos = System.nanoTime();
+        isRunningTask = true;
         try {
             task.run();
         } catch (RuntimeException | Error e) {
             failureHandler.accept(e);
+        } finally {
+            isRunningTask = false;
         }
     }
 

@@ -40,6 +40,7 @@ final class Recovery {
     }
 
     private final Fingerprint self;
+    private final List<HostRecord> listedReplicas;
     private final Consensus consensus;
     private final PeerConnections peers;
     private final HistoryFetcher historyFetcher;
@@ -57,6 +58,7 @@ final class Recovery {
             HistoryFetcher historyFetcher,
             RecoveryRule rule) {
         this.self = self;
+        this.listedReplicas = listedReplicas;
         this.consensus = consensus;
         this.peers = peers;
         this.historyFetcher = historyFetcher;
@@ -114,11 +116,10 @@ final class Recovery {
     }
 
     private RecoveryRule.Decision decideRecovery(Map<Fingerprint, Answer> answers) {
-        return rule.decideRecovery(
-                self,
-                answers.entrySet().stream()
-                        .collect(Collectors.toMap(
-                                Map.Entry::getKey, entry -> entry.getValue().probe())));
+        Map<Fingerprint, Probe> probes = answers.entrySet().stream()
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, entry -> entry.getValue().probe()));
+        return RecoveryRule.requireListedMajority(rule.decideRecovery(self, probes), listedReplicas, probes);
     }
 
     /** Returns a new answer from each replica of {@code first} that has not restarted since. */

@@ -86,6 +86,28 @@ interface RecoveryRule {
         return new Adopt(newest.getKey(), term, true);
     }
 
+    /**
+     * Defers a decision of the second kind until a majority of the federation file's {@code listed} replicas has
+     * answered with a log. The voters come from disks that may all be older than the replicas that were added since.
+     * After a forced recovery, an empty replica's answer counts too.
+     */
+    static Decision requireListedMajority(Decision decision, List<HostRecord> listed, Map<Fingerprint, Probe> probes) {
+        if (!(decision instanceof Adopt adopt && adopt.needsSecondRound())) {
+            return decision;
+        }
+        boolean isForced = Objects.requireNonNull(probes.get(adopt.source())).condition() == Probe.Condition.FORCED;
+        List<HostRecord> missing = listed.stream()
+                .filter(replica -> {
+                    Probe probe = probes.get(replica.fingerprint());
+                    return probe == null || (probe.condition() == Probe.Condition.LOST && !isForced);
+                })
+                .toList();
+        return 2 * missing.size() < listed.size()
+                ? decision
+                : new Wait("no majority of the replicas in the federation file has answered with a log; waiting for "
+                        + missing.stream().map(HostRecord::address).toList());
+    }
+
     private static boolean isConfirmedLeader(Probe leader, Map<Fingerprint, Probe> probes) {
         List<Probe> active = findProbes(leader.voters(), probes).stream()
                 .filter(Probe::isActive)

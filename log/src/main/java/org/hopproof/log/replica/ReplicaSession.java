@@ -41,6 +41,10 @@ final class ReplicaSession implements RpcServer.Session {
 
     @Override
     public CompletableFuture<ByteBuf> handleRequest(Method method, byte[] payload) throws IOException {
+        return replica.consensus.failOnStall(dispatchRequest(method, payload));
+    }
+
+    private CompletableFuture<ByteBuf> dispatchRequest(Method method, byte[] payload) throws IOException {
         if (replica.isStopped()) {
             throw RpcException.createUnavailable("it has stopped");
         }

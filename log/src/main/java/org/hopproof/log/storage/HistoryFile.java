@@ -5,11 +5,12 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.concurrent.ConcurrentSkipListSet;
 import org.hopproof.core.BadInputException;
 import org.hopproof.log.directory.Binary;
 import org.hopproof.log.directory.Block;
@@ -21,7 +22,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Every block since height 1, in {@code history.log}, with each block's offset in {@code history.index}. Always a
- * prefix of the chain: at a damaged block it is cut, and refilled from other replicas. It is synced before each
+ * prefix of the chain. A damaged block is overwritten with another replica's copy, and the later ones stay. It is synced before each
  * snapshot; later blocks can be rebuilt from the Raft log. Opening reads only its end. Thread-safe.
  */
 public final class HistoryFile implements Closeable {
@@ -36,6 +37,9 @@ public final class HistoryFile implements Closeable {
     private final byte[] header;
     private volatile ChainHead head;
     private long endOffset;
+    private final NavigableSet<Long> damagedHeights = new ConcurrentSkipListSet<>();
+    private long rewindCount = 1;
+    private boolean hasForkedCopy;
 
     public HistoryFile(Path dataDirectory, byte[] federationKey) throws IOException {
         path = dataDirectory.resolve(FILE_NAME);
@@ -64,33 +68,64 @@ public final class HistoryFile implements Closeable {
         return FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
     }
 
-    /** Takes no lock, so the Raft thread can report the height during a slow read. */
+    /**
+     * Returns the height up to which no block is known to be missing or damaged. Takes no lock, so the Raft thread can
+     * report it during a slow read.
+     */
     public long getHeight() {
-        return head.height();
+        Long damagedHeight = damagedHeights.ceiling(0L);
+        return damagedHeight == null ? head.height() : damagedHeight - 1;
     }
 
-    /** Stores a committed block, unless it is already stored or an earlier one is missing. */
+    /**
+     * Stores a committed block, unless it is already stored or an earlier one is missing. Stored blocks that contradict
+     * it are removed. If the chains part at an unknown earlier height, each call removes twice as many as the last.
+     */
     public synchronized void appendBlock(Block block) throws IOException {
         long height = block.head().height();
-        ChainHead stored = findHead(height);
-        if (block.head().equals(stored) || height > head.height() + 1) {
+        if (block.head().equals(findHead(height))) {
             return;
         }
-        if (stored != null || !block.isSuccessorOf(head)) {
-            Path copy = path.resolveSibling(FILE_NAME + ".forked");
-            LOGGER.warn("block {} contradicts the stored history, which is kept as {} and fetched again", height, copy);
-            Files.copy(path, copy, StandardCopyOption.REPLACE_EXISTING);
-            cutAfter(0);
+        ChainHead previous = height - 1 == head.height() ? head : findHead(height - 1);
+        if (previous == null) {
             return;
         }
-        writeBlock(block);
+        if (!block.isSuccessorOf(previous)) {
+            cutAfter(Math.max(0, height - 1 - rewindCount));
+            rewindCount = Math.min(height, 2 * rewindCount);
+        } else if (!damagedHeights.contains(height) || !repairBlock(block)) {
+            cutAfter(height - 1);
+            writeBlock(block);
+            rewindCount = 1;
+        }
+    }
+
+    /** Overwrites the damaged record of {@code block}. Returns false if the chain that is stored does not hold it. */
+    private boolean repairBlock(Block block) throws IOException {
+        long height = block.head().height();
+        Block previous = findBlock(height - 1);
+        Block next = findBlock(height + 1);
+        if (height == head.height() ? !block.head().equals(head) : next != null && !next.isSuccessorOf(block.head())) {
+            return false;
+        }
+        long offset =
+                previous == null ? header.length : readOffset(height - 1) + HistoryFormat.encodeBlock(previous).length;
+        writeRecord(block, offset);
+        damagedHeights.remove(height);
+        return true;
+    }
+
+    /** Returns the offset after the record. */
+    private long writeRecord(Block block, long offset) throws IOException {
+        byte[] record = HistoryFormat.encodeBlock(block);
+        Records.writeBytes(blocks, offset, record);
+        Records.writeBytes(
+                index, (block.head().height() - 1) * Long.BYTES, Binary.encode(output -> output.writeLong(offset)));
+        return offset + record.length;
     }
 
     private void writeBlock(Block block) throws IOException {
-        byte[] record = HistoryFormat.encodeBlock(block);
-        Records.writeBytes(blocks, endOffset, record);
-        Records.writeBytes(index, head.height() * Long.BYTES, Binary.encode(output -> output.writeLong(endOffset)));
-        endOffset += record.length;
+        endOffset = writeRecord(block, endOffset);
         head = block.head();
     }
 
@@ -101,6 +136,12 @@ public final class HistoryFile implements Closeable {
         }
         Block block = findBlock(height);
         return block == null ? null : block.head();
+    }
+
+    /** Returns whether a block of another chain is stored at the height of {@code expected}. */
+    public boolean contradictsHead(ChainHead expected) throws IOException {
+        ChainHead stored = findHead(expected.height());
+        return stored != null && !stored.equals(expected);
     }
 
     /** Returns about a megabyte of blocks from {@code height} on, or none if that block is not stored. */
@@ -115,13 +156,13 @@ public final class HistoryFile implements Closeable {
     }
 
     private @Nullable Block findBlock(long height) throws IOException {
-        if (height < 1 || height > head.height()) {
+        if (height < 1 || height > head.height() || damagedHeights.contains(height)) {
             return null;
         }
         Block block = readBlockAt(readOffset(height));
         if (block == null || block.head().height() != height) {
-            LOGGER.warn("block {} in {} is damaged; the history is fetched again from there", height, path);
-            cutAfter(height - 1);
+            LOGGER.warn("block {} in {} is damaged; it is fetched again", height, path);
+            damagedHeights.add(height);
             return null;
         }
         return block;
@@ -137,8 +178,23 @@ public final class HistoryFile implements Closeable {
         return record == null ? null : Binary.decode(record, Block::readFrom);
     }
 
-    private void cutAfter(long height) throws IOException {
+    /** Removes the blocks above {@code height}, which belong to another chain. The first call keeps a copy of the file. */
+    public synchronized void cutAfter(long height) throws IOException {
+        if (height >= head.height()) {
+            return;
+        }
+        if (!hasForkedCopy) {
+            Path copy = path.resolveSibling(FILE_NAME + ".forked");
+            for (int number = 2; Files.exists(copy); number++) {
+                copy = path.resolveSibling(FILE_NAME + ".forked-" + number);
+            }
+            LOGGER.warn("the stored blocks above {} are not in the log; the history is kept as {}", height, copy);
+            Files.copy(path, copy);
+            DurableFiles.syncPath(copy);
+            hasForkedCopy = true;
+        }
         truncateAfter(height);
+        damagedHeights.tailSet(head.height(), false).clear();
         blocks.truncate(endOffset);
     }
 

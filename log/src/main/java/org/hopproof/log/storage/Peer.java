@@ -9,16 +9,31 @@ import org.hopproof.log.directory.HostRecord;
 
 /** A replica as a Raft endpoint. Its key alone identifies it. */
 public record Peer(HostRecord record) implements RaftEndpoint {
+    /**
+     * The replica that a decoded membership change adds or removes. It equals no peer, because MicroRaft terminates a
+     * node that applies its own removal, even if a later entry adds it again.
+     */
+    record Subject(HostRecord record) implements RaftEndpoint {
+        @Override
+        public Object getId() {
+            return new Peer(record).getId();
+        }
+    }
+
     public static List<RaftEndpoint> fromRecords(Collection<HostRecord> records) {
         return records.stream().<RaftEndpoint>map(Peer::new).toList();
     }
 
     public static HostRecord toRecord(RaftEndpoint endpoint) {
-        return ((Peer) endpoint).record();
+        return endpoint instanceof Subject subject ? subject.record() : ((Peer) endpoint).record();
     }
 
+    /** Omits the placeholder of {@link QuorumPadding}. */
     public static List<HostRecord> toRecords(Collection<RaftEndpoint> endpoints) {
-        return endpoints.stream().map(Peer::toRecord).toList();
+        return endpoints.stream()
+                .filter(Peer.class::isInstance)
+                .map(Peer::toRecord)
+                .toList();
     }
 
     static void writeList(ByteBuf output, Collection<RaftEndpoint> endpoints) {

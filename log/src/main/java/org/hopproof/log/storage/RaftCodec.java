@@ -4,7 +4,6 @@ import io.microraft.MembershipChangeMode;
 import io.microraft.RaftEndpoint;
 import io.microraft.model.RaftModelFactory;
 import io.microraft.model.groupop.UpdateRaftGroupMembersOp;
-import io.microraft.model.impl.DefaultRaftModelFactory;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.RaftGroupMembersView;
 import io.microraft.model.log.SnapshotChunk;
@@ -30,7 +29,7 @@ import org.hopproof.log.directory.HostRecord;
  */
 public final class RaftCodec {
     public static final String GROUP_ID = "log";
-    static final RaftModelFactory FACTORY = new DefaultRaftModelFactory();
+    public static final RaftModelFactory FACTORY = new QuorumPadding();
 
     private enum Type {
         APPEND,
@@ -226,7 +225,7 @@ public final class RaftCodec {
         var builder = FACTORY.createUpdateRaftGroupMembersOpBuilder()
                 .setMembers(Peer.readList(input))
                 .setVotingMembers(Peer.readList(input))
-                .setEndpoint(new Peer(HostRecord.readFrom(input)));
+                .setEndpoint(new Peer.Subject(HostRecord.readFrom(input)));
         try {
             return builder.setMode(MembershipChangeMode.valueOf(Binary.readString(input)))
                     .build();
@@ -268,8 +267,8 @@ public final class RaftCodec {
     static RaftGroupMembersView createMembers(long logIndex, Collection<RaftEndpoint> voters) {
         return FACTORY.createRaftGroupMembersViewBuilder()
                 .setLogIndex(logIndex)
-                .setMembers(voters)
-                .setVotingMembers(voters)
+                .setMembers(QuorumPadding.padVoters(voters))
+                .setVotingMembers(QuorumPadding.padVoters(voters))
                 .build();
     }
 }

@@ -58,7 +58,7 @@ public final class RaftFile implements RaftStore, Closeable {
     private boolean isDirty;
     private long flushedIndex;
     private @Nullable FileChannel channel;
-    private @Nullable IOException failure;
+    private volatile @Nullable IOException failure;
 
     /** Reads the file, if there is one, without changing it. Nothing can be appended before {@link #replaceImage}. */
     public RaftFile(Path dataDirectory, Syncer syncer, DiskMarker marker) throws IOException {
@@ -121,6 +121,30 @@ public final class RaftFile implements RaftStore, Closeable {
         marker.delete();
     }
 
+    /** Makes every later write fail. Thread-safe. */
+    public void rejectWrites(Throwable cause) {
+        if (failure == null) {
+            failure = new IOException(cause.getMessage(), cause);
+        }
+    }
+
+    /** Makes the next start treat the disk as empty, and keeps the file as {@code raft.wal.corrupt}. */
+    public void discard(IOException cause) throws IOException {
+        invalidate(cause);
+        Files.move(path, getCorruptPath(), StandardCopyOption.REPLACE_EXISTING);
+        DurableFiles.syncPath(path.resolveSibling("."));
+    }
+
+    private Path getCorruptPath() {
+        return path.resolveSibling(FILE_NAME + ".corrupt");
+    }
+
+    /** Returns whether the log holds this entry, or a snapshot that covers its index. */
+    public boolean containsEntry(long index, int entryTerm) {
+        List<LogEntry> tail = getEntriesFrom(index);
+        return index <= snapshot.getIndex() || (!tail.isEmpty() && tail.get(0).getTerm() == entryTerm);
+    }
+
     public int getTerm() {
         return term;
     }
@@ -131,7 +155,7 @@ public final class RaftFile implements RaftStore, Closeable {
 
     /** Returns the state, including entries that are not yet flushed. */
     public RaftImage getImage() {
-        return new RaftImage(term, snapshot, List.copyOf(entries), isForced && entries.isEmpty());
+        return new RaftImage(term, snapshot, List.copyOf(entries), isForced);
     }
 
     /** Replaces the whole state durably. A corrupt file is kept beside it as {@code raft.wal.corrupt}. */
@@ -140,7 +164,7 @@ public final class RaftFile implements RaftStore, Closeable {
         writeOrFail(extendDigest(NO_DIGEST, record), () -> {
             closeChannel();
             if (!isIntact && Files.exists(path)) {
-                Files.copy(path, path.resolveSibling(FILE_NAME + ".corrupt"), StandardCopyOption.REPLACE_EXISTING);
+                Files.copy(path, getCorruptPath(), StandardCopyOption.REPLACE_EXISTING);
             }
             DurableFiles.writeSecret(path, Records.encodeRecord(record));
             channel = FileChannel.open(path, StandardOpenOption.WRITE);
@@ -202,6 +226,7 @@ public final class RaftFile implements RaftStore, Closeable {
     @Override
     public void persistLogEntries(List<LogEntry> appended) {
         entries.addAll(appended);
+        isForced &= appended.isEmpty();
         isDirty = true;
     }
 

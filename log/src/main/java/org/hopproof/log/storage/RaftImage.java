@@ -10,6 +10,7 @@ import io.microraft.persistence.RestoredRaftState;
 import io.netty.buffer.ByteBuf;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.hopproof.log.directory.Binary;
 import org.hopproof.log.directory.HostRecord;
 
@@ -28,8 +29,13 @@ public record RaftImage(int term, SnapshotChunk snapshot, List<LogEntry> entries
         return new RaftImage(0, createSnapshot(0, 0, voters, new byte[0]), List.of(), false);
     }
 
-    public static RaftImage createForced(int term, long index, List<HostRecord> voters, byte[] directory) {
-        return new RaftImage(term, createSnapshot(index, term, voters, directory), List.of(), true);
+    /** {@code operations} become the entries that follow the snapshot of {@code directory} at {@code index}. */
+    public static RaftImage createForced(
+            int term, long index, List<HostRecord> voters, byte[] directory, List<byte[]> operations) {
+        List<LogEntry> entries = IntStream.range(0, operations.size())
+                .mapToObj(offset -> RaftCodec.createEntry(index + 1 + offset, term, operations.get(offset)))
+                .toList();
+        return new RaftImage(term, createSnapshot(index, term, voters, directory), entries, true);
     }
 
     private static SnapshotChunk createSnapshot(long index, int term, List<HostRecord> voters, byte[] directory) {

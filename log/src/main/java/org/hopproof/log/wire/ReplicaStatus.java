@@ -23,7 +23,7 @@ public record ReplicaStatus(
         List<HostRecord> voters,
         String detail) {
     public enum State {
-        /** It neither votes, acknowledges nor serves reads. */
+        /** It lacks committed entries. Until it has adopted a log, it neither votes, acknowledges nor serves reads. */
         RECOVERING,
         /** It has recovered, but is not a voter. */
         JOINING,
@@ -32,6 +32,11 @@ public record ReplicaStatus(
         FOLLOWER,
         LEADER,
         STOPPED
+    }
+
+    /** Returns whether the replica votes, knows a leader and has its committed entries. */
+    public boolean isReady() {
+        return state == State.LEADER || state == State.FOLLOWER;
     }
 
     public void writeTo(ByteBuf output) {

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.hopproof.log.directory.Binary;
@@ -37,6 +38,7 @@ public final class RpcClient implements AutoCloseable {
     private static final long MIN_TIMEOUT_MILLIS = 1500;
     private static final long MAX_TIMEOUT_MILLIS = 6000;
     private static final long CHECK_INTERVAL_MILLIS = 250;
+    private static final long STATUS_TIMEOUT_SECONDS = 15;
     private static final int MAX_PENDING_COUNT = 4096;
     private static final int HELLO_ID = 0;
 
@@ -79,6 +81,17 @@ public final class RpcClient implements AutoCloseable {
             call.response().completeExceptionally(RpcException.createUnavailable("the client is closed"));
         }
         return result;
+    }
+
+    /** Has a deadline, because a replica of release 0.3.0 sends progress frames for as long as its disk hangs. */
+    public CompletableFuture<ReplicaStatus> readStatus() {
+        return call(Method.STATUS, new byte[0], ReplicaStatus::readFrom)
+                .orTimeout(STATUS_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                        failure instanceof TimeoutException
+                                ? nameReplica(RpcException.createUnavailable(
+                                        "no status within " + STATUS_TIMEOUT_SECONDS + " s"))
+                                : failure));
     }
 
     private void startCall(Call call) {
@@ -206,7 +219,9 @@ public final class RpcClient implements AutoCloseable {
             if (requestId == HELLO_ID && code == RpcException.Code.OK) {
                 startSession();
             } else if (requestId == HELLO_ID) {
-                failConnection(channel, new RpcException(code, body.toString(UTF_8)));
+                // Each replica has its own limit on connections, so another one may accept this client.
+                RpcException.Code cause = code == RpcException.Code.OVERLOADED ? RpcException.Code.UNAVAILABLE : code;
+                failConnection(channel, new RpcException(cause, body.toString(UTF_8)));
             } else if (call != null && code == RpcException.Code.OK) {
                 call.response().complete(Binary.readFixed(body, body.readableBytes()));
             } else if (call != null) {

@@ -11,7 +11,10 @@ import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.handler.stream.ChunkedWriteHandler;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -30,6 +33,7 @@ import org.slf4j.LoggerFactory;
 /**
  * A replica's side of the connections. TLS accepts any client key, because a host that is not yet bound is not in the
  * directory; until its session is authorized, a connection may send only small frames and is closed after a timeout.
+ * A client's idle connection is closed too, since a half-open one would count against that client's limit for hours.
  *
  * <p>Another replica's connection moves to a separate event loop after its handshake, so that hosts cannot delay
  * heartbeats.
@@ -61,6 +65,7 @@ public final class RpcServer extends FrameHandler {
     private static final int MAX_CLIENT_PENDING_COUNT = 32;
     private static final int MIN_QUEUED_RESPONSE_LENGTH = 256 << 10;
     private static final long AUTHORIZATION_TIMEOUT_SECONDS = 20;
+    private static final Duration CLIENT_IDLE_TIMEOUT = Duration.ofSeconds(60);
     private static final long PROGRESS_INTERVAL_MILLIS = 300;
 
     /** What the connections of one listener share. */
@@ -68,13 +73,15 @@ public final class RpcServer extends FrameHandler {
             Function<Fingerprint, Session> sessions,
             EventLoop replicaLoop,
             AtomicInteger unauthorizedCount,
-            TransferQueue transfers) {}
+            TransferQueue transfers,
+            Duration clientIdleTimeout) {}
 
     private final Listener listener;
     private @Nullable Session session;
     private volatile boolean isCountedAsUnauthorized = true;
     private int pendingCount;
     private boolean isProgressScheduled;
+    private boolean hasIdleTimeout;
 
     private RpcServer(Channel channel, Listener listener) {
         super(channel);
@@ -88,8 +95,20 @@ public final class RpcServer extends FrameHandler {
             Identity identity,
             Function<Fingerprint, Session> sessions)
             throws IOException {
+        return listen(transport, replicaLoop, address, identity, sessions, CLIENT_IDLE_TIMEOUT);
+    }
+
+    static Channel listen(
+            Transport transport,
+            EventLoop replicaLoop,
+            Address address,
+            Identity identity,
+            Function<Fingerprint, Session> sessions,
+            Duration clientIdleTimeout)
+            throws IOException {
         SslContext tls = PinnedTls.createServerContext(identity, fingerprint -> true);
-        Listener listener = new Listener(sessions, replicaLoop, new AtomicInteger(), new TransferQueue());
+        Listener listener =
+                new Listener(sessions, replicaLoop, new AtomicInteger(), new TransferQueue(), clientIdleTimeout);
         return transport.listen(address, channel -> new RpcServer(channel, listener).acceptConnection(tls));
     }
 
@@ -107,7 +126,9 @@ public final class RpcServer extends FrameHandler {
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
-        if (event instanceof SslHandshakeCompletionEvent handshake
+        if (event instanceof IdleStateEvent && pendingCount == 0) {
+            channel.close();
+        } else if (event instanceof SslHandshakeCompletionEvent handshake
                 && handshake.isSuccess()
                 && session == null
                 && getSession().getAccess() == Access.REPLICA) {
@@ -190,6 +211,12 @@ public final class RpcServer extends FrameHandler {
     private void writeResponse(int requestId, ByteBuf payload, @Nullable Throwable failure) {
         if (getSession().getAccess() != Access.NONE) {
             releaseUnauthorizedCount();
+        }
+        if (!hasIdleTimeout && channel.isActive() && getSession().getAccess() == Access.CLIENT) {
+            hasIdleTimeout = true;
+            channel.pipeline()
+                    .addFirst(new IdleStateHandler(
+                            0, 0, listener.clientIdleTimeout().toMillis(), TimeUnit.MILLISECONDS));
         }
         if (failure == null) {
             if (payload.readableBytes() < MIN_QUEUED_RESPONSE_LENGTH

@@ -2,7 +2,11 @@ package org.hopproof.log.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.microraft.RaftNode;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -11,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -20,6 +25,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.hopproof.log.client.RemoteLogClient;
@@ -30,6 +36,9 @@ import org.hopproof.log.directory.Federation;
 import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.directory.SigningKey;
 import org.hopproof.log.storage.DiskMarker;
+import org.hopproof.log.storage.Peer;
+import org.hopproof.log.storage.RaftFile;
+import org.hopproof.log.storage.RaftImage;
 import org.hopproof.log.wire.ReplicaStatus;
 import org.hopproof.net.Address;
 import org.hopproof.net.Clock;
@@ -51,6 +60,7 @@ final class TestGroup implements AutoCloseable {
     private final List<RemoteLogClient> clients = new ArrayList<>();
     private final Set<Link> cutLinks = ConcurrentHashMap.newKeySet();
     private final Map<Channel, Link> channels = new ConcurrentHashMap<>();
+    private final Map<Link, Integer> writeCounts = new ConcurrentHashMap<>();
 
     /** One loopback address for each group, so that concurrent groups cannot take each other's ports. */
     private final String loopbackHost = InetAddress.getByAddress(ByteBuffer.allocate(4)
@@ -129,9 +139,59 @@ final class TestGroup implements AutoCloseable {
             if (cutLinks.contains(new Link(index, target))) {
                 channel.close();
             }
+            pipeline.addFirst(new ChannelOutboundHandlerAdapter() {
+                @Override
+                public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+                    writeCounts.merge(new Link(index, target), 1, Integer::sum);
+                    context.write(message, promise);
+                }
+            });
         });
-        DiskMarker.Location marker = new DiskMarker.Location(root, "boot " + bootCounts.getOrDefault(index, 0));
-        running.put(index, LogReplica.start(getConfig(index), environment, replaced, marker));
+        running.put(index, LogReplica.start(getConfig(index), environment, replaced, getMarkerLocation(index)));
+    }
+
+    private DiskMarker.Location getMarkerLocation(int index) {
+        return new DiskMarker.Location(root, "boot " + bootCounts.getOrDefault(index, 0));
+    }
+
+    /** Changes the Raft state of a stopped replica, whose disk stays current. */
+    void editImage(int index, UnaryOperator<RaftImage> edit) throws IOException {
+        DiskMarker marker =
+                DiskMarker.create(getMarkerLocation(index), records.get(index).fingerprint());
+        try (RaftFile file = new RaftFile(getConfig(index).dataDirectory(), RaftFile.Syncer.FDATASYNC, marker)) {
+            file.replaceImage(edit.apply(file.getImage()));
+        }
+    }
+
+    /** Returns how often replica {@code from} has written to its connections to replica {@code to}. */
+    int getWriteCount(int from, int to) {
+        return writeCounts.getOrDefault(new Link(from, records.get(to).address()), 0);
+    }
+
+    List<HostRecord> getRecords(int... indices) {
+        return IntStream.of(indices).mapToObj(records::get).toList();
+    }
+
+    /** Rewrites the federation file, which all replicas share and read at their start. */
+    void saveFederation(int... indices) throws IOException {
+        Federation.of(federation.publicKey(), getRecords(indices)).save(root.resolve("federation.toml"));
+    }
+
+    void publishReplicas(int... indices) {
+        RemoteLogClient client = getOperator();
+        client.appendAll(List.of(Commands.setReplicas(client.sync().join(), federationKey, getRecords(indices))))
+                .join();
+    }
+
+    /** Waits until replica {@code observer} is ready and has committed exactly {@code voters} as its configuration. */
+    void waitForVoters(int observer, int... voters) {
+        waitUntil("replica " + observer + " has the voters " + Arrays.toString(voters), () -> {
+            RaftNode node = running.get(observer).consensus.findNode();
+            return node != null
+                    && running.get(observer).isReady()
+                    && Set.copyOf(Peer.toRecords(node.getCommittedMembers().getVotingMembers()))
+                            .equals(Set.copyOf(getRecords(voters)));
+        });
     }
 
     /** Gives the machines of stopped replicas a new boot id. Their disks stay. */
@@ -204,9 +264,8 @@ final class TestGroup implements AutoCloseable {
 
     /** Returns an operator's client that knows only the given replicas. */
     RemoteLogClient connectOperator(int... indices) {
-        List<HostRecord> known = IntStream.of(indices).mapToObj(records::get).toList();
         return registerClient(RemoteLogClient.createForOperator(
-                Federation.of(federation.publicKey(), known), federationKey, Environment.SYSTEM));
+                Federation.of(federation.publicKey(), getRecords(indices)), federationKey, Environment.SYSTEM));
     }
 
     RemoteLogClient getOperator() {

@@ -135,6 +135,7 @@ class DecoderFuzzTest {
                 Binary.encode(output -> RaftCodec.writeMessage(output, message)),
                 input -> RaftCodec.readMessage(input, peer));
         fuzzDecoder(
-                Binary.encode(RaftImage.createForced(1, 1, List.of(HOST), new byte[8])::writeTo), RaftImage::readFrom);
+                Binary.encode(RaftImage.createForced(1, 1, List.of(HOST), new byte[8], List.of())::writeTo),
+                RaftImage::readFrom);
     }
 }

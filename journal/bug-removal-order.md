@@ -1,0 +1,11 @@
+# `log replace` removed a running replica before a dead one, and lost the majority.
+
+A model found it while testing 72a28ff1. Both lists had a running majority, yet the log stopped with two of four voters.
+
+**Cause.** The leader removed the first surplus voter without checking who ran.
+
+**Fix.** It removes replicas that are down first and itself last, and only while a majority of the remaining voters runs.
+
+**Cost.** None measured.
+
+**Test.** `ReplacementTest.replicaThatIsDownIsRemovedBeforeARunningOne` and `removalWaitsUntilAMajorityOfTheRemainingVotersRuns`.

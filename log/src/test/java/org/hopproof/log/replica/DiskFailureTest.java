@@ -1,0 +1,197 @@
+package org.hopproof.log.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import org.hopproof.log.audit.LogHistory;
+import org.hopproof.log.directory.Commands;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.log.directory.Federation;
+import org.hopproof.log.directory.SigningKey;
+import org.hopproof.log.storage.HistoryFile;
+import org.hopproof.log.storage.RaftFile;
+import org.hopproof.log.wire.Method;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+@Execution(ExecutionMode.CONCURRENT)
+class DiskFailureTest {
+    @TempDir
+    Path root;
+
+    @Test
+    void stateMachineAppliesAndStoresNothingAfterAFailedWrite() throws IOException {
+        SigningKey key = SigningKey.generate();
+        Directory empty = Directory.createEmpty(Federation.of(key.getPublicKey(), List.of()));
+        HistoryFile history = new HistoryFile(root, key.getPublicKey());
+        DirectoryFeed feed = new DirectoryFeed(empty, history);
+        List<Throwable> failures = new ArrayList<>();
+        List<Runnable> tasks = new ArrayList<>();
+        DirectoryStateMachine stateMachine = new DirectoryStateMachine(feed, history, failures::add);
+        stateMachine.startReplay(10, tasks::add);
+        stateMachine.runOperation(1, DirectoryStateMachine.encodeEntry(Commands.listAsns(empty, key, 1)));
+        history.close();
+
+        assertThatThrownBy(() -> stateMachine.runOperation(
+                        2, DirectoryStateMachine.encodeEntry(Commands.listAsns(empty, key, 2))))
+                .hasCauseInstanceOf(IOException.class);
+        tasks.forEach(Runnable::run);
+
+        assertThat(feed.getDirectory().findIndex(2)).isNegative();
+        assertThatThrownBy(() -> stateMachine.takeSnapshot(2, chunk -> {})).hasMessageContaining("earlier failure");
+        assertThatThrownBy(() -> stateMachine.runOperation(2, DirectoryStateMachine.Query.HEIGHT))
+                .hasMessageContaining("earlier failure");
+        assertThat(failures).hasSize(1);
+    }
+
+    @Test
+    void replicaWhoseSnapshotLacksAnEntryStopsAndRecoversFromTheOthers() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.listAsns(1, 4);
+            Directory incomplete = group.readFrom(2);
+            group.listAsns(5, 5);
+            group.readFrom(2);
+            group.stop(2);
+            group.editImage(2, image -> RaftImages.replaceWithSnapshot(image, incomplete));
+            group.listAsns(6, 8);
+            group.start(2);
+
+            assertThatThrownBy(() -> group.getReplica(2).whenStopped().get(90, TimeUnit.SECONDS))
+                    .hasMessageContaining("differs from that of a majority");
+            group.stop(2);
+            group.start(2);
+            assertThat(group.readFrom(2).getHead()).isEqualTo(group.readFrom(0).getHead());
+            assertHistoryEquals(group, 2, group.readFrom(0));
+        }
+    }
+
+    private static void assertHistoryEquals(TestGroup group, int index, Directory expected) throws IOException {
+        TestGroup.waitUntil(
+                "the history of replica " + index + " is complete",
+                () -> group.getReplica(index).getStatus().historyHeight() == expected.getHeight());
+        assertThat(LogHistory.load(group.getConfig(index).dataDirectory(), group.federation)
+                        .getDirectory()
+                        .getHead())
+                .isEqualTo(expected.getHead());
+    }
+
+    private static void flipBit(Path file, IntUnaryOperator offsetForLength) throws IOException {
+        try (RandomAccessFile content = new RandomAccessFile(file.toFile(), "rw")) {
+            int offset = offsetForLength.applyAsInt((int) content.length());
+            content.seek(offset);
+            int value = content.read();
+            content.seek(offset);
+            content.write(value ^ 1);
+        }
+    }
+
+    @Test
+    void forcedRecoveryContinuesFromAHistoryThatIsLongerThanTheReadableLog() throws IOException {
+        try (TestGroup group = new TestGroup(root, 1)) {
+            group.listAsns(1, 20);
+            group.stop(0);
+            flipBit(group.getConfig(0).dataDirectory().resolve(RaftFile.FILE_NAME), length -> length / 2);
+
+            Directory forced = ForcedRecovery.forceRecovery(group.getConfig(0), group.federationKey);
+            assertThat(forced.getSize()).isEqualTo(20);
+            group.start(0);
+            group.listAsns(21, 22);
+            assertHistoryEquals(group, 0, group.readFrom(0));
+        }
+    }
+
+    @Test
+    void forcedRecoveryFromAReplicaWithoutHistoryKeepsThatOfAnother() throws IOException {
+        try (TestGroup group = new TestGroup(
+                root, 3, new LogReplica.Internals(10, RecoveryRule::decideSafely, RaftFile.Syncer.FDATASYNC))) {
+            group.listAsns(1, 25);
+            group.readFrom(0);
+            group.stop(0);
+            group.listAsns(26, 27);
+            group.readFrom(1);
+            group.stop(1, 2);
+            Files.delete(group.getConfig(0).dataDirectory().resolve(HistoryFile.FILE_NAME));
+            group.saveFederation(0, 1);
+            ForcedRecovery.forceRecovery(group.getConfig(0), group.federationKey);
+            group.reboot(1);
+            group.start(0, 1);
+            group.listAsns(31, 32);
+
+            Directory expected = group.readFrom(0);
+            assertThat(expected.getSize()).isEqualTo(27);
+            group.readFrom(1);
+            assertHistoryEquals(group, 1, expected);
+            assertHistoryEquals(group, 0, expected);
+        }
+    }
+
+    @Test
+    void blocksThatAreDamagedAtDifferentHeightsOnAllReplicasAreRepaired() throws IOException {
+        try (TestGroup group = new TestGroup(
+                root, 3, new LogReplica.Internals(10, RecoveryRule::decideSafely, RaftFile.Syncer.FDATASYNC))) {
+            group.listAsns(1, 60);
+            IntStream.range(0, 3).forEach(group::readFrom);
+            Directory expected = group.readFrom(0);
+            group.stop(0, 1, 2);
+            for (int index = 0; index < 3; index++) {
+                int fifthCount = index + 1;
+                Path directory = group.getConfig(index).dataDirectory();
+                flipBit(directory.resolve(HistoryFile.FILE_NAME), length -> fifthCount * length / 5);
+                group.cutLinks(index, 0, 1, 2);
+            }
+            group.start(0, 1, 2);
+            for (int index = 0; index < 3; index++) {
+                assertThat(group.getReplica(index).history.readBlocks(1)).hasSizeLessThan(60);
+            }
+            group.healLinks();
+
+            for (int index = 0; index < 3; index++) {
+                assertHistoryEquals(group, index, expected);
+            }
+        }
+    }
+
+    @Test
+    void requestsToAReplicaWithAHungDiskFailWhileTheDiskStillHangs() throws Exception {
+        CompletableFuture<Void> resumption = new CompletableFuture<>();
+        CompletableFuture<Void> hang = new CompletableFuture<>();
+        AtomicBoolean isHung = new AtomicBoolean();
+        RaftFile.Syncer syncer = channel -> {
+            if (isHung.get()) {
+                hang.complete(null);
+                resumption.join();
+            }
+        };
+        try (TestGroup group =
+                new TestGroup(root, 1, new LogReplica.Internals(8192, RecoveryRule::decideSafely, syncer))) {
+            group.listAsns(1, 1);
+            ReplicaSession session =
+                    new ReplicaSession(group.getReplica(0), group.records.get(0).fingerprint());
+            isHung.set(true);
+            try {
+                CompletableFuture<?> append = session.handleRequest(
+                        Method.PROPOSE, DirectoryStateMachine.encodeEntry(group.createListing(2)));
+                hang.get(90, TimeUnit.SECONDS);
+                CompletableFuture<?> status = group.getOperator().readStatus(group.records.get(0));
+
+                assertThatThrownBy(() -> append.get(90, TimeUnit.SECONDS)).hasMessageContaining("blocked");
+                assertThatThrownBy(() -> status.get(90, TimeUnit.SECONDS)).hasMessageContaining("blocked");
+            } finally {
+                resumption.complete(null);
+            }
+        }
+    }
+}

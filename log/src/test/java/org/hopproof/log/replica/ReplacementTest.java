@@ -1,0 +1,157 @@
+package org.hopproof.log.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.microraft.MembershipChangeMode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.hopproof.log.client.RemoteLogClient;
+import org.hopproof.log.directory.Federation;
+import org.hopproof.log.storage.RaftImage;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Execution(ExecutionMode.CONCURRENT)
+class ReplacementTest {
+    @TempDir
+    Path root;
+
+    @Test
+    void oldDiskFromTheTimeOfOneVoterWaitsForTheListedReplicas() throws Exception {
+        try (TestGroup group = new TestGroup(root, 1)) {
+            group.listAsns(1, 3);
+            group.saveDisk(0);
+            group.start(group.createReplica(), group.createReplica());
+            group.publishReplicas(0, 1, 2);
+            group.waitForVoters(1, 0, 1, 2);
+            group.waitForVoters(2, 0, 1, 2);
+            group.saveFederation(0, 1, 2);
+            group.listAsns(4, 6);
+            group.stop(0);
+            group.restoreDisk(0);
+            group.cutLinks(0, 1, 2);
+            group.start(0);
+            group.assertKeepsRecovering(0, "federation file");
+
+            group.healLinks();
+            assertThat(group.readFrom(0).getSize()).isEqualTo(6);
+        }
+    }
+
+    @Test
+    void replicaThatWasDownDuringAReplacementVotesWithTheNewOne() throws IOException {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.start(group.createReplica());
+            group.stop(2);
+            group.publishReplicas(1, 2, 3);
+            group.waitForVoters(3, 1, 2, 3);
+            group.listAsns(1, 3);
+            group.stop(0, 1);
+            group.saveFederation(1, 2, 3);
+            group.start(2);
+
+            assertThat(group.readFrom(2).getSize()).isEqualTo(3);
+        }
+    }
+
+    @Test
+    void clientKeepsTheVotersUntilThePublishedReplicasVote() throws IOException {
+        try (TestGroup group = new TestGroup(root, 1)) {
+            Path file = root.resolve("host-federation.toml");
+            RemoteLogClient client = group.connectOperator(0).updateFederationFile(file);
+            group.publishReplicas(group.createReplica());
+            client.sync().join();
+            assertThat(Federation.load(file).replicas()).isEqualTo(group.getRecords(1, 0));
+            client.appendAll(group.createListing(1)).join();
+
+            group.start(1);
+            TestGroup.waitUntil("the client knows only the new voter", () -> {
+                client.sync().exceptionally(failure -> null).join();
+                return client.getFederation().replicas().equals(group.getRecords(1));
+            });
+            assertThat(Federation.load(file).replicas()).isEqualTo(group.getRecords(1));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void removedReplicaCanBeAddedAgain(boolean isDiskErased) throws IOException {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.stop(2);
+            group.publishReplicas(0, 1);
+            group.waitForVoters(0, 0, 1);
+            if (isDiskErased) {
+                group.eraseDisk(2);
+            }
+            group.start(2);
+            group.publishReplicas(0, 1, 2);
+            group.listAsns(1, 1);
+            group.waitForVoters(0, 0, 1, 2);
+            group.readFrom(2);
+            group.stop(0, 2);
+            group.start(2);
+            group.listAsns(2, 3);
+
+            assertThat(group.readFrom(2).getSize()).isEqualTo(3);
+        }
+    }
+
+    @Test
+    void replicaThatIsDownIsRemovedBeforeARunningOne() throws IOException {
+        try (TestGroup group = new TestGroup(root, 5)) {
+            group.stop(2, 4);
+            group.publishReplicas(0, 1, 2);
+            group.waitForVoters(0, 0, 1, 2);
+            group.listAsns(1, 3);
+
+            assertThat(group.readFrom(1).getSize()).isEqualTo(3);
+        }
+    }
+
+    @Test
+    void removalWaitsUntilAMajorityOfTheRemainingVotersRuns() throws IOException {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.stop(2);
+            group.publishReplicas(1, 2);
+            int leader = group.waitForLeader(0, 1);
+            int writeCount = group.getWriteCount(leader, 1 - leader);
+            TestGroup.waitUntil(
+                    "the leader has run its maintenance several times",
+                    () -> group.getWriteCount(leader, 1 - leader) > writeCount + 20);
+            group.listAsns(1, 3);
+            assertThat(group.getReplica(1).getStatus().voters()).hasSize(3);
+
+            group.start(2);
+            group.waitForVoters(2, 1, 2);
+        }
+    }
+
+    @Test
+    void replicaWhoseAdditionWasNeverCommittedIsAddedAgain() throws IOException {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.createReplica();
+            group.publishReplicas(0, 1, 2, 3);
+            group.readFrom(0);
+            RaftImage committed = group.getReplica(0).consensus.readImage().join();
+            Files.createDirectories(group.getConfig(3).dataDirectory());
+            group.editImage(
+                    3,
+                    empty -> RaftImages.appendChange(
+                            committed,
+                            MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER,
+                            group.records.get(3),
+                            group.records));
+            // The next leader's first entry takes the index of that addition.
+            group.stop(0, 1, 2);
+            group.start(0, 1, 2, 3);
+
+            group.waitForVoters(3, 0, 1, 2, 3);
+            assertThat(group.readFrom(3).getFederation().replicas()).isEqualTo(group.records);
+        }
+    }
+}
