@@ -56,11 +56,12 @@ final class NextHops {
         if (ownAddress.length == (family == Family.IPV4 ? IPV4_LENGTH : IPV6_LENGTH)) {
             return ownAddress;
         }
-        byte[] forwarding = findForwardingNextHop(received, RouterCommunities.NO_VALUE);
-        if (forwarding != null) {
-            return forwarding;
+        if (family == Family.IPV6) {
+            // A leaker can choose a global address that does not resolve, since FRR forwards on the link-local one.
+            return mapToIpv6(ownAddress);
         }
-        return family == Family.IPV4 ? ownAddress : mapToIpv6(ownAddress);
+        byte[] forwarding = findForwardingNextHop(received, RouterCommunities.NO_VALUE);
+        return forwarding != null ? forwarding : ownAddress;
     }
 
     private static byte[] mapToIpv6(byte[] address) {

@@ -46,4 +46,16 @@ class AlternativesTest extends BgpSessionTestBase {
             configuredRouter = verifier.createRouter(settings, memory);
         }
     }
+
+    @Test
+    void anIpv6RejectionHasTheNodesAddressAndNotTheLeakersNextHop() {
+        TestRouter router = establish(ALL, ALL);
+        assertThat(exchange(
+                        router,
+                        encodeUpdate("", encodePath(LEAKER) + encodeIpv6Announcement("00000001" + IPV6_PREFIX), "")))
+                .containsExactly("+1 2001:db8::/32 [64510, 7908, 2]");
+        assertThat(router.receivedHex)
+                .contains("00".repeat(10) + "ffffc0000202")
+                .doesNotContain(IPV6_NEXT_HOP.replace(" ", ""));
+    }
 }
