@@ -43,7 +43,7 @@ None of these was measured.
 - With a `disclosure_limit`, the lookup precedes some refusals.
 - After a rotation, a prover switches its fields one X25519 operation later if the rotating network is its peer.
 - A prover that is cut off from the log for more than 10 s during a peer's rotation gives claims that do not open. A
-  verifier that caches them has Unknown until either epoch changes.
+  verifier that caches them has Unknown until it asks again ([bug-final-peer-claims.md](bug-final-peer-claims.md)).
 - The leaf proves "X lists Y" to anyone whom the verifier shows it. Evidence is transferable by design.
 
 ## Second design: pads only for a link token

@@ -42,7 +42,7 @@ public final class VerifierGroup {
     final MemoryLimit answerMemory = createLimit(ANSWER_HEAP_SHARE);
     final Supplier<LogView> viewSupplier;
     final Clock clock;
-    private final MemoryLimit routeMemory = createLimit(ROUTE_HEAP_SHARE);
+    final MemoryLimit routeMemory = createLimit(ROUTE_HEAP_SHARE);
     private final List<EventLoop> eventLoops;
     private final AtomicInteger assignedCount = new AtomicInteger();
     private volatile AspaRecords aspaRecords = AspaRecords.EMPTY;

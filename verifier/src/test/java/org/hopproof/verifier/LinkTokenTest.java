@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.hopproof.core.path.LinkTokens;
+import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.core.verdict.Reason;
@@ -253,6 +254,47 @@ class LinkTokenTest extends SimulationTestBase {
         do {
             candidates[5] = realSum - HashCommon.mix(prefixHash + ++candidates[4]);
         } while ((candidates[5] & ~LinkTokens.TOKEN_MASK) != 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void routeWithItsTokenDoesNotWaitForAPostponedQuestionWithoutOne(boolean hasForgery) {
+        federation.provers.get(ORIGIN).tokenlessDelayMillis = 900;
+        router.session.announce(1, createPath(WEST, ORIGIN));
+        if (hasForgery) {
+            Update forged = createPath(WEST, ORIGIN);
+            LinkTokens.attachToken(forged, ORIGIN, LinkTokens.EXPORT_MARKER, 1);
+            router.session.announce(2, forged);
+        }
+
+        assertThat(router.verifyUpdate(createTaggedPath(WEST, ORIGIN)).verdict).isEqualTo(Verdict.VALID);
+        assertThat(router.latencyMillis).isLessThan(20);
+    }
+
+    @Test
+    void thousandsOfConcurrentSearchesAllFinish() {
+        int routeCount = 6_000;
+        federation.log.listAsns(IntStream.range(100_000, 100_000 + routeCount).toArray());
+        federation.commitPolicy(new Policy(WEST, NONE, NONE, NONE));
+        federation.provers.get(WEST).behavior = Behavior.EXHAUSTED;
+        federation.provers.get(WEST).roundTripMillis = 80;
+        federation.recordsQuestions = false;
+        Router eastRouter = new Router(federation.createVerifier(EAST).createClient("east"), 0);
+        for (boolean isValid : new boolean[] {false, true}) {
+            for (int route = 0; route < routeCount; route++) {
+                int customer = 100_000 + route;
+                Update leak = Update.of(Role.CUSTOMER, customer, WEST);
+                long token = isValid ? SimulatedProver.getLinkToken(WEST, customer) : 1;
+                LinkTokens.attachToken(leak, WEST, LinkTokens.EXPORT_MARKER, token);
+                eastRouter.session.announce(route, leak);
+            }
+            federation.advanceTime(5_000);
+        }
+
+        assertThat(eastRouter.results.values().stream()
+                        .filter(result -> result.leakProven)
+                        .count())
+                .isEqualTo(routeCount);
     }
 
     private void exhaustBudgets() {

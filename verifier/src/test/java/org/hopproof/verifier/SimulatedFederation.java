@@ -144,6 +144,15 @@ final class SimulatedFederation implements Clock {
         syncLog();
     }
 
+    void recordSecurityChange(int asn) {
+        Directory directory = log.getDirectory();
+        long sequence = directory.getSecuritySequence(directory.findIndex(asn));
+        log.appendAll(List.of(
+                        Commands.raiseSecuritySequence(directory, asn, provers.get(asn).keys, sequence, sequence + 1)))
+                .join();
+        syncLog();
+    }
+
     void revokeMember(int asn) {
         log.appendAll(List.of(Commands.revoke(log.getDirectory(), log.getFederationKey(), asn)))
                 .join();
@@ -227,18 +236,21 @@ final class SimulatedFederation implements Clock {
                             && (question.requiresToken || prover.behavior == Behavior.EXHAUSTED));
             byte[] answer = prover.createAnswer(question, directory);
             maxInFlightCount = Math.max(maxInFlightCount, ++inFlightCount);
-            addReply(delayMillis + prover.roundTripMillis, () -> {
-                queueDelayMillis = --inFlightCount == 0 ? 0 : delayMillis;
-                if (prover.behavior == Behavior.FLOODED && !hasToken && !isRefused) {
-                    listener.onFailure(tag, Reason.OVERLOADED);
-                } else if (isRefused) {
-                    listener.onFailure(tag, Reason.BUDGET_EXCEEDED);
-                } else {
-                    long answerToken = hasToken ? SimulatedProver.INHERITING_TOKEN : SimulatedProver.PLAIN_TOKEN;
-                    listener.onAnswer(tag, answerToken, answer, 0, answer.length - PeerClaims.FIELDS_LENGTH);
-                    listener.onAnswerBatchEnd();
-                }
-            });
+            addReply(
+                    delayMillis + prover.roundTripMillis + (hasToken || isRefused ? 0 : prover.tokenlessDelayMillis),
+                    () -> {
+                        queueDelayMillis = --inFlightCount == 0 ? 0 : delayMillis;
+                        if (prover.behavior == Behavior.FLOODED && !hasToken && !isRefused) {
+                            listener.onFailure(tag, Reason.OVERLOADED);
+                        } else if (isRefused) {
+                            listener.onFailure(tag, Reason.BUDGET_EXCEEDED);
+                        } else {
+                            long answerToken =
+                                    hasToken ? SimulatedProver.INHERITING_TOKEN : SimulatedProver.PLAIN_TOKEN;
+                            listener.onAnswer(tag, answerToken, answer, 0, answer.length - PeerClaims.FIELDS_LENGTH);
+                            listener.onAnswerBatchEnd();
+                        }
+                    });
             return Reason.NONE;
         }
 

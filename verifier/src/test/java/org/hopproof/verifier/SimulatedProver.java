@@ -70,6 +70,14 @@ final class SimulatedProver {
     /** Acts as release 0.2.0: its own leaf has no claim, and a question about itself passes the budget. */
     boolean isPreviousRelease;
 
+    boolean hasOpenPeerings;
+
+    /** Changes its peer claims, as a pair secret from a peer's replaced key does. */
+    boolean hasOutdatedPeerKey;
+
+    /** How much longer a question without a token takes. */
+    int tokenlessDelayMillis;
+
     private Policy policy;
     private OwnTree ownCommitment;
     private final Map<Integer, byte[]> openings = new HashMap<>();
@@ -131,7 +139,7 @@ final class SimulatedProver {
         byte[] peerKey = tree.findPeerKey(index);
         byte[] claim = Arrays.copyOf(
                 Sha256.hash(ByteBuffer.allocate(Long.BYTES)
-                        .putLong((long) question.prover * question.subject)
+                        .putLong((long) question.prover * question.subject + (hasOutdatedPeerKey ? 1 : 0))
                         .array()),
                 PeerClaims.CLAIM_LENGTH);
         if (peerKey != null) {
@@ -146,7 +154,9 @@ final class SimulatedProver {
                 question.proverEpoch,
                 question.subject,
                 question.subjectEpoch,
-                hasValidToken(question) ? PeerClaims.Release.SEED : PeerClaims.Release.NONE,
+                hasValidToken(question)
+                        ? PeerClaims.Release.SEED
+                        : hasOpenPeerings ? PeerClaims.Release.SHARE : PeerClaims.Release.NONE,
                 answer);
         System.arraycopy(opening, 0, answer, PeerClaims.FIELDS_LENGTH, opening.length);
         return answer;

@@ -5,7 +5,9 @@ import static org.hopproof.verifier.SimulatedFederation.createSealedPath;
 
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.hopproof.core.path.LinkTokens;
 import org.hopproof.core.path.Role;
+import org.hopproof.core.path.Update;
 import org.hopproof.core.policy.AspaRecords;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.core.verdict.Reason;
@@ -138,6 +140,55 @@ class StaleResultTest extends SimulationTestBase {
 
         assertThat(router.announceRoute(1, createSealedPath(PEERING_PATH)).verdict)
                 .isEqualTo(Verdict.VALID);
+    }
+
+    @Test
+    void openPeeringsReachesAWatchedRouteAndACachedLink() {
+        assertThat(router.announceRoute(1, createPath(PEERING_PATH)).reason).isEqualTo(Reason.PEERING_UNCONFIRMED);
+
+        IntStream.of(WEST, EAST).forEach(asn -> federation.provers.get(asn).hasOpenPeerings = true);
+        federation.advanceTime(P4_MILLIS - 1_000);
+
+        assertThat(router.results.get(1L).verdict).isEqualTo(Verdict.VALID);
+    }
+
+    @Test
+    void recordedChangeOfSettingsRenewsTheClaimsOfAnUnwatchedLinkOnce() {
+        assertThat(router.verifyUpdate(createPath(PEERING_PATH)).reason).isEqualTo(Reason.PEERING_UNCONFIRMED);
+
+        federation.recordSecurityChange(WEST);
+        assertThat(router.verifyUpdate(createPath(PEERING_PATH)).reason).isEqualTo(Reason.PEERING_UNCONFIRMED);
+        federation.advanceTime(2_000);
+        IntStream.of(WEST, EAST).forEach(asn -> federation.provers.get(asn).hasOpenPeerings = true);
+        federation.advanceTime(9_000);
+        federation.questions.clear();
+
+        assertThat(router.verifyUpdate(createPath(PEERING_PATH)).verdict).isEqualTo(Verdict.VALID);
+        assertThat(federation.questions).hasSize(2);
+    }
+
+    @Test
+    void unconfirmedPeeringIsAskedAboutOnceInTwentySeconds() {
+        router.announceRoute(1, createPath(PEERING_PATH));
+        federation.questions.clear();
+
+        federation.advanceTime(100_000);
+
+        assertThat(federation.questions).hasSizeBetween(6, 10);
+        assertThat(router.changeCount).isZero();
+    }
+
+    @Test
+    void peeringIsProvenOnceAnEndHasLearnedItsPeersNewKey() {
+        federation.provers.get(WEST).hasOutdatedPeerKey = true;
+        Update route = createPath(PEERING_PATH);
+        LinkTokens.attachToken(route, WEST, LinkTokens.EXPORT_MARKER, SimulatedProver.getLinkToken(WEST, EAST));
+        assertThat(router.announceRoute(1, route).reason).isEqualTo(Reason.PEERING_UNCONFIRMED);
+
+        federation.provers.get(WEST).hasOutdatedPeerKey = false;
+        federation.advanceTime(P4_MILLIS - 1_000);
+
+        assertThat(router.results.get(1L).verdict).isEqualTo(Verdict.VALID);
     }
 
     private static int[] findLeakers(Result result) {

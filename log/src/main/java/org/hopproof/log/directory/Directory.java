@@ -45,8 +45,8 @@ public final class Directory {
     /** For each network, the host of each slot and then the leaf count. A question needs both, and both change rarely. */
     final int[] proverRows;
 
-    /** 1 for a member, and 0 for any other network. */
-    final int[] memberFlags;
+    /** 0 for a non-member, and otherwise an odd hash of the security sequence number. */
+    final int[] memberStates;
 
     final int memberCount;
 
@@ -62,7 +62,9 @@ public final class Directory {
         networks = editor.buildNetworks();
         asns = editor.buildColumn(base -> base.asns, NetworkRecord::asn);
         epochs = editor.buildColumn(base -> base.epochs, NetworkRecord::getEpoch);
-        memberFlags = editor.buildColumn(base -> base.memberFlags, network -> network.isMember() ? 1 : 0);
+        memberStates = editor.buildColumn(
+                base -> base.memberStates,
+                network -> network.isMember() ? Long.hashCode(network.securitySequence()) << 1 | 1 : 0);
         roots = editor.buildRoots();
         proverRows = editor.buildColumn(
                 base -> base.proverRows,
@@ -81,7 +83,7 @@ public final class Directory {
         hostsVersion = new Object();
         asns = new int[0];
         epochs = asns;
-        memberFlags = asns;
+        memberStates = asns;
         roots = new byte[0][];
         proverRows = asns;
         memberCount = 0;
@@ -126,10 +128,10 @@ public final class Directory {
         return hostsVersion == older.hostsVersion;
     }
 
-    /** Returns the networks that are new since {@code older}, or differ in membership, epoch or hosts. Takes linear time. */
+    /** Returns the networks that are new since {@code older}, or differ in membership, security sequence number, epoch or hosts. Takes linear time. */
     public IntSet findChangedAsns(Directory older) {
         IntSet changed = new IntOpenHashSet();
-        addMismatches(older.memberFlags, memberFlags, 1, changed);
+        addMismatches(older.memberStates, memberStates, 1, changed);
         addMismatches(older.epochs, epochs, 1, changed);
         addMismatches(older.proverRows, proverRows, ROW_WIDTH, changed);
         return changed;

@@ -28,8 +28,14 @@ public final class AnswerCache {
     /** The end's shared lookup has no outcome yet. */
     public static final int LOOKING_UP = 1;
 
-    /** A live question to the end has no outcome yet. */
-    public static final int ASKING = 2;
+    /** A live question without link tokens has no outcome yet. */
+    public static final int ASKING_WITHOUT_TOKEN = 2;
+
+    /** The same for one with link tokens. It does not wait for the other kind, which a prover may postpone. */
+    public static final int ASKING_WITH_TOKEN = 8;
+
+    /** Either kind of live question. */
+    public static final int ASKING = ASKING_WITHOUT_TOKEN | ASKING_WITH_TOKEN;
 
     /** The end's token is a link token that a route carried, and not an answer token. */
     private static final int HAS_LINK_TOKEN = 4;
@@ -234,14 +240,21 @@ public final class AnswerCache {
         table = entries;
     }
 
+    public int getLinkCount() {
+        return details.getLinkCount();
+    }
+
     private int getMaxLinkCount() {
         return table.length / STRIDE / 8 * 5;
     }
 
     private void growOrEvict() {
         int capacity = table.length / STRIDE;
+        // Growth doubles the cache, and an eviction then needs a copy of that.
         if (capacity >= MAX_CAPACITY
-                || (capacity >= GUARANTEED_CAPACITY && memoryLimit != null && memoryLimit.isExhausted())) {
+                || (capacity >= GUARANTEED_CAPACITY
+                        && memoryLimit != null
+                        && memoryLimit.getFreeBytes() < 3 * reportedBytes)) {
             evictLinks();
             if (details.getLinkCount() < getMaxLinkCount() / 8 * 7) {
                 return;

@@ -15,6 +15,15 @@ public final class MemoryLimit {
         return usedBytes.get() >= limitBytes;
     }
 
+    /** Negative past the limit. */
+    public long getFreeBytes() {
+        return limitBytes - usedBytes.get();
+    }
+
+    public double getFreeShare() {
+        return (double) getFreeBytes() / limitBytes;
+    }
+
     public void addUsage(long changeBytes) {
         usedBytes.addAndGet(changeBytes);
     }

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A path with both halves of the token has a lookup first, whatever other paths have done at that end, so neither a
  * silent prover nor a forged token delays it. The paths with one token share an end's lookup, and meanwhile a path with
- * another token has a private one. An end has one live question at a time. Token candidates that could occupy
+ * another token has a private one. An end has one live question with tokens at a time, and one without. Token candidates that could occupy
  * it for longer pass a {@link TokenSearcher} first.
  */
 final class AnswerFetcher {
@@ -118,6 +118,13 @@ final class AnswerFetcher {
         // A result without the lookup is not final.
         evaluation.isRetryable |= mayGetPeerKey && !evaluation.mayWait;
         return mayGetPeerKey && evaluation.mayWait && awaitLookup(querier, endIndex, end, firstHalf, secondHalf);
+    }
+
+    /** Returns whether the paired claims of {@code hop} are old enough to be asked for again. */
+    boolean isRenewalDue(int hop) {
+        AnswerCache cache = evaluation.getOwner().querier.cache();
+        int end = cache.findEnd(evaluation.path.asns[hop], evaluation.path.asns[hop + 1]);
+        return end != AnswerCache.NO_END && ClaimRenewal.isDue(cache, end, log);
     }
 
     /**
@@ -225,15 +232,19 @@ final class AnswerFetcher {
         AnswerCache cache = querier.cache();
         int flags = evaluation.getEndFlags(endIndex);
         if ((flags & Evaluation.END_WAITING) != 0
-                || cache.hasFlag(end, AnswerCache.ASKING)
+                || cache.hasFlag(end, AnswerCache.ASKING_WITH_TOKEN)
                 || ((flags & Evaluation.END_MISSED) == 0 && cache.hasFlag(end, AnswerCache.LOOKING_UP))) {
+            return evaluation.mayWait ? awaitOutcome(cache, endIndex, end) : reportFailure(Reason.TIMEOUT);
+        }
+        int tokenHash = loadCandidates(cache, endIndex, end);
+        boolean hasNewTokens = tokenHash != 0 && tokenHash != cache.getTokenHash(end);
+        boolean isAsking = cache.hasFlag(end, AnswerCache.ASKING_WITHOUT_TOKEN);
+        if (isAsking && !(hasNewTokens && evaluation.mayWait)) {
             return evaluation.mayWait ? awaitOutcome(cache, endIndex, end) : reportFailure(Reason.TIMEOUT);
         }
         if ((flags & Evaluation.END_AWAITED) != 0 && evaluation.isBackground() && mayAwaitBundle(cache.getWord(end))) {
             return reportFailure(Reason.TIMEOUT);
         }
-        int tokenHash = loadCandidates(cache, endIndex, end);
-        boolean hasNewTokens = tokenHash != 0 && tokenHash != cache.getTokenHash(end);
         if (needsClaim && hasUsableClaim(cache, end, hasNewTokens)) {
             return Reason.NONE;
         }
@@ -248,6 +259,9 @@ final class AnswerFetcher {
             candidates.clear();
             candidates.addElements(0, search.acceptedTokens);
             mayAsk = failure == Reason.NONE || !candidates.isEmpty();
+        }
+        if (isAsking && (!mayAsk || candidates.isEmpty())) {
+            return awaitOutcome(cache, endIndex, end);
         }
         if (!mayAsk) {
             evaluation.lacksLinkToken |= failure == Reason.BUDGET_EXCEEDED && (tokenHash == 0 || hasNewTokens);

@@ -79,7 +79,7 @@ public final class Evaluation extends SlotTable<PathSource> {
     /** The memory that it is charged since it first waited, or 0. */
     static final int CHARGED_BYTES = 5;
 
-    private static final int PATH_ID = 6;
+    static final int PATH_ID = 6;
     private static final int FLAGS = 7;
     private static final int ARRIVAL_MILLIS = 8;
 
@@ -94,6 +94,9 @@ public final class Evaluation extends SlotTable<PathSource> {
 
     /** Whether an answer is missing that a valid link token would have got. */
     public boolean lacksLinkToken;
+
+    /** Whether the path has a peering whose claims did not open, which may change without a new epoch. */
+    public boolean awaitsPeerClaims;
 
     /** Whether the step may send a question or wait for one. */
     boolean mayWait;

@@ -62,6 +62,7 @@ final class PathEvaluator {
         AnswerCache cache = source.querier.cache();
         evaluation.isRetryable = false;
         evaluation.lacksLinkToken = false;
+        evaluation.awaitsPeerClaims = false;
         if (!log.isUsable()) {
             return setUnproven(Reason.STALE_LOG);
         }

@@ -119,6 +119,12 @@ public final class Pipeline implements Waiters {
         }
     }
 
+    /** Reports that the path of the evaluation in {@code slot} now has {@code pathId}. Not during {@link #runStages}. */
+    public void movePath(int slot, int pathId) {
+        evaluation.selectSlot(slot);
+        evaluation.setInt(Evaluation.PATH_ID, pathId);
+    }
+
     @Override
     public void wakeWaiter(long waiter, int outcome) {
         long message = waiter << OUTCOME_BITS | outcome;

@@ -150,14 +150,15 @@ final class QuestionPlanner {
         return fetchedPlans[endIndex] == planNumber ? causes[endIndex] : Reason.NONE;
     }
 
-    /** Tries the sealed answers first. Then asks both ends again if their claims were never tried together, or were withheld and this route has new tokens. */
+    /** Tries the sealed answers first. Then asks both ends again if their claims were not lately tried together, or were withheld and this route has new tokens. */
     private void fetchPeerClaims(int hop) {
+        evaluation.awaitsPeerClaims = true;
         boolean awaitsSender = fetcher.awaitPeerKey(2 * hop);
         if (fetcher.awaitPeerKey(2 * hop + 1) || awaitsSender) {
             return;
         }
         long flags = words[2 * hop] & words[2 * hop + 1];
-        if ((flags & LinkEnd.PAIRED) != 0) {
+        if ((flags & LinkEnd.PAIRED) != 0 && !(evaluation.mayWait && fetcher.isRenewalDue(hop))) {
             evaluation.lacksLinkToken = (flags & LinkEnd.WITHHELD) != 0;
             if (!evaluation.lacksLinkToken || !fetcher.hasNewLinkTokens(hop)) {
                 return;

@@ -1,6 +1,7 @@
 package org.hopproof.verifier.fetch;
 
-import java.util.function.BiConsumer;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.function.Supplier;
 import org.hopproof.log.client.LogView;
 import org.hopproof.log.directory.Directory;
@@ -8,9 +9,18 @@ import org.hopproof.net.Clock;
 
 /** One event loop's view of the log and the time, constant between calls to {@link #refresh}. Confined to that loop. */
 public final class LogReader {
+    /** Gets the networks that differ between two views, and the older view. */
+    @FunctionalInterface
+    public interface ChangeListener {
+        void onChange(IntSet changedAsns, LogView previous);
+    }
+
+    /** By ASN, when this loop last saw a new security sequence number. */
+    private final Int2LongOpenHashMap settingsChangeMillis = new Int2LongOpenHashMap(0);
+
     private final Supplier<LogView> viewSupplier;
     private final Clock clock;
-    private BiConsumer<LogView, LogView> changeListener = (previous, current) -> {};
+    private ChangeListener changeListener = (changedAsns, previous) -> {};
     private LogView view;
     private Directory directory;
     private long wallMillis = Long.MIN_VALUE;
@@ -28,8 +38,7 @@ public final class LogReader {
         return Math.floorDiv(monotonicNanos, 1_000_000);
     }
 
-    /** {@code listener} gets the old and the new view whenever the directory differs. */
-    public void setChangeListener(BiConsumer<LogView, LogView> listener) {
+    public void setChangeListener(ChangeListener listener) {
         changeListener = listener;
     }
 
@@ -51,8 +60,22 @@ public final class LogReader {
         nowMillis = toMillis(clock.getMonotonicNanos());
         isUsable = newest.isUsable(clock);
         if (directory != previous.directory()) {
-            changeListener.accept(previous, newest);
+            IntSet changedAsns = directory.findChangedAsns(previous.directory());
+            changedAsns.forEach(asn -> recordSettingsChange(asn, previous.directory()));
+            changeListener.onChange(changedAsns, previous);
         }
+    }
+
+    private void recordSettingsChange(int asn, Directory older) {
+        int index = directory.findIndex(asn);
+        if (index < older.getSize() && directory.getSecuritySequence(index) != older.getSecuritySequence(index)) {
+            settingsChangeMillis.put(asn, nowMillis);
+        }
+    }
+
+    /** Returns the time since the log recorded a change of the settings or secrets of {@code asn}, or -1 if none was seen. */
+    public long getSettingsAgeMillis(int asn) {
+        return nowMillis - settingsChangeMillis.getOrDefault(asn, nowMillis + 1);
     }
 
     /** Calls {@link #refresh} only if there is a newer view, and so usually reads no clock. */

@@ -15,7 +15,7 @@ final class OpenQuestions extends SlotTable<Querier> {
     /** Of the commitment of {@link #EPOCH}. */
     static final int LEAF_COUNT = 5;
 
-    /** {@link AnswerCache#LOOKING_UP} or {@link AnswerCache#ASKING}. */
+    /** {@link AnswerCache#LOOKING_UP} or one of the two flags of {@link AnswerCache#ASKING}. */
     static final int KIND = 6;
 
     /** Of all the route's candidates, including those that a search has excluded. */

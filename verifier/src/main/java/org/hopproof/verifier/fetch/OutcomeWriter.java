@@ -103,7 +103,7 @@ final class OutcomeWriter {
         wakeWaiters(cache, keepsWaiters ? AnswerCache.NO_END : end, outcome);
     }
 
-    /** A question whose link tokens were refused is repeated without them, and its paths go on waiting. */
+    /** A question whose link tokens were refused is repeated without them, unless such a question is in flight. */
     void writeFailure(Reason reason) {
         AnswerCache cache = questions.getOwner().cache();
         int end = closeQuestion(cache);
@@ -113,7 +113,7 @@ final class OutcomeWriter {
             questions.setInt(OpenQuestions.TOKEN_COUNT, 0);
             // A remembered link token that was refused is forgotten.
             cache.setAnswerToken(end, cache.getAnswerToken(end));
-            if (isCurrent && repeater.test(end)) {
+            if (isCurrent && !cache.hasFlag(end, AnswerCache.ASKING) && repeater.test(end)) {
                 questions.freeSlot();
                 return;
             }
@@ -147,7 +147,7 @@ final class OutcomeWriter {
         if (!questions.isLookup()) {
             counters.openQuestionCount--;
             counters.endedQuestionCount++;
-            cache.setFlags(end, AnswerCache.ASKING, false);
+            cache.setFlags(end, questions.getInt(OpenQuestions.KIND), false);
             return end;
         }
         counters.openLookupCount--;

@@ -124,13 +124,14 @@ public final class QuestionDispatcher {
         for (int index = 0; index < Question.LINK_TOKEN_COUNT; index++) {
             question.linkTokens[index] = index < tokenCount ? tokens[index] : 0;
         }
-        questions.addQuestion(querier, end, AnswerCache.ASKING, tokenHash, directory);
+        int kind = tokenCount > 0 ? AnswerCache.ASKING_WITH_TOKEN : AnswerCache.ASKING_WITHOUT_TOKEN;
+        questions.addQuestion(querier, end, kind, tokenHash, directory);
         questions.setInt(OpenQuestions.SUBJECT_EPOCH, question.subjectEpoch);
         questions.setInt(OpenQuestions.TOKEN_COUNT, tokenCount);
         Reason failure = sender.sendQuestion(
                 directory, questions.getInt(OpenQuestions.PROVER_INDEX), question, questions.getSlot());
         if (failure == Reason.NONE) {
-            cache.setFlags(end, AnswerCache.ASKING, true);
+            cache.setFlags(end, kind, true);
             cache.getClaims().removeClaim(question.prover, question.subject);
             counters.sentQuestionCount++;
             counters.openQuestionCount++;

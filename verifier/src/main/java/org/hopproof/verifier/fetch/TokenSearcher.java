@@ -2,6 +2,7 @@ package org.hopproof.verifier.fetch;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import org.hopproof.core.crypto.SecretHash;
@@ -21,8 +22,8 @@ public final class TokenSearcher {
 
     private static final int TAG_FLAG = 1 << 30;
 
-    /** Bounds the memory of the searches to 4 MiB. */
-    private static final int MAX_TOTAL_WEIGHT = 1 << 19;
+    /** The searches without a question in flight that are kept. Each takes about 250 bytes. */
+    private static final int MAX_IDLE_COUNT = 1 << 14;
 
     /** How long the outcome of a search serves other routes and retries with the same candidates. */
     private static final int RESULT_CACHE_MILLIS = 10_000;
@@ -36,15 +37,17 @@ public final class TokenSearcher {
         public Reason failure = Reason.NONE;
 
         private final LongArrayList waiters = new LongArrayList(1);
-        private final int weight;
-        private long[] candidates;
-        private int sentTokenCount;
+        private final long key;
+
+        /** The candidates themselves come with each {@link #continueSearch}. */
+        private int unsentTokenCount;
+
         private int inFlightCount;
         private long expiryMillis = Long.MAX_VALUE;
 
-        private Search(long[] candidates) {
-            this.candidates = candidates;
-            weight = Math.max(512, candidates.length);
+        private Search(long key, int candidateCount) {
+            this.key = key;
+            unsentTokenCount = candidateCount;
         }
 
         public boolean isInFlight() {
@@ -59,10 +62,6 @@ public final class TokenSearcher {
         public boolean isFinished() {
             return expiryMillis != Long.MAX_VALUE;
         }
-
-        private void discardUnsentCandidates() {
-            candidates = new long[0];
-        }
     }
 
     private record Probe(Search search, long[] tokens) {}
@@ -72,10 +71,15 @@ public final class TokenSearcher {
     private final Waiters waiters;
     private final FetchCounters counters;
     private final Question question = new Question();
-    private final Long2ObjectLinkedOpenHashMap<Search> searches = new Long2ObjectLinkedOpenHashMap<>();
+
+    /** The unfinished searches with a question in flight. Paths wait for them, so only the transport limits their number. */
+    private final Long2ObjectOpenHashMap<Search> activeSearches = new Long2ObjectOpenHashMap<>();
+
+    /** All other searches, least recently used first. */
+    private final Long2ObjectLinkedOpenHashMap<Search> idleSearches = new Long2ObjectLinkedOpenHashMap<>();
+
     private final Int2ObjectOpenHashMap<Probe> probesByTag = new Int2ObjectOpenHashMap<>();
     private int nextTag;
-    private int totalWeight;
 
     TokenSearcher(LogReader log, QuestionSender sender, Waiters waiters, FetchCounters counters) {
         this.log = log;
@@ -101,19 +105,26 @@ public final class TokenSearcher {
         QuestionDispatcher.describeQuestion(question, querier, end, log.getDirectory());
         long hash = SecretHash.addWord(0, (long) question.prover << 32 | Integer.toUnsignedLong(question.subject));
         hash = hashTokens(SecretHash.addWord(hash, ((long) question.querier << 32) + question.proverEpoch), candidates);
-        Search search = searches.getAndMoveToLast(hash);
+        Search search = activeSearches.getOrDefault(hash, idleSearches.get(hash));
         if (search == null || search.expiryMillis <= log.getNowMillis()) {
-            search = new Search(candidates.toLongArray());
-            Search expired = searches.put(hash, search);
-            totalWeight += search.weight - (expired == null ? 0 : expired.weight);
-            while (totalWeight > MAX_TOTAL_WEIGHT) {
-                Search evicted = searches.removeFirst();
-                totalWeight -= evicted.weight;
-                evicted.discardUnsentCandidates();
-            }
+            search = new Search(hash, candidates.size());
         }
-        sendCandidates(search, LinkEnd.getIndex(querier.cache().getWord(end)));
+        sendCandidates(search, candidates, LinkEnd.getIndex(querier.cache().getWord(end)));
+        storeSearch(search);
         return search;
+    }
+
+    private void storeSearch(Search search) {
+        if (search.isInFlight() && !search.isFinished()) {
+            idleSearches.remove(search.key);
+            activeSearches.put(search.key, search);
+            return;
+        }
+        activeSearches.remove(search.key);
+        idleSearches.putAndMoveToLast(search.key, search);
+        if (idleSearches.size() > MAX_IDLE_COUNT) {
+            idleSearches.removeFirst();
+        }
     }
 
     /** Ends the question with {@code tag}. {@link Reason#NONE} means that it was answered. */
@@ -136,6 +147,7 @@ public final class TokenSearcher {
         }
         finishIfComplete(search);
         if (search.isFinished() || search.inFlightCount == 0) {
+            storeSearch(search);
             search.waiters.forEach(waiter -> waiters.wakeWaiter(waiter, Waiters.CHANGED));
             search.waiters.clear();
             search.waiters.trim();
@@ -143,11 +155,11 @@ public final class TokenSearcher {
     }
 
     /** Sends all unsent candidates at once, as far as the transport accepts them. */
-    private void sendCandidates(Search search, int proverIndex) {
+    private void sendCandidates(Search search, LongArrayList candidates, int proverIndex) {
         question.requiresToken = true;
-        while (search.sentTokenCount < search.candidates.length) {
-            int tokenEnd = Math.min(search.candidates.length, search.sentTokenCount + Question.LINK_TOKEN_COUNT);
-            long[] tokens = Arrays.copyOfRange(search.candidates, search.sentTokenCount, tokenEnd);
+        while (search.unsentTokenCount > 0) {
+            long[] tokens = new long[Math.min(search.unsentTokenCount, Question.LINK_TOKEN_COUNT)];
+            candidates.getElements(candidates.size() - search.unsentTokenCount, tokens, 0, tokens.length);
             Arrays.setAll(question.linkTokens, index -> index < tokens.length ? tokens[index] : 0);
             int tag = TAG_FLAG | (nextTag++ & (TAG_FLAG - 1));
             Reason failure = sender.sendQuestion(log.getDirectory(), proverIndex, question, tag);
@@ -156,12 +168,12 @@ public final class TokenSearcher {
             }
             if (failure != Reason.NONE) {
                 search.failure = failure;
-                search.discardUnsentCandidates();
+                search.unsentTokenCount = 0;
                 finishIfComplete(search);
                 return;
             }
             probesByTag.put(tag, new Probe(search, tokens));
-            search.sentTokenCount = tokenEnd;
+            search.unsentTokenCount -= tokens.length;
             search.inFlightCount++;
             counters.sentQuestionCount++;
             counters.openQuestionCount++;
@@ -169,13 +181,13 @@ public final class TokenSearcher {
     }
 
     private void finishIfComplete(Search search) {
-        if (search.inFlightCount == 0 && search.sentTokenCount >= search.candidates.length) {
+        if (search.inFlightCount == 0 && search.unsentTokenCount == 0) {
             finishSearch(search);
         }
     }
 
     private void finishSearch(Search search) {
-        search.discardUnsentCandidates();
+        search.unsentTokenCount = 0;
         search.expiryMillis =
                 log.getNowMillis() + (search.failure == Reason.NONE ? RESULT_CACHE_MILLIS : FAILURE_CACHE_MILLIS);
     }

@@ -50,13 +50,38 @@ public class PathStore {
 
     /** Appends the record that {@code encoder} holds, and returns its id. */
     public final int appendPath(PathEncoder encoder, long key) {
-        if (!hasCapacity(encoder)) {
-            growPage(encoder.getSize());
-        }
-        int id = endId;
-        endId += encoder.getSize();
+        int id = allocateRecord(encoder.getSize());
         writePath(id, encoder, key);
         return id;
+    }
+
+    private int allocateRecord(int size) {
+        if (!hasCapacity(size)) {
+            growPage(size);
+        }
+        endId += size;
+        return endId - size;
+    }
+
+    /** Removes the records whose {@code field} has one of {@code flags}, which changes the ids of the others. */
+    protected final void removePaths(int field, int flags) {
+        int[][] oldPages = pages;
+        int oldEndId = endId;
+        pages = new int[][] {NO_RECORDS};
+        capacity = 0;
+        endId = FIRST_ID;
+        for (int oldId = FIRST_ID; oldId < oldEndId; ) {
+            int pageIndex = oldId >> PAGE_SHIFT;
+            int[] page = oldPages[pageIndex];
+            int size = roundSize(getUsedSize(page[getOffset(oldId) + SHAPE]));
+            if ((page[getOffset(oldId) + field] & flags) == 0) {
+                int id = allocateRecord(size);
+                System.arraycopy(page, getOffset(oldId), getPage(id), getOffset(id), size);
+            }
+            oldId += size;
+            // Each old page is released as it is left, so the copy needs no further memory.
+            oldPages[pageIndex] = oldId >> PAGE_SHIFT == pageIndex ? page : NO_RECORDS;
+        }
     }
 
     /** Replaces a record of the same size. */
@@ -67,7 +92,11 @@ public class PathStore {
 
     /** Returns whether {@link #appendPath} would allocate nothing. */
     public final boolean hasCapacity(PathEncoder encoder) {
-        return endId >> PAGE_SHIFT < pages.length && getOffset(endId) + encoder.getSize() <= getPage(endId).length;
+        return hasCapacity(encoder.getSize());
+    }
+
+    private boolean hasCapacity(int size) {
+        return endId >> PAGE_SHIFT < pages.length && getOffset(endId) + size <= getPage(endId).length;
     }
 
     /** Removes every record, and frees all but a small page. */

@@ -21,6 +21,7 @@ public final class NeighborScan {
 
     private static final int PATHS_PER_SLICE = 4096;
 
+    private final RouteTable table;
     private final WatchedPaths paths;
     private final WatchScheduler watcher;
     private final Map<NeighborRole, Long> counts = new HashMap<>();
@@ -28,13 +29,14 @@ public final class NeighborScan {
     private int cursor = WatchedPaths.FIRST_ID;
 
     public NeighborScan(RouteTable table, WatchScheduler watcher) {
+        this.table = table;
         paths = table.paths;
         this.watcher = watcher;
     }
 
     public CompletableFuture<Map<NeighborRole, Long>> start() {
         runSlice();
-        return future;
+        return table.pinPaths(future);
     }
 
     private void runSlice() {

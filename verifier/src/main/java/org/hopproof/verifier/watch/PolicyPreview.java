@@ -45,7 +45,7 @@ public final class PolicyPreview extends PathSource {
     /** Completes with the number of routes in the table, after the last change has been reported. */
     public CompletableFuture<Long> start() {
         runSlice();
-        return future;
+        return table.pinPaths(future);
     }
 
     private void runSlice() {

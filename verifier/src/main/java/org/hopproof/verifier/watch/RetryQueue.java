@@ -10,7 +10,7 @@ final class RetryQueue {
     private final WatchedPaths paths;
     private final int flag;
     private final int queuedFlag;
-    private final IntArrayFIFOQueue pathIds = new IntArrayFIFOQueue();
+    private IntArrayFIFOQueue pathIds = new IntArrayFIFOQueue();
     private int dueCount;
 
     RetryQueue(WatchedPaths paths, int flag) {
@@ -24,6 +24,17 @@ final class RetryQueue {
             pathIds.enqueue(pathId);
         }
         paths.setFlags(pathId, flag | queuedFlag, true);
+    }
+
+    /** Follows a change of the ids. */
+    void rebuildQueue() {
+        pathIds = new IntArrayFIFOQueue();
+        for (int pathId = WatchedPaths.FIRST_ID; pathId < paths.getEndId(); pathId = paths.getNextId(pathId)) {
+            if (paths.hasFlag(pathId, queuedFlag)) {
+                pathIds.enqueue(pathId);
+            }
+        }
+        setDueCount(dueCount > 0 ? Integer.MAX_VALUE : 0);
     }
 
     int getDueCount() {

@@ -203,7 +203,7 @@ final class RouteRefresher {
         openChanges(getScanEndMillis() + REFRESH_MARGIN_MILLIS, 0).affectsAllPaths = true;
     }
 
-    /** Retries a path that lacks a link token, once the cache has an answer that another route may have got. */
+    /** Retries a path that lacks a link token or a peer claim. It waits twice as long while the cache gets no new answer. */
     void scheduleTokenRetry(int pathId) {
         tokenlessPaths.addPath(pathId);
         tokenTimer.setIfEarlier(getNowMillis() + TOKEN_RETRY_INTERVAL_MILLIS);
@@ -284,12 +284,20 @@ final class RouteRefresher {
         if (wasLogUsable && failedPaths.getDueCount() == 0 && retryTimer.resetIfDue(nowMillis)) {
             failedPaths.setDueCount(Integer.MAX_VALUE);
         }
-        if (tokenTimer.isDue(nowMillis) && cache.getOutcomeCount() != lastOutcomeCount) {
+        if (tokenTimer.isDue(
+                nowMillis - (cache.getOutcomeCount() != lastOutcomeCount ? 0 : TOKEN_RETRY_INTERVAL_MILLIS))) {
             tokenTimer.resetIfDue(nowMillis);
             lastOutcomeCount = cache.getOutcomeCount();
             tokenlessPaths.setDueCount(Integer.MAX_VALUE);
         }
         postponedPaths.setDueCount(scheduler.hasSpareCapacity() ? Integer.MAX_VALUE : MIN_POSTPONED_COUNT);
+    }
+
+    /** Follows a change of the path ids. The running scans start again. */
+    void handleCompaction() {
+        List.of(failedPaths, tokenlessPaths, postponedPaths).forEach(RetryQueue::rebuildQueue);
+        cursor = WatchedPaths.FIRST_ID;
+        scans.forEach(scan -> scan.endPosition = getPosition(lapCount + 1));
     }
 
     boolean isScanning() {

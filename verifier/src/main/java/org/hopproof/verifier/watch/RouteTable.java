@@ -7,6 +7,7 @@ import static org.hopproof.verifier.watch.WatchedPaths.MIXED;
 import static org.hopproof.verifier.watch.WatchedPaths.NO_ROUTE;
 import static org.hopproof.verifier.watch.WatchedPaths.RETRY;
 
+import java.util.concurrent.CompletableFuture;
 import org.hopproof.core.path.NormalizedPath;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.HopType;
@@ -57,6 +58,8 @@ public final class RouteTable extends PathSource {
             Result.refuse(Reason.OVERLOADED, "the route is not watched: the node holds its limit of watched routes");
     private static final long MEMORY_REPORT_BYTES = 16 * 1024;
 
+    private static final double MIN_UNUSED_SHARE = 0.125;
+
     /** What a listener keeps of a leak once it has reached its own memory limit. */
     private static final long BYTES_PER_LEAK = 64;
 
@@ -67,6 +70,7 @@ public final class RouteTable extends PathSource {
     private final Listener listener;
     private int leakCount;
     private long reportedBytes;
+    private int readerCount;
     private boolean isClosed;
 
     /** The log must have been refreshed since the last task of the event loop. */
@@ -201,10 +205,11 @@ public final class RouteTable extends PathSource {
         paths.freeIfUnused(pathId);
     }
 
-    /** Returns {@link WatchedPaths#NO_PATH} at a limit, unless the route replaces another and allocates nothing. */
+    /** Returns {@link WatchedPaths#NO_PATH} at a limit, unless the route allocates nothing. */
     private int internPath(long routeId, NormalizedPath path, Update update) {
         boolean isExhausted = watcher.routeMemory.isExhausted() || paths.isFull();
-        if ((isExhausted || routes.getSize() >= MAX_ROUTE_COUNT) && !routes.containsRoute(routeId)) {
+        boolean isFull = (isExhausted && !routes.canReuseMemory()) || routes.getSize() >= MAX_ROUTE_COUNT;
+        if (isFull && !routes.containsRoute(routeId)) {
             return WatchedPaths.NO_PATH;
         }
         long key = PathEncoder.hashPath(path, update);
@@ -246,7 +251,7 @@ public final class RouteTable extends PathSource {
             refresher.postponeRetry(pathId);
         } else if (evaluation.isRetryable || result.verdict == Verdict.REFUSED) {
             refresher.scheduleRetry(pathId);
-        } else if (evaluation.lacksLinkToken && result.verdict != Verdict.VALID) {
+        } else if (evaluation.awaitsPeerClaims || (evaluation.lacksLinkToken && result.verdict != Verdict.VALID)) {
             refresher.scheduleTokenRetry(pathId);
         }
     }
@@ -293,8 +298,43 @@ public final class RouteTable extends PathSource {
         watcher.pipeline.submitPath(this, pathId, arrivalMillis, mode);
     }
 
+    /** Keeps the path ids unchanged until {@code reader} completes, and returns it. */
+    <T> CompletableFuture<T> pinPaths(CompletableFuture<T> reader) {
+        readerCount++;
+        return reader.whenComplete((value, failure) -> readerCount--);
+    }
+
+    /**
+     * Returns the memory of withdrawn routes to the host. That stops the event loop for a pass over the table, so it waits
+     * until the table's unused share exceeds the free share of the host's limit.
+     */
+    void compactIfNeeded() {
+        long unusedBytes = reportedBytes - countBytes() + paths.getFreeBytes() + routes.getFreeBytes();
+        if (unusedBytes < MEMORY_REPORT_BYTES
+                || readerCount > 0
+                || unusedBytes < reportedBytes * Math.max(MIN_UNUSED_SHARE, watcher.routeMemory.getFreeShare())) {
+            return;
+        }
+        routes.compactRoutes();
+        paths.compactPaths();
+        for (int pathId = WatchedPaths.FIRST_ID; pathId < paths.getEndId(); pathId = paths.getNextId(pathId)) {
+            routes.movePath(pathId);
+            if (paths.getEvaluationSlot(pathId) != 0) {
+                watcher.pipeline.movePath(paths.getEvaluationSlot(pathId), pathId);
+            }
+        }
+        refresher.handleCompaction();
+        watcher.routeMemory.addUsage(countBytes() - reportedBytes);
+        reportedBytes = countBytes();
+    }
+
+    private long countBytes() {
+        return paths.getByteCount() + routes.getByteCount() + BYTES_PER_LEAK * leakCount;
+    }
+
+    /** Only a compaction shrinks the arrays, so this reports only growth. */
     private void reportMemory() {
-        long growthBytes = paths.getByteCount() + routes.getByteCount() + BYTES_PER_LEAK * leakCount - reportedBytes;
+        long growthBytes = countBytes() - reportedBytes;
         if (growthBytes >= MEMORY_REPORT_BYTES) {
             watcher.routeMemory.addUsage(growthBytes);
             reportedBytes += growthBytes;

@@ -93,13 +93,8 @@ public final class WatchScheduler {
         scanningTables.remove(table);
     }
 
-    private void handleDirectoryChange(LogView previous, LogView current) {
-        if (tables.isEmpty()) {
-            return;
-        }
-        addChanges(
-                current.directory().findChangedAsns(previous.directory()),
-                LogReader.toMillis(previous.syncSendMonotonicNanos()) + OLD_VERDICT_LIFETIME_MILLIS);
+    private void handleDirectoryChange(IntCollection changedAsns, LogView previous) {
+        addChanges(changedAsns, LogReader.toMillis(previous.syncSendMonotonicNanos()) + OLD_VERDICT_LIFETIME_MILLIS);
     }
 
     private void addChanges(IntCollection asns, long expiryMillis) {
@@ -126,6 +121,7 @@ public final class WatchScheduler {
             aspaRecords = newest;
         }
         for (RouteTable table : tables) {
+            table.compactIfNeeded();
             table.refresher.startScanIfDue();
             if (table.refresher.isScanning()) {
                 scanningTables.add(table);

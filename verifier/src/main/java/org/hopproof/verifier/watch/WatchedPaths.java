@@ -60,10 +60,12 @@ final class WatchedPaths extends PathStore {
     private static final int LEAK_HOP_HASH = 5;
     private static final int CITED_ENDS = 6;
 
-    private final HashIndex idsByKey = new HashIndex(this::getKey);
+    private HashIndex idsByKey = new HashIndex(this::getKey);
 
     /** The head of the free list of each record size. */
     private final Int2IntOpenHashMap freeIds = new Int2IntOpenHashMap(0);
+
+    private long freeIntCount;
 
     /** Returns the id of {@code path} with the tokens that {@code key} covers, or {@link #NO_PATH}. */
     int findPath(NormalizedPath path, long key) {
@@ -88,6 +90,7 @@ final class WatchedPaths extends PathStore {
             id = appendPath(encoder, key);
         } else {
             freeIds.put(encoder.getSize(), getFirstRoute(id));
+            freeIntCount -= encoder.getSize();
             int queuedFlags = readField(id, STATE) & QUEUED_FLAGS;
             writePath(id, encoder, key);
             writeField(id, STATE, queuedFlags);
@@ -103,6 +106,23 @@ final class WatchedPaths extends PathStore {
             idsByKey.removeId(getKey(id));
             resetState(id, FREE);
             setFirstRoute(id, freeIds.put(getNextId(id) - id, id));
+            freeIntCount += getNextId(id) - id;
+        }
+    }
+
+    /** Returns the part of {@link #getByteCount} that free records take. */
+    long getFreeBytes() {
+        return Integer.BYTES * freeIntCount;
+    }
+
+    /** Releases the memory of the free records. All ids change. */
+    void compactPaths() {
+        freeIds.clear();
+        freeIntCount = 0;
+        idsByKey = new HashIndex(this::getKey);
+        removePaths(STATE, FREE);
+        for (int id = FIRST_ID; id < getEndId(); id = getNextId(id)) {
+            idsByKey.putId(getKey(id), id);
         }
     }
 

@@ -30,7 +30,7 @@ final class WatchedRoutes {
     private final WatchedPaths paths;
     final @Nullable PrefixSource prefixSource;
     private final int stride;
-    private final RouteIndex routesById = new RouteIndex(this::getRouteId);
+    private RouteIndex routesById = new RouteIndex(this::getRouteId);
     private long[][] pages = new long[1][];
     private int allocatedCount;
     private int firstFreeRoute = NO_ROUTE;
@@ -112,6 +112,68 @@ final class WatchedRoutes {
         return (long) allocatedCount * (stride * Long.BYTES + MAX_INDEX_BYTES_PER_ROUTE);
     }
 
+    /** Returns the part of {@link #getByteCount} that free routes take. */
+    long getFreeBytes() {
+        return (long) (allocatedCount - getSize()) * (stride * Long.BYTES + MAX_INDEX_BYTES_PER_ROUTE);
+    }
+
+    /** Returns whether a further route would allocate nothing, and leave the free one that a replacement needs. */
+    boolean canReuseMemory() {
+        return allocatedCount - getSize() > 1;
+    }
+
+    /** Gives the routes of {@code pathId} that id, after the path has moved. */
+    void movePath(int pathId) {
+        for (int route = paths.getFirstRoute(pathId); route != NO_ROUTE; route = getNext(route)) {
+            write(route, STATE, (long) pathId << 32 | (read(route, STATE) & 0xFFFF_FFFFL));
+        }
+    }
+
+    /** Moves the last routes into the free ones before them, and releases the pages and index slots that are left. */
+    void compactRoutes() {
+        int size = getSize();
+        routesById = new RouteIndex(this::getRouteId);
+        int lastRoute = allocatedCount - 1;
+        for (int route = 0; route < size; route++) {
+            if (getPathId(route) == WatchedPaths.NO_PATH) {
+                while (getPathId(lastRoute) == WatchedPaths.NO_PATH) {
+                    lastRoute--;
+                }
+                moveRoute(lastRoute--, route);
+            }
+            routesById.put(getRouteId(route), route);
+        }
+        allocatedCount = size;
+        firstFreeRoute = NO_ROUTE;
+        pages = Arrays.copyOf(pages, (size >> PAGE_SHIFT) + 1);
+    }
+
+    private void moveRoute(int source, int target) {
+        for (int field = 0; field < stride; field++) {
+            write(target, field, read(source, field));
+        }
+        linkNeighbors(target, target, target);
+    }
+
+    /** Makes {@code next} follow the predecessor of {@code route}, and {@code previous} precede its successor. */
+    private void linkNeighbors(int route, int next, int previous) {
+        int predecessor = getPrevious(route);
+        int successor = getNext(route);
+        if (predecessor == NO_ROUTE) {
+            paths.setFirstRoute(getPathId(route), next);
+        } else {
+            setLinks(predecessor, next, getPrevious(predecessor));
+        }
+        if (successor != NO_ROUTE) {
+            setLinks(successor, getNext(successor), previous);
+        }
+    }
+
+    /** Returns {@link WatchedPaths#NO_PATH} for a free route. */
+    private int getPathId(int route) {
+        return (int) (read(route, STATE) >> 32);
+    }
+
     private int allocateRoute() {
         if (firstFreeRoute != NO_ROUTE) {
             int route = firstFreeRoute;
@@ -132,17 +194,9 @@ final class WatchedRoutes {
         if (route == NO_ROUTE) {
             return ResultCodes.AWAITING;
         }
-        int pathId = (int) (read(route, STATE) >> 32);
-        int next = getNext(route);
-        int previous = getPrevious(route);
-        if (previous == NO_ROUTE) {
-            paths.setFirstRoute(pathId, next);
-        } else {
-            setLinks(previous, next, getPrevious(previous));
-        }
-        if (next != NO_ROUTE) {
-            setLinks(next, getNext(next), previous);
-        }
+        int pathId = getPathId(route);
+        linkNeighbors(route, getNext(route), getPrevious(route));
+        write(route, STATE, getResultCode(route));
         setLinks(route, firstFreeRoute, NO_ROUTE);
         firstFreeRoute = route;
         paths.addRouteCount(pathId, -1);

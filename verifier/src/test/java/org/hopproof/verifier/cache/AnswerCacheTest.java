@@ -52,6 +52,18 @@ class AnswerCacheTest {
     }
 
     @Test
+    void cacheAndItsCopyDuringAnEvictionStayWithinTheLimit() {
+        long limitBytes = 3 << 20;
+        MemoryLimit memory = new MemoryLimit(limitBytes);
+        AnswerCache cache = new AnswerCache(memory);
+        for (int asn = 1; asn <= 100_000; asn++) {
+            addLink(cache, asn);
+        }
+
+        assertThat(memory.getUsedBytes()).isBetween(limitBytes / 4, limitBytes / 2);
+    }
+
+    @Test
     void eachLinkIsAddedByOneThreadAndReadWithoutALockWhileTheTableGrows() throws Exception {
         int linkCount = 100_000;
         AnswerCache cache = new AnswerCache(null);
