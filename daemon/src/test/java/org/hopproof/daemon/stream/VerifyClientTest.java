@@ -1,0 +1,67 @@
+package org.hopproof.daemon.stream;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.hopproof.core.path.Role;
+import org.hopproof.core.path.Update;
+import org.hopproof.core.verdict.Reason;
+import org.hopproof.core.verdict.Result;
+import org.hopproof.core.verdict.Verdict;
+import org.hopproof.gateway.client.ClientProfile;
+import org.hopproof.gateway.client.VerifyClient;
+import org.hopproof.net.Address;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(180)
+class VerifyClientTest {
+    private final StreamFixture fixture = new StreamFixture(StreamLimits.DEFAULT);
+
+    VerifyClientTest() throws IOException {}
+
+    @AfterEach
+    void closeFixture() {
+        fixture.close();
+    }
+
+    private ClientProfile createProfile(int asn, String credential) {
+        Address address = fixture.server.getAddress();
+        return new ClientProfile(asn, address, address, StreamFixture.IDENTITY.getFingerprint(), credential);
+    }
+
+    private CompletableFuture<Result> verifyPath(VerifyClient client, int asn, String credential, int neighbor) {
+        return client.verify(createProfile(asn, credential), Update.of(Role.UNSPECIFIED, neighbor), false);
+    }
+
+    @Test
+    void usesTheCredentialOfEachRequest() {
+        try (VerifyClient client = new VerifyClient()) {
+            client.openSession(createProfile(1, "secret-1")).join();
+            for (int count = 0; count <= StreamLimits.DEFAULT.maxDeniedCount(); count++) {
+                assertThat(verifyPath(client, 2, "wrong", 10).join().verdict).isEqualTo(Verdict.REFUSED);
+                assertThat(verifyPath(client, 2, "secret-2", 10).join().verdict).isNotEqualTo(Verdict.REFUSED);
+            }
+        }
+    }
+
+    @Test
+    void completesARequestThatIsMadeWhileOrAfterItCloses() throws Exception {
+        VerifyClient client = new VerifyClient();
+        client.openSession(createProfile(1, "secret-1")).join();
+        // The first request has no result until the client closes, so the second is made during that.
+        CompletableFuture<Result> second = verifyPath(client, 1, "secret-1", ScriptedVerifier.SILENT_ASN)
+                .thenCompose(first -> verifyPath(client, 1, "secret-1", ScriptedVerifier.SILENT_ASN));
+        client.close();
+        assertThat(second.get(60, TimeUnit.SECONDS).reason).isEqualTo(Reason.UNREACHABLE);
+        assertThat(verifyPath(client, 1, "secret-1", 10).join().detail).isEqualTo("the client is closed");
+        assertThatThrownBy(
+                        () -> client.openSession(createProfile(1, "secret-1")).join())
+                .hasCauseInstanceOf(IOException.class);
+        client.close();
+    }
+}
