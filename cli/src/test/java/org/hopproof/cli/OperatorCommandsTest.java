@@ -98,6 +98,17 @@ class OperatorCommandsTest {
     }
 
     @Test
+    void refusesAnEmptyArgumentForAList() throws IOException {
+        for (String argument : List.of("", " ", ",")) {
+            CommandOutput output = CommandOutput.runCommand(
+                    "policy", "set", "--providers", argument, "--profile", directory.resolve("operator.toml"));
+            assertThat(output.status()).isEqualTo(2);
+            assertThat(output.err()).contains("--providers has an empty argument");
+        }
+        assertThat(client.getPolicy()).isEqualTo(INITIAL);
+    }
+
+    @Test
     void statusShowsTheCredentialOnlyOnRequest() {
         String credential = client.getProfile().credential();
         assertThat(runCommand(0, "status --wait 60") + runCommand(0, "status --json"))

@@ -33,6 +33,21 @@ final class ListOptions {
             description = "Customers, likewise.")
     private List<String> customers = new ArrayList<>();
 
+    /** As {@link #parseLists}, for lists that replace others: an empty argument, as from an unset variable, is an error. */
+    Map<PolicyList, int[]> parseReplacements() {
+        requireWords(PolicyList.PROVIDERS, providers);
+        requireWords(PolicyList.PEERS, peers);
+        requireWords(PolicyList.CUSTOMERS, customers);
+        return parseLists();
+    }
+
+    private static void requireWords(PolicyList list, List<String> values) {
+        if (values.stream().anyMatch(value -> value.matches("[,\\s]*"))) {
+            throw new BadInputException(
+                    "--" + list.getFieldName() + " has an empty argument; write 'none' for the empty list");
+        }
+    }
+
     /** Returns only the lists that the command line names. */
     Map<PolicyList, int[]> parseLists() {
         Map<PolicyList, int[]> lists = new EnumMap<>(PolicyList.class);

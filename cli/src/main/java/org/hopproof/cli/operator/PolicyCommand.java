@@ -64,7 +64,7 @@ public final class PolicyCommand {
             throws IOException {
         Path file = argument.findFile();
         PolicyChange change = file == null ? new PolicyChange() : PolicyReader.readPolicyFile(file, options.getAsn());
-        lists.parseLists().forEach(change::set);
+        lists.parseReplacements().forEach(change::set);
         if (change.isEmpty()) {
             throw new BadInputException("give a policy file, or --providers, --peers or --customers");
         }
