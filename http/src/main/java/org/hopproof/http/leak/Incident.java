@@ -83,6 +83,15 @@ final class Incident {
                 path.createEvidence());
     }
 
+    Instant getStart() {
+        return start;
+    }
+
+    @Nullable
+    Instant getEnd() {
+        return end;
+    }
+
     boolean isOpen() {
         return routes.getSize() > 0;
     }

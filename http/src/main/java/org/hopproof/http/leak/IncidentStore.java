@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.hopproof.net.DurableFiles;
 import org.hopproof.net.Json;
 import org.hopproof.prover.store.Database;
@@ -44,8 +45,14 @@ final class IncidentStore implements Closeable {
             throw new IOException(file + " has format version " + version + "; this release reads " + FORMAT_VERSION);
         }
         List<Entry> entries = new ArrayList<>();
-        for (String text : database.queryRows("SELECT entry FROM incidents ORDER BY id", row -> row.getString(1))) {
-            entries.add(Json.MAPPER.readValue(text, Entry.class));
+        for (Map.Entry<Long, String> row : database.queryRows(
+                "SELECT id, entry FROM incidents ORDER BY id",
+                columns -> Map.entry(columns.getLong(1), columns.getString(2)))) {
+            Entry entry = Json.MAPPER.readValue(row.getValue(), Entry.class);
+            if (entry.report().id() != row.getKey()) {
+                throw new IOException(file + " has incident " + entry.report().id() + " in row " + row.getKey());
+            }
+            entries.add(entry);
         }
         return entries;
     }

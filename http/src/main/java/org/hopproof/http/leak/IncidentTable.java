@@ -1,7 +1,9 @@
 package org.hopproof.http.leak;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -28,6 +30,9 @@ final class IncidentTable {
 
     final List<Incident> evictedIncidents = new ArrayList<>();
 
+    /** The notifications that the webhook has not been given yet, in the order of their events. */
+    final List<Notification> newNotifications = new ArrayList<>();
+
     /** The routes of all incidents. */
     final RouteRecords records = new RouteRecords();
 
@@ -37,6 +42,7 @@ final class IncidentTable {
     private final Map<Integer, NavigableMap<Long, Incident>> incidentsByNetwork = new HashMap<>();
     private final Map<Incident.Link, Incident> unclosedIncidents = new HashMap<>();
     private final Queue<Incident> closedIncidents = new ArrayDeque<>();
+    private final List<Incident> startedIncidents = new ArrayList<>();
     private long lastId;
 
     IncidentTable(LeakSettings settings, Clock clock) {
@@ -45,14 +51,31 @@ final class IncidentTable {
         hasWebhook = settings.webhookUrl() != null;
     }
 
-    /** Adds a stored incident. Must be called in order of id, before any new incident. */
-    void restoreIncident(IncidentStore.Entry entry) {
-        Incident incident = new Incident(entry, records, clock.getWallMillis());
-        incident.closeNanos = clock.getMonotonicNanos() + RESTART_HOLD_DOWN_FACTOR * holdDownNanos;
-        addIncident(incident);
-        if (entry.report().end() == null || incident.isStartNotificationDue || incident.isEndNotificationDue) {
-            changedIncidents.add(incident);
+    /**
+     * Adds the stored incidents, which are in order of id, before any new one. If an entry is damaged, it throws and adds
+     * none.
+     */
+    void restoreIncidents(List<IncidentStore.Entry> entries) {
+        List<Incident> restored = entries.stream()
+                .map(entry -> new Incident(entry, records, clock.getWallMillis()))
+                .toList();
+        for (int index = 0; index < restored.size(); index++) {
+            Incident incident = restored.get(index);
+            incident.closeNanos = clock.getMonotonicNanos() + RESTART_HOLD_DOWN_FACTOR * holdDownNanos;
+            addIncident(incident);
+            if (entries.get(index).report().end() == null) {
+                changedIncidents.add(incident);
+            }
+            if (incident.isStartNotificationDue) {
+                newNotifications.add(new Notification(incident, true));
+            }
+            if (incident.isEndNotificationDue) {
+                newNotifications.add(new Notification(incident, false));
+            }
         }
+        // The sort is stable, so equal times stay in order of id.
+        newNotifications.sort(
+                Comparator.comparing(notification -> notification.computeTime(Duration.ofNanos(holdDownNanos))));
     }
 
     private void addIncident(Incident incident) {
@@ -81,8 +104,17 @@ final class IncidentTable {
             incident = new Incident(lastId + 1, link, path, prefix, records, clock.getWallMillis());
             incident.isStartNotificationDue = hasWebhook;
             addIncident(incident);
+            startedIncidents.add(incident);
+            newNotifications.add(new Notification(incident, true));
         }
         return incident;
+    }
+
+    /** Returns the incidents that have started since the last call. */
+    List<Incident> takeStartedIncidents() {
+        List<Incident> started = List.copyOf(startedIncidents);
+        startedIncidents.clear();
+        return started;
     }
 
     long getLastId() {
@@ -98,11 +130,14 @@ final class IncidentTable {
         long nowNanos = clock.getMonotonicNanos();
         List<Incident> expired = unclosedIncidents.values().stream()
                 .filter(incident -> !incident.isOpen() && nowNanos - incident.closeNanos >= 0)
+                .sorted(Comparator.<Incident>comparingLong(incident -> incident.closeNanos - nowNanos)
+                        .thenComparingLong(incident -> incident.id))
                 .toList();
         for (Incident incident : expired) {
             unclosedIncidents.remove(incident.link);
             incident.isClosed = true;
             incident.isEndNotificationDue = hasWebhook;
+            newNotifications.add(new Notification(incident, false));
             closedIncidents.add(incident);
             changedIncidents.add(incident);
         }

@@ -34,9 +34,7 @@ import org.slf4j.LoggerFactory;
 public final class LeakTracker implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LeakTracker.class);
     private static final int POLL_MILLIS = 50;
-
-    /** Saving an incident costs as much as ten verdicts, and a mass reset changes every incident in each second. */
-    static final int MAX_INCIDENTS_PER_SAVE = 500;
+    private static final int SAVE_MILLIS = 1000;
 
     /** A query waits for at most this many changes. */
     private static final int MAX_SLICE_CHANGE_COUNT = 16_384;
@@ -44,10 +42,9 @@ public final class LeakTracker implements AutoCloseable {
     /**
      * @param maxBytes the memory of the queue and the indexes, past which a new leak is only counted
      * @param firstRetryDelay the webhook's delay after a failure, which doubles with each further one
-     * @param saveIntervalMillis the delay between two saves of changed incidents
      */
-    record Limits(long maxBytes, Duration firstRetryDelay, long saveIntervalMillis) {
-        static final Limits DEFAULT = new Limits(Runtime.getRuntime().maxMemory() / 5, Duration.ofSeconds(1), 1000);
+    record Limits(long maxBytes, Duration firstRetryDelay) {
+        static final Limits DEFAULT = new Limits(Runtime.getRuntime().maxMemory() / 5, Duration.ofSeconds(1));
     }
 
     private final ScheduledExecutorService executor =
@@ -92,10 +89,7 @@ public final class LeakTracker implements AutoCloseable {
         executor.scheduleWithFixedDelay(
                 () -> runLogged(this::applyChanges), POLL_MILLIS, POLL_MILLIS, TimeUnit.MILLISECONDS);
         executor.scheduleWithFixedDelay(
-                () -> runLogged(this::saveAndNotify),
-                limits.saveIntervalMillis(),
-                limits.saveIntervalMillis(),
-                TimeUnit.MILLISECONDS);
+                () -> runLogged(this::saveAndNotify), SAVE_MILLIS, SAVE_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     WatchedTable.Listener createListener(int asn) {
@@ -105,9 +99,12 @@ public final class LeakTracker implements AutoCloseable {
     private void restoreHistory(Path dataDirectory) {
         try {
             store = new IncidentStore(dataDirectory);
-            store.loadEntries().forEach(incidents::restoreIncident);
-        } catch (IOException e) {
-            historyError = e.getMessage() + "; move the file away and restart the node to begin a new history";
+            incidents.restoreIncidents(store.loadEntries());
+        } catch (IOException | RuntimeException e) {
+            String cause = e instanceof IOException
+                    ? e.getMessage()
+                    : dataDirectory.resolve(IncidentStore.FILE_NAME) + " has a damaged incident: " + e;
+            historyError = cause + "; move the file away and restart the node to begin a new history";
             LOG.error("Incidents will not be saved: {}", historyError);
             closeStore();
         }
@@ -131,6 +128,8 @@ public final class LeakTracker implements AutoCloseable {
                 count++) {
             changedIndexes.add(index);
         }
+        // Before anything reports a new incident, so that a crash neither loses it nor gives its id to another.
+        saveIncidents(incidents.takeStartedIncidents());
         changedIndexes.forEach(LeakIndex::publishCounts);
         startedIncidentCount = incidents.getLastId() - lastRestoredId;
         events.notifySubscribers();
@@ -146,17 +145,14 @@ public final class LeakTracker implements AutoCloseable {
     /** Saves first, so that no restart can notify the start of one incident under two ids. */
     private void saveAndNotify() {
         incidents.closeExpiredIncidents();
-        List<Incident> changed = incidents.changedIncidents.stream()
-                .limit(MAX_INCIDENTS_PER_SAVE)
-                .toList();
-        changed.forEach(incidents.changedIncidents::remove);
-        if (!saveIncidents(changed)) {
-            incidents.changedIncidents.addAll(changed);
+        if (saveIncidents(incidents.changedIncidents)) {
+            incidents.changedIncidents.clear();
         }
         if (webhook != null) {
+            webhook.enqueueNotifications(incidents.newNotifications);
             incidents.evictedIncidents.forEach(webhook::dropIncident);
-            changed.forEach(webhook::enqueueIncident);
         }
+        incidents.newNotifications.clear();
         incidents.evictedIncidents.clear();
     }
 
@@ -192,7 +188,7 @@ public final class LeakTracker implements AutoCloseable {
         return CompletableFuture.supplyAsync(
                 () -> {
                     applyChanges();
-                    return new RoutePage(asn, incidents.getIncidents(asn), query);
+                    return new RoutePage(asn, incidents.getIncidents(asn).values(), query);
                 },
                 executor);
     }

@@ -1,6 +1,6 @@
 package org.hopproof.http.leak;
 
-/** The position of a route among those of its incident: by prefix, then by session and route id. */
+/** The position of a route among those of its network: by prefix, then by session and route id. */
 record RouteKey(Prefix prefix, long sessionId, long routeId) implements Comparable<RouteKey> {
     static final RouteKey FIRST = createLowerBound(new Prefix((byte) 0, 0, 0, (short) 0));
 

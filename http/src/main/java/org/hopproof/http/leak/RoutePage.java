@@ -7,84 +7,92 @@ import com.fasterxml.jackson.databind.jsontype.TypeSerializer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.NavigableMap;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import org.hopproof.core.BadInputException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Leaking routes, by incident (newest first) and then by prefix. The cursor is the position of the next route, so a
- * route that leaks throughout the paging is on exactly one page. Immutable once selected.
+ * Leaking routes in the order of their keys, which do not change when a route moves to another incident. The cursor is the
+ * key of the next route, so a route that leaks throughout the paging is on exactly one page. Immutable once selected.
  */
 public final class RoutePage extends JsonSerializable.Base {
     /** Ends a page of long paths early, at a few MiB of JSON. */
     private static final int MAX_HOP_COUNT = 40_000;
 
-    private static final int CURSOR_LENGTH = 43;
+    private static final int CURSOR_LENGTH = 35;
 
-    private record Position(long incidentId, RouteKey key) {
-        static Position parse(String cursor) {
-            if (!cursor.matches("\\p{XDigit}{" + 2 * CURSOR_LENGTH + "}")) {
-                throw new BadInputException("cursor is not the next_cursor of a page of routes");
-            }
-            ByteBuffer bytes = ByteBuffer.wrap(HexFormat.of().parseHex(cursor));
-            long incidentId = bytes.getLong();
-            Prefix prefix = new Prefix(bytes.get(), bytes.getLong(), bytes.getLong(), bytes.getShort());
-            if (prefix.ipVersion() != 0 && prefix.ipVersion() != 4 && prefix.ipVersion() != 6) {
-                throw new BadInputException("cursor has the IP version " + prefix.ipVersion());
-            }
-            return new Position(incidentId, new RouteKey(prefix, bytes.getLong(), bytes.getLong()));
-        }
-
-        String format() {
-            ByteBuffer bytes = ByteBuffer.allocate(CURSOR_LENGTH)
-                    .putLong(incidentId)
-                    .put(key.prefix().ipVersion())
-                    .putLong(key.prefix().high())
-                    .putLong(key.prefix().low())
-                    .putShort(key.prefix().length())
-                    .putLong(key.sessionId())
-                    .putLong(key.routeId());
-            return HexFormat.of().formatHex(bytes.array());
-        }
-    }
+    /** The first matching route of an incident that is not on the page yet. */
+    private record Candidate(Incident incident, int index, RouteKey key) {}
 
     private final int verifier;
     private final List<LeakedRoute> routes = new ArrayList<>();
-    private int hopCount;
-    private @Nullable Position next;
+    private final @Nullable RouteKey next;
 
-    RoutePage(int verifier, NavigableMap<Long, Incident> incidents, LeakQuery query) {
+    RoutePage(int verifier, Collection<Incident> incidents, LeakQuery query) {
         this.verifier = verifier;
-        Position start = query.cursor() == null ? null : Position.parse(query.cursor());
-        long firstId = start == null ? Long.MAX_VALUE : start.incidentId();
-        for (Incident incident :
-                incidents.headMap(firstId, true).descendingMap().values()) {
-            if (next == null && query.matchesIncident(incident)) {
-                addRoutes(incident, query, start != null && incident.id == firstId ? start.key() : null);
+        Prefix prefix = query.prefix();
+        RouteKey startKey = query.cursor() != null
+                ? parseCursor(query.cursor())
+                : prefix == null ? RouteKey.FIRST : RouteKey.createLowerBound(prefix);
+        Queue<Candidate> candidates = new PriorityQueue<>(Comparator.comparing(Candidate::key));
+        for (Incident incident : incidents) {
+            if (query.matchesIncident(incident)) {
+                addCandidate(candidates, incident, query, startKey, -1);
             }
         }
+        for (int hopCount = 0; !candidates.isEmpty() && routes.size() < query.limit() && hopCount < MAX_HOP_COUNT; ) {
+            Candidate first = candidates.remove();
+            LeakedRoute route = first.incident().routes.records.getRoute(first.index());
+            routes.add(route);
+            hopCount += route.path().getHopCount();
+            addCandidate(candidates, first.incident(), query, first.key(), first.index());
+        }
+        next = candidates.isEmpty() ? null : candidates.remove().key();
     }
 
-    private void addRoutes(Incident incident, LeakQuery query, @Nullable RouteKey startKey) {
+    /** Adds the first matching route of {@code incident} from {@code startKey} on, other than {@code skippedIndex}. */
+    private static void addCandidate(
+            Queue<Candidate> candidates, Incident incident, LeakQuery query, RouteKey startKey, int skippedIndex) {
         Prefix prefix = query.prefix();
         RouteRecords records = incident.routes.records;
-        RouteKey lowerBound = prefix == null ? RouteKey.FIRST : RouteKey.createLowerBound(prefix);
-        incident.routes.findRoute(startKey == null ? lowerBound : startKey, index -> {
+        incident.routes.findRoute(startKey, index -> {
             if (prefix != null && !prefix.contains(records.getKey(index).prefix())) {
                 return true;
             }
-            if (query.matchesPath(incident, records.getPath(index))) {
-                if (routes.size() == query.limit() || hopCount >= MAX_HOP_COUNT) {
-                    next = new Position(incident.id, records.getKey(index));
-                    return true;
-                }
-                routes.add(records.getRoute(index));
-                hopCount += records.getPath(index).getHopCount();
+            boolean isMatch = index != skippedIndex && query.matchesPath(incident, records.getPath(index));
+            if (isMatch) {
+                candidates.add(new Candidate(incident, index, records.getKey(index)));
             }
-            return false;
+            return isMatch;
         });
+    }
+
+    private static RouteKey parseCursor(String cursor) {
+        if (!cursor.matches("\\p{XDigit}{" + 2 * CURSOR_LENGTH + "}")) {
+            throw new BadInputException("cursor is not the next_cursor of a page of routes");
+        }
+        ByteBuffer bytes = ByteBuffer.wrap(HexFormat.of().parseHex(cursor));
+        Prefix prefix = new Prefix(bytes.get(), bytes.getLong(), bytes.getLong(), bytes.getShort());
+        if (prefix.ipVersion() != 0 && prefix.ipVersion() != 4 && prefix.ipVersion() != 6) {
+            throw new BadInputException("cursor has the IP version " + prefix.ipVersion());
+        }
+        return new RouteKey(prefix, bytes.getLong(), bytes.getLong());
+    }
+
+    private static String formatCursor(RouteKey key) {
+        ByteBuffer bytes = ByteBuffer.allocate(CURSOR_LENGTH)
+                .put(key.prefix().ipVersion())
+                .putLong(key.prefix().high())
+                .putLong(key.prefix().low())
+                .putShort(key.prefix().length())
+                .putLong(key.sessionId())
+                .putLong(key.routeId());
+        return HexFormat.of().formatHex(bytes.array());
     }
 
     /** Writes an object with {@code routes} and {@code next_cursor}, which is null on the last page. */
@@ -98,7 +106,7 @@ public final class RoutePage extends JsonSerializable.Base {
             generator.writeEndObject();
         }
         generator.writeEndArray();
-        generator.writeStringField("next_cursor", next == null ? null : next.format());
+        generator.writeStringField("next_cursor", next == null ? null : formatCursor(next));
         generator.writeEndObject();
     }
 

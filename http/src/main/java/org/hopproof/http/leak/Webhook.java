@@ -9,6 +9,7 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Date;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ScheduledExecutorService;
@@ -44,7 +45,7 @@ final class Webhook {
     private final ScheduledExecutorService executor;
     private final Duration firstRetryDelay;
     private final Consumer<Incident> changeListener;
-    private final Set<Incident> queue = new LinkedHashSet<>();
+    private final Set<Notification> queue = new LinkedHashSet<>();
     private boolean isSending;
     private volatile long failureCount;
     private volatile @Nullable String lastError;
@@ -57,18 +58,16 @@ final class Webhook {
         this.changeListener = changeListener;
     }
 
-    /** Queues the due notifications of {@code incident}, if it has any and is not queued already. */
-    void enqueueIncident(Incident incident) {
-        if (incident.isStartNotificationDue || incident.isEndNotificationDue) {
-            queue.add(incident);
-            sendNext();
-        }
+    void enqueueNotifications(List<Notification> notifications) {
+        queue.addAll(notifications);
+        sendNext();
     }
 
     /** Cancels the notifications of an incident that was evicted from the history. */
     @SuppressWarnings("NonAtomicVolatileUpdate")
     void dropIncident(Incident incident) {
-        queue.remove(incident);
+        queue.remove(new Notification(incident, true));
+        queue.remove(new Notification(incident, false));
         if (incident.isStartNotificationDue || incident.isEndNotificationDue) {
             failureCount++;
         }
@@ -77,13 +76,12 @@ final class Webhook {
     private void sendNext() {
         if (!isSending && !queue.isEmpty()) {
             isSending = true;
-            Incident incident = queue.iterator().next();
-            sendAttempt(incident, incident.isStartNotificationDue, 1);
+            sendAttempt(queue.iterator().next(), 1);
         }
     }
 
-    private void sendAttempt(Incident incident, boolean isStart, int attemptNumber) {
-        ObjectNode body = createBody(incident.createReport(), isStart);
+    private void sendAttempt(Notification notification, int attemptNumber) {
+        ObjectNode body = createBody(notification.incident().createReport(), notification.isStart());
         HttpRequest request = HttpRequest.newBuilder(url)
                 .timeout(TIMEOUT)
                 .header("Content-Type", "application/json")
@@ -93,7 +91,7 @@ final class Webhook {
         client.sendAsync(request, HttpResponse.BodyHandlers.discarding())
                 .orTimeout(2 * TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                 .handle(Webhook::classifyFailure)
-                .thenAcceptAsync(failure -> finishAttempt(incident, isStart, attemptNumber, failure), executor);
+                .thenAcceptAsync(failure -> finishAttempt(notification, attemptNumber, failure), executor);
     }
 
     private static @Nullable Failure classifyFailure(HttpResponse<Void> response, @Nullable Throwable error) {
@@ -121,12 +119,12 @@ final class Webhook {
     }
 
     @SuppressWarnings("NonAtomicVolatileUpdate")
-    private void finishAttempt(Incident incident, boolean isStart, int attemptNumber, @Nullable Failure failure) {
+    private void finishAttempt(Notification notification, int attemptNumber, @Nullable Failure failure) {
         String error = failure == null ? null : failure.message();
         lastError = error;
         if (failure != null && failure.isRetryable() && attemptNumber < MAX_ATTEMPT_COUNT) {
             executor.schedule(
-                    () -> sendAttempt(incident, isStart, attemptNumber + 1),
+                    () -> sendAttempt(notification, attemptNumber + 1),
                     failure.retryAfterMillis() > 0
                             ? failure.retryAfterMillis()
                             : firstRetryDelay.toMillis() << (attemptNumber - 1),
@@ -134,16 +132,14 @@ final class Webhook {
             return;
         }
         isSending = false;
-        if (queue.contains(incident)) {
+        if (queue.remove(notification)) {
+            Incident incident = notification.incident();
             if (error != null) {
                 failureCount++;
                 LOG.warn("The webhook failed {} times for incident {}: {}", attemptNumber, incident.id, error);
             }
             incident.isStartNotificationDue = false;
-            incident.isEndNotificationDue &= isStart;
-            if (!incident.isEndNotificationDue) {
-                queue.remove(incident);
-            }
+            incident.isEndNotificationDue &= notification.isStart();
             changeListener.accept(incident);
         }
         sendNext();
@@ -160,6 +156,7 @@ final class Webhook {
                 .collect(Collectors.joining());
         ObjectNode incident = Json.MAPPER.valueToTree(report);
         incident.withObjectProperty("example").retain("route", "is_leaker_certain", "possibly_incomplete_policies");
+        incident.withObject("/example/route").remove("neighbor_role");
         ObjectNode body = Json.MAPPER
                 .createObjectNode()
                 .put("version", 1)

@@ -114,7 +114,7 @@ paths:
     parameters: [$ref: "#/components/parameters/Asn"]
     get:
       operationId: listLeaks
-      summary: The watched routes that have a proven leak now, by incident (newest first) and prefix
+      summary: The watched routes that have a proven leak now, by prefix
       parameters:
         - $ref: "#/components/parameters/Incident"
         - $ref: "#/components/parameters/Leaker"

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -32,6 +33,7 @@ import org.hopproof.core.verdict.Verdict;
 import org.hopproof.formats.text.PrefixText;
 import org.hopproof.net.Clock;
 import org.hopproof.net.Json;
+import org.hopproof.prover.store.Database;
 import org.hopproof.verifier.WatchedTable;
 import org.hopproof.verifier.WatchedTable.RouteReport;
 import org.junit.jupiter.api.AfterEach;
@@ -41,6 +43,9 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(300)
 @Execution(ExecutionMode.CONCURRENT)
@@ -57,7 +62,7 @@ class LeakTrackerTest {
     private final List<Long> requestNanos = new CopyOnWriteArrayList<>();
     private volatile int failureStatus = 500;
     private volatile String retryAfter = "";
-    private long saveIntervalMillis = LeakTracker.Limits.DEFAULT.saveIntervalMillis();
+    private volatile CompletableFuture<Void> receiverAvailability = CompletableFuture.completedFuture(null);
     private HttpServer receiver;
     private LeakTracker tracker;
     private WatchedTable.Listener listener;
@@ -66,6 +71,7 @@ class LeakTrackerTest {
     void startReceiver() throws IOException {
         receiver = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         receiver.createContext("/hook", exchange -> {
+            receiverAvailability.join();
             requests.add(Json.MAPPER.readTree(exchange.getRequestBody()));
             requestNanos.add(System.nanoTime());
             exchange.getResponseHeaders().set("Retry-After", retryAfter);
@@ -77,6 +83,7 @@ class LeakTrackerTest {
 
     @AfterEach
     void stopAll() {
+        receiverAvailability.complete(null);
         tracker.close();
         receiver.stop(0);
     }
@@ -94,7 +101,7 @@ class LeakTrackerTest {
             }
         };
         String url = hasWebhook ? "http://127.0.0.1:" + receiver.getAddress().getPort() + "/hook" : null;
-        LeakTracker.Limits limits = new LeakTracker.Limits(maxBytes, Duration.ofMillis(2), saveIntervalMillis);
+        LeakTracker.Limits limits = new LeakTracker.Limits(maxBytes, Duration.ofMillis(2));
         tracker = new LeakTracker(new LeakSettings(url, 60), List.of(VERIFIER), directory, clock, limits);
         listener = tracker.createListener(VERIFIER);
     }
@@ -230,7 +237,7 @@ class LeakTrackerTest {
         awaitEvents("incident_started 1");
         assertThat(requests.get(0).toString())
                 .contains("AS20 to AS30", "100 prefixes")
-                .doesNotContain("citations", "its provider");
+                .doesNotContain("citations", "provider", "neighbor_role");
         for (int id = 0; id < 100; id++) {
             listener.onLeakEnd(1, id);
         }
@@ -308,9 +315,9 @@ class LeakTrackerTest {
     }
 
     @Test
-    void savesEveryIncidentOfABurstInTurnAndTheRestWhenItCloses() throws Exception {
+    void savesEveryIncidentOfABurstAndTheRestWhenItCloses() throws Exception {
         startTracker(false, Long.MAX_VALUE);
-        int burstSize = LeakTracker.MAX_INCIDENTS_PER_SAVE + 100;
+        int burstSize = 600;
         for (int id = 0; id < 2 * burstSize; id++) {
             listener.onLeakStart(createLeak(1, id, formatPrefix(id), 1000 + id, 30));
             if (id == burstSize - 1) {
@@ -384,7 +391,6 @@ class LeakTrackerTest {
 
     @Test
     void boundsTheOpenAndTheStoredIncidents() throws Exception {
-        saveIntervalMillis = 50;
         startTracker(false, Long.MAX_VALUE);
         int linkCount = IncidentTable.MAX_UNCLOSED_COUNT + 50;
         for (int id = 0; id < linkCount; id++) {
@@ -415,5 +421,90 @@ class LeakTrackerTest {
         assertThat(tracker.getStatus().historyError()).contains(IncidentStore.FILE_NAME, "move the file away");
         tracker.close();
         assertThat(file).hasContent("corrupt ".repeat(200));
+    }
+
+    @Test
+    void savesAnIncidentBeforeItIsListed() throws Exception {
+        startTracker(false, Long.MAX_VALUE);
+        for (int id = 0; id < 3000; id++) {
+            listener.onLeakStart(createLeak(1, id, formatPrefix(id), 1000 + id, 30));
+        }
+        assertThat(listIncidents().get(0).id()).isEqualTo(3000);
+        assertThat(readEntries()).hasSize(3000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1970-, 1970/", "10.0.2.0/24, 10.0.2.0.24", "\"id\":2, \"id\":0"})
+    void runsWithoutAHistoryWhoseIncidentIsDamaged(String original, String damaged) throws Exception {
+        startTracker(false, Long.MAX_VALUE);
+        IntStream.of(1, 2).forEach(id -> listener.onLeakStart(createLeak(1, id, formatPrefix(id), 20 + id, 30)));
+        tracker.close();
+        try (Database database = new Database(directory.resolve(IncidentStore.FILE_NAME))) {
+            database.executeStatement("UPDATE incidents SET entry = replace(entry, '%s', '%s') WHERE id = 2"
+                    .formatted(original, damaged));
+        }
+        startTracker(false, Long.MAX_VALUE);
+        assertThat(tracker.getStatus().historyError()).contains("move the file away");
+        assertThat(listIncidents()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsTheOrderOfNotificationsThroughAnOutage(boolean isRestarted) throws Exception {
+        CompletableFuture<Void> recovery = new CompletableFuture<>();
+        receiverAvailability = recovery;
+        startTracker(true, Long.MAX_VALUE);
+        for (int id = 1; id <= 2; id++) {
+            listener.onLeakStart(createLeak(1, id, formatPrefix(id), 20 + id, 30));
+            awaitRouteCount(id);
+            nowSeconds.incrementAndGet();
+        }
+        for (int id = 2; id >= 1; id--) {
+            listener.onLeakEnd(1, id);
+            awaitRouteCount(id - 1);
+            nowSeconds.incrementAndGet();
+        }
+        nowSeconds.addAndGet(60);
+        waitUntil(
+                this::readEntries,
+                entries ->
+                        entries.stream().filter(IncidentStore.Entry::isClosed).count() == 2);
+        if (isRestarted) {
+            tracker.close();
+            startTracker(true, Long.MAX_VALUE);
+        }
+        recovery.complete(null);
+        // The first notification is repeated after a restart or a timeout.
+        List<String> events = waitUntil(
+                () -> requests.stream()
+                        .map(body -> body.path("event").asText() + " " + body.at("/incident/id"))
+                        .distinct()
+                        .toList(),
+                received -> received.size() == 4);
+        assertThat(events)
+                .containsExactly("incident_started 1", "incident_started 2", "incident_ended 2", "incident_ended 1");
+    }
+
+    @Test
+    void pagesEachRouteOnceWhileRoutesMoveToAnotherIncident() {
+        startTracker(false, Long.MAX_VALUE);
+        List<String> prefixes = new ArrayList<>();
+        String cursor = null;
+        int leaker = 20;
+        do {
+            leaker++;
+            for (int id = 0; id < 30; id++) {
+                listener.onLeakStart(createLeak(1, id, formatPrefix(id), leaker, 100 + id % 3));
+            }
+            JsonNode page =
+                    Json.MAPPER.valueToTree(tracker.listRoutes(VERIFIER, new LeakQuery(0, 0, 0, null, null, cursor, 7))
+                            .join());
+            prefixes.addAll(page.findValuesAsText("prefix"));
+            cursor = page.path("next_cursor").textValue();
+        } while (cursor != null);
+        assertThat(prefixes)
+                .isEqualTo(IntStream.range(0, 30)
+                        .mapToObj(LeakTrackerTest::formatPrefix)
+                        .toList());
     }
 }
