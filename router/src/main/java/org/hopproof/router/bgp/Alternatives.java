@@ -15,12 +15,16 @@ import java.util.Map;
  * excludes another only if the router would prefer it, so an unresolvable or a stale one (RFC 9494) ranks last.
  */
 final class Alternatives {
-    /** A route that is not rejected. {@code index} identifies it to the caller. */
+    /**
+     * A route that is not rejected. {@code index} identifies it to the caller. A route from another member of a
+     * confederation ranks as internal (RFC 5065, section 5.3), but is not reflected: it is announced like an eBGP route.
+     */
     record Alternative(
             int index,
             boolean isUnresolvable,
             boolean isStale,
             boolean isInternal,
+            boolean isReflected,
             boolean isFromRouteServer,
             long localPreference,
             int pathLength,

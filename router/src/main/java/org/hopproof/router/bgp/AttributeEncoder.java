@@ -98,11 +98,14 @@ final class AttributeEncoder {
     Alternative createAlternative(int index, ReceivedAttributes received, NextHops nextHops) {
         PathAttributes attributes = parseAttributes(received);
         Update route = parser.getRoute();
-        // An alias belongs to the router that has the neighbor.
-        long alias = isReflected(attributes)
-                ? RouterCommunities.NO_VALUE
-                : RouterCommunities.findValue(route, asn, RouterCommunities.ALIAS_FUNCTION);
-        byte[] nextHop = nextHops.findForwardingNextHop(received.copyNextHop(), alias);
+        boolean isInternal = isReflected(attributes) || parser.hasConfederationSegment();
+        // Another router's alias means nothing here, so an internal route keeps a usable next hop.
+        byte[] nextHop =
+                isInternal ? nextHops.findForwardingNextHop(received.copyNextHop(), RouterCommunities.NO_VALUE) : null;
+        if (nextHop == null) {
+            nextHop = nextHops.findForwardingNextHop(
+                    received.copyNextHop(), RouterCommunities.findValue(route, asn, RouterCommunities.ALIAS_FUNCTION));
+        }
         if (nextHop == null) {
             return null;
         }
@@ -111,6 +114,7 @@ final class AttributeEncoder {
                 RouterCommunities.hasProperty(route, asn, RouterCommunities.UNREACHABLE_PROPERTY),
                 RouterCommunities.hasProperty(route, asn, RouterCommunities.STALE_PROPERTY)
                         || containsValue(attributes, AttributeType.COMMUNITIES, LLGR_STALE),
+                isInternal,
                 isReflected(attributes),
                 PeeringRoles.decodeRole((int) RouterCommunities.findValue(route, asn, RouterCommunities.ROLE_FUNCTION))
                         == Role.ROUTE_SERVER,

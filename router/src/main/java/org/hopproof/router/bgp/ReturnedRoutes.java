@@ -437,11 +437,11 @@ final class ReturnedRoutes {
         int rank = 0;
         for (Alternative alternative : alternatives) {
             int index = alternative.index();
-            int state = alternative.isInternal()
+            int state = alternative.isReflected()
                     ? encodeInternalState(routes.getPathHash(index))
                     : ++rank << Byte.SIZE | RouterCommunities.EXTERNAL_ALTERNATIVE;
             ReceivedAttributes copy = routes.encoder.encodeAlternative(
-                    routes.getAttributes(index), alternative.nextHop(), alternative.isInternal() ? 0 : rank);
+                    routes.getAttributes(index), alternative.nextHop(), alternative.isReflected() ? 0 : rank);
             sendRoute(index, copy.entry, copy.getLength(), state, target);
             flags[index] |= SELECTED;
         }

@@ -58,4 +58,29 @@ class AlternativesTest extends BgpSessionTestBase {
                 .contains("00".repeat(10) + "ffffc0000202")
                 .doesNotContain(IPV6_NEXT_HOP.replace(" ", ""));
     }
+
+    @Test
+    void aRouteFromAnotherConfederationMemberRanksAsInternalAndKeepsItsNextHop() {
+        String memberRoute = ORIGIN
+                + NEXT_HOP
+                + encodeAttribute(0x40, 2, encodeSegment(3, 65002) + encodeSegment(2, 7))
+                + encodeCommunities(ASN, 9236, 10);
+        assertThat(listCopies(memberRoute, encodePath(8))).containsExactly("+2");
+        TestRouter router = establish(ALL, ALL);
+        assertThat(exchange(router, encodeRoute(1, memberRoute) + LEAK))
+                .containsExactly("+1 192.0.2.0/24 7 [64510, 9236, 10, 64510, 7908, 5]", REJECTION);
+        assertThat(router.receivedHex).doesNotContain("fd007908");
+    }
+
+    @Test
+    void anIbgpRouteUsesItsAliasOnlyIfItsNextHopIsUnusable() {
+        String attributes =
+                ORIGIN + encodeAttribute(0x40, 2, encodeSegment(2, 7)) + REFLECTION + encodeCommunities(ASN, 9236, 10);
+        TestRouter router = establish(ALL, ALL);
+        assertThat(exchange(router, encodeRoute(1, attributes + NEXT_HOP) + LEAK))
+                .hasSize(2);
+        assertThat(router.receivedHex).doesNotContain("fd007908");
+        exchange(router, encodeRoute(1, attributes + encodeAttribute(0x40, 3, "c0000008")));
+        assertThat(router.receivedHex).contains("fd007908" + "00".repeat(11) + "0a");
+    }
 }
