@@ -4,6 +4,8 @@ import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.hopproof.core.commitment.Leaves;
+import org.hopproof.core.crypto.Secrets;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.prover.budget.BudgetState;
@@ -22,57 +24,107 @@ record CommitmentPlanner(Prover prover) {
      */
     static final long MAX_REFRESH_MILLIS = TimeUnit.DAYS.toMillis(7);
 
-    /** Returns what the next commitment inherits. If the current one is lost, it gets the choices that reveal least. */
+    /** All that a tree is built from, besides the directory and the keys. */
+    record Plan(Policy policy, int epoch, int leafCount, byte[] seed, CommitmentMetadata metadata) {}
+
+    /**
+     * Returns what the next commitment inherits, also from the last one before a revocation. If that commitment is lost,
+     * it gets the choices that reveal least.
+     */
     CommitmentMetadata inheritMetadata(LoggedNetwork logged) {
         StoredNetwork network = prover.getNetwork();
-        StoredCommitment row = logged.findCurrentRow(network);
-        CommitmentMetadata metadata;
-        if (row == null) {
-            metadata = logged.getRoot().length == 0
-                    ? CommitmentMetadata.NONE.withSealing(network.isInitiallySealing())
-                    : CommitmentMetadata.NONE.withProviderClaim(ProviderClaim.SUSPENDED);
-        } else if (hasOutsideProvider(row.policy(), row.leafCount(), logged.directory())) {
-            metadata = row.metadata().withProviderClaim(ProviderClaim.SUSPENDED);
-        } else {
-            metadata = row.metadata();
+        boolean hasRoot = logged.getRoot().length > 0;
+        StoredCommitment row = hasRoot ? logged.findCurrentRow(network) : logged.findNewestLoggedRow(network);
+        if (row != null && row.epoch() == logged.getLastEpoch()) {
+            return inheritMetadata(row, logged.directory());
         }
+        CommitmentMetadata metadata = hasRoot || row != null
+                ? CommitmentMetadata.NONE.withProviderClaim(ProviderClaim.SUSPENDED)
+                : CommitmentMetadata.NONE.withSealing(network.isInitiallySealing());
         return metadata.withCustomerEdits(network.customerEdits());
     }
 
-    /** Returns the metadata of a tree of {@code policy} over the whole directory. */
-    CommitmentMetadata planMetadata(CommitmentMetadata inherited, Policy policy, Round round) {
-        Directory directory = round.directory();
+    private CommitmentMetadata inheritMetadata(StoredCommitment row, Directory directory) {
+        CommitmentMetadata metadata = row.metadata()
+                .withCustomerEdits(
+                        prover.getNetwork().customerEdits().merge(row.metadata().customerEdits()));
+        return hasOutsideProvider(row.policy(), row.leafCount(), directory)
+                ? metadata.withProviderClaim(ProviderClaim.SUSPENDED)
+                : metadata;
+    }
+
+    /** Plans the next epoch over the whole directory, with a random seed. */
+    Plan planChange(CommitmentMetadata inherited, Policy policy, LoggedNetwork logged, Round round) {
+        int leafCount = round.directory().getSize();
+        return new Plan(
+                policy,
+                logged.getLastEpoch() + 1,
+                leafCount,
+                Secrets.generateBytes(Leaves.SEED_LENGTH),
+                planMetadata(inherited, policy, leafCount, round));
+    }
+
+    /**
+     * Plans an epoch that repeats the policy of {@code row}. The root does not depend on the epochs in between, so any
+     * copy of the store from after the operator's last change can plan it again.
+     */
+    Plan planRecommit(StoredCommitment row, int epoch, int leafCount, Round round) {
+        Policy policy = prover.getNetwork().getEditedPolicy(row);
+        CommitmentMetadata metadata = planMetadata(inheritMetadata(row, round.directory()), policy, leafCount, round)
+                .withBaseSeed(row.getBaseSeed());
+        byte[] tokenKey = prover.getBudget().getState().getTokenKey();
+        return new Plan(
+                policy,
+                epoch,
+                leafCount,
+                StoredCommitment.deriveSeed(policy, epoch, leafCount, metadata, tokenKey),
+                metadata);
+    }
+
+    private CommitmentMetadata planMetadata(CommitmentMetadata inherited, Policy policy, int leafCount, Round round) {
         ProviderClaim claim = prover.getNetwork().isUpgraded() ? ProviderClaim.ACTIVE : ProviderClaim.UNSUPPORTED;
         if (inherited.providerClaim() == ProviderClaim.SUSPENDED
-                || hasOutsideProvider(policy, directory.getSize(), directory)) {
+                || hasOutsideProvider(policy, leafCount, round.directory())) {
             claim = ProviderClaim.SUSPENDED;
         }
         int minEntryCount = prover.getNetwork().commitments().stream()
                 .mapToInt(row -> row.metadata().bundle().entryCount())
                 .max()
                 .orElse(0);
-        BundleSpec bundle = shouldSeal(inherited)
-                ? planBundle(inherited.bundle(), minEntryCount, policy, round)
-                : BundleSpec.createUnsealed(minEntryCount);
-        return new CommitmentMetadata(inherited.customerEdits(), claim, inherited.isSealingEnabled(), bundle);
+        boolean shouldSeal = shouldSeal(inherited);
+        int[] subjects = shouldSeal || minEntryCount > 0
+                ? selectSubjects(inherited.bundle(), policy, leafCount, round.directory())
+                : new int[0];
+        BundleSpec bundle = shouldSeal
+                ? planBundle(subjects, minEntryCount, round)
+                : BundleSpec.createUnsealed(minEntryCount, subjects);
+        return new CommitmentMetadata(
+                inherited.customerEdits(), claim, inherited.isSealingEnabled(), bundle, new byte[0]);
     }
 
     private static boolean hasOutsideProvider(Policy policy, int leafCount, Directory directory) {
-        return IntStream.of(policy.providers())
-                .map(directory::findIndex)
-                .anyMatch(index -> index < 0 || index >= leafCount);
+        return IntStream.of(policy.providers()).anyMatch(provider -> !hasLeaf(provider, leafCount, directory));
+    }
+
+    private static boolean hasLeaf(int asn, int leafCount, Directory directory) {
+        int index = directory.findIndex(asn);
+        return index >= 0 && index < leafCount;
     }
 
     /** Subjects past the size limit, former neighbors first, are left to live questions. */
-    private BundleSpec planBundle(BundleSpec previous, int minEntryCount, Policy policy, Round round) {
-        BudgetState state = prover.getBudget().getState();
-        int[] subjects = IntStream.concat(
+    private int[] selectSubjects(BundleSpec previous, Policy policy, int leafCount, Directory directory) {
+        boolean isRotated = previous.isSealed() && !hasCurrentTokenKey(previous);
+        return IntStream.concat(
                         IntStream.of(policy.getNeighbors()),
-                        hasCurrentTokenKey(previous) ? IntStream.of(previous.subjects()) : IntStream.empty())
-                .filter(subject -> round.directory().findIndex(subject) >= 0)
+                        isRotated ? IntStream.empty() : IntStream.of(previous.subjects()))
+                .filter(subject -> hasLeaf(subject, leafCount, directory))
                 .distinct()
                 .limit(BundleHeader.MAX_ENTRY_COUNT)
                 .toArray();
+    }
+
+    private BundleSpec planBundle(int[] subjects, int minEntryCount, Round round) {
+        BudgetState state = prover.getBudget().getState();
         int paddedCount = Integer.highestOneBit(2 * (subjects.length + state.deriveBundleOffset()) - 1);
         return new BundleSpec(
                 Math.max(minEntryCount, Math.min(paddedCount, BundleHeader.MAX_ENTRY_COUNT)),

@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.hopproof.log.client.LogMirror;
 import org.hopproof.log.client.LogView;
 import org.hopproof.log.directory.Command;
@@ -67,13 +68,17 @@ final class Committer {
     private long nextScanNanos;
     private volatile boolean isReplaced;
 
-    Committer(List<Prover> provers, NodeStore store, LogMirror mirror, Fingerprint host, Clock clock, Runnable wakeUp) {
+    Committer(List<Prover> provers, NodeStore store, LogMirror mirror, Fingerprint host, Clock clock, Runnable wakeUp)
+            throws IOException {
         this.wakeUp = wakeUp;
         this.store = store;
         this.mirror = mirror;
         this.host = host;
         this.clock = clock;
         provers.forEach(prover -> networks.put(prover.getAsn(), new NetworkState(prover)));
+        Map<Integer, List<SecretsRequest.Queued>> requests = loadRequestsByAsn();
+        networks.forEach(
+                (asn, network) -> network.getStoreRequests().setInitialQueue(requests.getOrDefault(asn, List.of())));
         Directory directory = Directory.createEmpty(mirror.getClient().getFederation());
         roundView = LogView.createUnsynced(directory);
         appliedView = roundView;
@@ -226,14 +231,17 @@ final class Committer {
     private void loadStoreRequests() throws IOException {
         long version = store.readDataVersion();
         if (version != dataVersion) {
-            Map<Integer, List<SecretsRequest.Queued>> requests =
-                    store.loadRequests().stream().collect(groupingBy(SecretsRequest.Queued::asn));
+            Map<Integer, List<SecretsRequest.Queued>> requests = loadRequestsByAsn();
             Set<Integer> moves = store.loadMoveRequests();
             networks.forEach((asn, network) ->
                     network.setStoreRequests(requests.getOrDefault(asn, List.of()), moves.contains(asn)));
             active.addAll(networks.values());
             dataVersion = version;
         }
+    }
+
+    private Map<Integer, List<SecretsRequest.Queued>> loadRequestsByAsn() throws IOException {
+        return store.loadRequests().stream().collect(groupingBy(SecretsRequest.Queued::asn));
     }
 
     /** Returns the steps that can be executed now. */
@@ -244,7 +252,7 @@ final class Committer {
             if (step != Step.NONE && step != Step.WAIT) {
                 tasks.add(new Task(network, step));
             }
-            return step == Step.NONE && !network.isUnsaved() && !network.hasFinishedRequests();
+            return step == Step.NONE && !network.isUnsaved() && !hasFinishedRequests(network);
         });
         appliedView = roundView;
         return tasks;
@@ -260,13 +268,22 @@ final class Committer {
 
     private void deleteFinishedRequests() throws IOException {
         List<NetworkState> finished =
-                active.stream().filter(NetworkState::hasFinishedRequests).toList();
+                active.stream().filter(Committer::hasFinishedRequests).toList();
         if (!finished.isEmpty()) {
-            store.deleteRequests(finished.stream()
-                    .map(network -> network.getProver().getNetwork())
-                    .toList());
-            finished.forEach(NetworkState::removeFinishedRequests);
+            store.deleteRequests(
+                    finished.stream()
+                            .flatMap(network -> network.getStoreRequests().getFinished().stream())
+                            .toList(),
+                    finished.stream()
+                            .filter(network -> !network.getStoreRequests().isReplicated())
+                            .map(network -> network.getProver().getAsn())
+                            .collect(Collectors.toSet()));
+            finished.forEach(network -> network.getStoreRequests().removeFinished());
         }
+    }
+
+    private static boolean hasFinishedRequests(NetworkState network) {
+        return !network.getStoreRequests().getFinished().isEmpty();
     }
 
     /** Returns the networks that have changed. */
@@ -315,8 +332,7 @@ final class Committer {
 
     private static List<Command> signCommands(List<Task> tasks, Round round) {
         return tasks.parallelStream()
-                .map(task -> task.network().createCommand(task.step(), round))
-                .filter(Objects::nonNull)
+                .flatMap(task -> task.network().createCommands(task.step(), round).stream())
                 .toList();
     }
 

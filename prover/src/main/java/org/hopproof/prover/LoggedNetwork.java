@@ -1,5 +1,6 @@
 package org.hopproof.prover;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -53,18 +54,34 @@ record LoggedNetwork(Directory directory, int index) {
         return hostIndex < 0 ? null : directory.getHostFingerprint(hostIndex);
     }
 
-    /** Returns a standby in the directory that {@code secrets} do not list. */
-    @Nullable
-    Fingerprint findRemovedStandby(NetworkSecrets secrets) {
+    /** Returns the standbys in the directory that {@code secrets} do not list. */
+    List<Fingerprint> listRemovedStandbys(NetworkSecrets secrets) {
+        List<Fingerprint> removed = new ArrayList<>(0);
         for (int slot = 0; slot < Directory.SLOT_COUNT; slot++) {
             int hostIndex = directory.getHostIndex(index, slot);
             if (hostIndex >= 0
                     && slot != directory.getCommitterSlot(index)
                     && secrets.findHostPosition(directory.getHostFingerprint(hostIndex)) < 0) {
-                return directory.getHostFingerprint(hostIndex);
+                removed.add(directory.getHostFingerprint(hostIndex));
             }
         }
-        return null;
+        return removed;
+    }
+
+    /** Returns whether the unbound {@code host} may join {@code committer}, and so was neither removed nor replaced. */
+    boolean admitsStandby(StoredNetwork network, Fingerprint host, Fingerprint committer) {
+        NetworkSecrets secrets = network.secrets();
+        if (isOutdated(network)) {
+            return false;
+        }
+        boolean isListed = secrets.findHostPosition(host) >= 0;
+        if (secrets.findHostPosition(committer) >= 0) {
+            return isListed && (isLogged(secrets) || getSequence() == 0);
+        }
+        // After a second admission, a host that missed its own removal has bound itself first, with older secrets.
+        return isAhead(secrets)
+                && getSequence() != 0
+                && (isListed || secrets.hosts().isEmpty());
     }
 
     boolean hasEmptySlot() {
@@ -82,7 +99,21 @@ record LoggedNetwork(Directory directory, int index) {
     }
 
     boolean isOutdated(StoredNetwork network) {
-        return network.secrets().version().isOutdated(getSequence());
+        return isOutdated(network.secrets(), network);
+    }
+
+    private boolean isOutdated(NetworkSecrets secrets, StoredNetwork network) {
+        return secrets.version().isOutdated(getSequence()) || secrets.version().isOutdated(network.missedSequence());
+    }
+
+    /** Returns whether the log has lost changes of {@code secrets}, in a revocation or a forced recovery. */
+    boolean isAhead(NetworkSecrets secrets) {
+        return secrets.version().isAheadOf(getSequence());
+    }
+
+    /** Returns {@code network} with the log's sequence number as its missed one if it is outdated, or else with none. */
+    StoredNetwork recordMissedSequence(StoredNetwork network) {
+        return network.withMissedSequence(isOutdated(network) ? Math.max(network.missedSequence(), getSequence()) : 0);
     }
 
     /** Like {@link #isOutdated}, for a network whose pending secrets the committer may not have promoted yet. */
@@ -110,9 +141,7 @@ record LoggedNetwork(Directory directory, int index) {
     @Nullable
     NetworkSecrets findPendingSecrets(StoredNetwork network) {
         NetworkSecrets pending = network.pendingSecrets();
-        return pending != null && pending.version().isSuccessorOf(getSequence()) && network.pendingFence() == getFence()
-                ? pending
-                : null;
+        return pending != null && isAhead(pending) && network.pendingFence() == getFence() ? pending : null;
     }
 
     boolean hasPendingChange(StoredNetwork network) {
@@ -123,7 +152,7 @@ record LoggedNetwork(Directory directory, int index) {
     StoredNetwork promoteSecrets(StoredNetwork network) {
         NetworkSecrets pending = network.pendingSecrets();
         return pending != null && isLogged(pending)
-                ? network.withSecrets(pending.mergeReset(network.secrets()), null)
+                ? network.withSecrets(mergeHistory(pending, network.secrets()), null)
                 : network;
     }
 
@@ -146,8 +175,15 @@ record LoggedNetwork(Directory directory, int index) {
                 .withPendingFence(getFence());
     }
 
+    /** Returns {@code network} with {@code row}, whose root the log holds, in place of its other logged commitments. */
+    StoredNetwork replaceCurrent(StoredNetwork network, StoredCommitment row) {
+        return replacePending(
+                network.withCommitments(List.of(row)), findPendingRow(network), findPendingSecrets(network));
+    }
+
     /** Returns the current commitment, or else the latest before it, whose policy an operator may want to read. */
-    private @Nullable StoredCommitment findNewestLoggedRow(StoredNetwork network) {
+    @Nullable
+    StoredCommitment findNewestLoggedRow(StoredNetwork network) {
         return network.commitments().stream()
                 .filter(row -> row.epoch() <= getLastEpoch())
                 .reduce((older, newer) -> Arrays.equals(older.root(), getRoot()) ? older : newer)
@@ -166,18 +202,12 @@ record LoggedNetwork(Directory directory, int index) {
         StoredNetwork promoted = promoteSecrets(local);
         StoredNetwork merged = promoted;
         NetworkSecrets secrets = promoteSecrets(remote).secrets();
-        if (!isLogged(merged.secrets())
-                && (isLogged(secrets)
-                        || secrets.version().sequence()
-                                > merged.secrets().version().sequence())) {
-            merged = merged.withSecrets(secrets.mergeReset(merged.secrets()), null);
-        } else {
-            merged = merged.withSecrets(merged.secrets().mergeReset(secrets), merged.pendingSecrets());
-        }
+        merged = isNewer(secrets, promoted)
+                ? merged.withSecrets(mergeHistory(secrets, merged.secrets()), null)
+                : merged.withSecrets(mergeHistory(merged.secrets(), secrets), merged.pendingSecrets());
         StoredCommitment current = findCurrentRow(remote);
         if (current != null && !hasCurrentTree) {
-            merged = replacePending(
-                    merged.withCommitments(List.of(current)), findPendingRow(promoted), findPendingSecrets(promoted));
+            merged = replaceCurrent(merged, current);
         }
         if (!isCommitter && hasPendingChange(remote) && !hasSamePending(merged, remote)) {
             merged = replacePending(merged, findPendingRow(remote), findPendingSecrets(remote));
@@ -188,6 +218,18 @@ record LoggedNetwork(Directory directory, int index) {
                         : merged.customerEdits().mergeLegacy(remote.customerEdits()));
     }
 
+    private boolean isNewer(NetworkSecrets secrets, StoredNetwork local) {
+        boolean isOutdated = isOutdated(secrets, local);
+        return isOutdated != isOutdated(local)
+                ? !isOutdated
+                : secrets.version().sequence() > local.secrets().version().sequence();
+    }
+
+    /** A copy from a host of version 0.3.0 has no request ids, so those of both copies are kept. */
+    private static NetworkSecrets mergeHistory(NetworkSecrets newer, NetworkSecrets older) {
+        return newer.mergeReset(older).withRequestIds(older.version().requestIds());
+    }
+
     private boolean hasSamePending(StoredNetwork first, StoredNetwork second) {
         StoredCommitment firstRow = findPendingRow(first);
         StoredCommitment secondRow = findPendingRow(second);
@@ -196,6 +238,7 @@ record LoggedNetwork(Directory directory, int index) {
         return (firstRow != null && secondRow != null && Arrays.equals(firstRow.root(), secondRow.root()))
                 || (firstSecrets != null
                         && secondSecrets != null
-                        && firstSecrets.version().equals(secondSecrets.version()));
+                        && firstSecrets.version().sequence()
+                                == secondSecrets.version().sequence());
     }
 }

@@ -1,22 +1,22 @@
 package org.hopproof.prover;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.hopproof.core.BadInputException;
-import org.hopproof.core.commitment.Leaves;
-import org.hopproof.core.crypto.Secrets;
 import org.hopproof.core.path.Asn;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.log.directory.Command;
-import org.hopproof.log.directory.Commands;
-import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.net.Fingerprint;
+import org.hopproof.prover.CommitmentPlanner.Plan;
 import org.hopproof.prover.CustomerChangeAttempt.Decision;
 import org.hopproof.prover.ProverStatus.State;
+import org.hopproof.prover.budget.BudgetState;
 import org.hopproof.prover.replication.CustomerChange;
+import org.hopproof.prover.replication.Partner;
 import org.hopproof.prover.store.CommitmentMetadata;
 import org.hopproof.prover.store.CustomerEdits;
 import org.hopproof.prover.store.NetworkSecrets;
@@ -51,6 +51,8 @@ final class NetworkState {
         REMOVE_STANDBY,
         TAKE_OVER,
         ROTATE_KEYS,
+        /** Appends the sequence number of the current secrets, which the log has lost. */
+        RESTORE_SEQUENCE,
         APPEND_CHANGE,
         FINISH_MOVE,
         // Each of the remaining steps prepares a change.
@@ -76,13 +78,14 @@ final class NetworkState {
     private final NetworkTrees trees;
     private final RequestQueue requests;
     private final RecommitTimer recommitTimer = new RecommitTimer();
-    private List<SecretsRequest.Queued> queuedRequests = List.of();
+    private final StoreRequests storeRequests;
+    private final CommitmentSearch search;
     private boolean isMoveRequested;
     private boolean isUnsaved;
     private @Nullable Long pendingSinceNanos;
     private @Nullable Long rotationSeenNanos;
     private int epochAtRotation;
-    private @Nullable Long revokedSinceNanos;
+    private @Nullable Long repairSinceNanos;
     private boolean isPendingUnknownToCommitter;
 
     NetworkState(Prover prover) {
@@ -90,6 +93,8 @@ final class NetworkState {
         planner = new CommitmentPlanner(prover);
         trees = new NetworkTrees(prover);
         requests = new RequestQueue(prover);
+        storeRequests = new StoreRequests(prover);
+        search = new CommitmentSearch(prover);
     }
 
     Prover getProver() {
@@ -102,21 +107,12 @@ final class NetworkState {
 
     /** Sets what commands have left in the store. */
     void setStoreRequests(List<SecretsRequest.Queued> queued, boolean isMove) {
-        queuedRequests = queued;
+        storeRequests.setQueue(queued);
         isMoveRequested = isMove;
     }
 
-    /** Returns whether the store holds a request that is in effect, with the epoch that replaces a revoked bundle. */
-    boolean hasFinishedRequests() {
-        return revokedSinceNanos == null
-                && !queuedRequests.isEmpty()
-                && queuedRequests.get(0).isIncludedIn(prover.getNetwork().secrets());
-    }
-
-    void removeFinishedRequests() {
-        queuedRequests = queuedRequests.stream()
-                .filter(queued -> !queued.isIncludedIn(prover.getNetwork().secrets()))
-                .toList();
+    StoreRequests getStoreRequests() {
+        return storeRequests;
     }
 
     void finishMove() {
@@ -139,6 +135,12 @@ final class NetworkState {
         LoggedNetwork logged = LoggedNetwork.find(round.directory(), prover.getAsn());
         if (logged != null) {
             promoteChanges(logged);
+            StoredCommitment derived = trees.deriveCurrent(planner, logged, round);
+            if (derived != null) {
+                StoredNetwork network = prover.getNetwork();
+                prover.setNetwork(logged.replaceCurrent(network, derived));
+                isUnsaved = true;
+            }
             trees.buildMissing(logged, round);
         }
     }
@@ -156,7 +158,8 @@ final class NetworkState {
     }
 
     private void promoteChanges(LoggedNetwork logged) {
-        StoredNetwork promoted = logged.promoteCustomers(logged.promoteSecrets(prover.getNetwork()))
+        StoredNetwork promoted = logged.recordMissedSequence(
+                        logged.promoteCustomers(logged.promoteSecrets(prover.getNetwork())))
                 .withUpgraded(prover.areHostsUpgraded());
         if (!promoted.equals(prover.getNetwork())) {
             prover.setNetwork(promoted);
@@ -180,7 +183,7 @@ final class NetworkState {
         boolean isOutdated = logged.isOutdated(network);
         boolean isHosted = logged.isHostedBy(round.host());
         prover.applyLog(logged.findCommitter(), isOutdated);
-        if (isOutdated && (keys == null || findQueuedRequest(true) == null)) {
+        if (isOutdated && (keys == null || storeRequests.findNext(logged) == null)) {
             return stopAnswering(describeOutdated(keys != null, isHosted || isMoveRequested));
         }
         if (keys == null) {
@@ -188,6 +191,12 @@ final class NetworkState {
         }
         if (!isHosted) {
             return selectBinding(logged, round);
+        }
+        if (logged.isLogged(network.secrets())
+                && !isCommitter(logged, round)
+                && network.secrets().findHostPosition(round.host()) < 0) {
+            // A committer of version 0.3.0 sends a removed host the new secrets, and unbinds it only afterwards.
+            return isMoveRequested ? Step.MOVE_NETWORK : stopAnswering(State.MOVED);
         }
         if (isOutdated) {
             stopAnswering(State.SECRETS_OUTDATED);
@@ -210,8 +219,10 @@ final class NetworkState {
 
     private Step selectBinding(LoggedNetwork logged, Round round) {
         int position = prover.getNetwork().secrets().findHostPosition(round.host());
-        boolean hasCommitter = logged.findCommitter() != null;
-        if (hasCommitter && position < 0 && !isMoveRequested) {
+        Fingerprint committer = logged.findCommitter();
+        if (committer != null
+                && !isMoveRequested
+                && !logged.admitsStandby(prover.getNetwork(), round.host(), committer)) {
             return stopAnswering(State.MOVED);
         }
         prover.publish(ProverStatus.of(State.STARTING, 0), null, List.of());
@@ -219,7 +230,7 @@ final class NetworkState {
             return Step.MOVE_NETWORK;
         }
         // The first host to bind becomes the committer, so the standbys wait for it.
-        return (hasCommitter ? logged.hasEmptySlot() : position <= 0) ? Step.ADD_HOST : Step.NONE;
+        return (committer != null ? logged.hasEmptySlot() : position <= 0) ? Step.ADD_HOST : Step.NONE;
     }
 
     private Step selectStep(LoggedNetwork logged, Round round, NetworkKeys keys) {
@@ -232,9 +243,14 @@ final class NetworkState {
             isPendingUnknownToCommitter = false;
             prover.copyToPartners();
         }
-        CommittedPolicy current = logged.isOutdated(network) ? null : trees.getCurrent();
+        boolean isOutdated = logged.isOutdated(network);
+        CommittedPolicy current = isOutdated ? null : trees.getCurrent();
         boolean isRevoked = current != null && planner.isBundleRevoked(current.getMetadata());
-        revokedSinceNanos = isRevoked ? Objects.requireNonNullElse(revokedSinceNanos, round.nowNanos()) : null;
+        Step repair = isOutdated ? Step.NONE : selectRepair(logged, isRevoked);
+        repairSinceNanos = repair != Step.NONE ? Objects.requireNonNullElse(repairSinceNanos, round.nowNanos()) : null;
+        if (!isOutdated && repair == Step.NONE) {
+            storeRequests.finishIncluded(round);
+        }
         boolean needsNewEpoch =
                 isRevoked || (isCommitter && current != null && planner.needsNewEpoch(current.getMetadata(), round));
         if (requests.resolveActive(logged, round, needsNewEpoch)) {
@@ -246,26 +262,31 @@ final class NetworkState {
                 return prover.isWaitingForCopies(elapsedNanos) || bundles.isSending() ? Step.WAIT : Step.APPEND_CHANGE;
             }
             if (prover.isWaitingForCommitter(elapsedNanos)) {
-                return requests.isEmpty() && queuedRequests.isEmpty() ? Step.NONE : Step.WAIT;
+                return requests.isEmpty() && storeRequests.isEmpty() ? Step.NONE : Step.WAIT;
             }
         }
-        if (needsNewEpoch && isCommitter) {
+        if (repairSinceNanos != null) {
+            if (isCommitter) {
+                return repair;
+            }
+            return prover.isWaitingForCommitter(round.nowNanos() - repairSinceNanos) ? Step.WAIT : Step.TAKE_OVER;
+        }
+        if (needsNewEpoch) {
             return Step.COMMIT_POLICY;
         }
-        if (revokedSinceNanos != null) {
-            return prover.isWaitingForCommitter(round.nowNanos() - revokedSinceNanos) ? Step.WAIT : Step.TAKE_OVER;
+        SecretsRequest.Queued queued = storeRequests.findNext(logged);
+        if (queued != null) {
+            return selectQueuedStep(queued.request().kind(), logged, round, keys);
         }
-        boolean isOutdated = logged.isOutdated(network);
-        if (findQueuedRequest(isOutdated) != null) {
-            return isCommitter ? Step.APPLY_QUEUED_REQUEST : Step.TAKE_OVER;
-        }
-        Step step = isCommitter ? selectMaintenance(logged, round, keys) : Step.NONE;
+        Step step = isCommitter ? selectMaintenance(logged, round, keys) : selectStandbyStep(round);
         if (step != Step.NONE && step != Step.WAIT) {
             return step;
         }
         RequestQueue.Waiting next = requests.peek();
         if (next != null) {
-            if (requests.needsNewerSync(round) || next.attempt.isWaiting(round)) {
+            if (requests.needsNewerSync(round)
+                    || next.attempt.isWaiting(round)
+                    || (next.needsSearch && isAwaitingCommitment(logged, round))) {
                 return Step.WAIT;
             }
             next.needsTakeover &= !isCommitter;
@@ -277,7 +298,57 @@ final class NetworkState {
         if (isMoveRequested) {
             return Step.FINISH_MOVE;
         }
-        return step;
+        return storeRequests.isEmpty() ? step : Step.WAIT;
+    }
+
+    /** Returns the committer's step that brings the log in line with the current secrets. It precedes every change. */
+    private Step selectRepair(LoggedNetwork logged, boolean isBundleRevoked) {
+        NetworkSecrets secrets = prover.getNetwork().secrets();
+        if (logged.isAhead(secrets)) {
+            return Step.RESTORE_SEQUENCE;
+        }
+        if (!logged.listRemovedStandbys(secrets).isEmpty()) {
+            return Step.REMOVE_STANDBY;
+        }
+        return isBundleRevoked ? Step.COMMIT_POLICY : Step.NONE;
+    }
+
+    private Step selectQueuedStep(SecretsRequest.Kind kind, LoggedNetwork logged, Round round, NetworkKeys keys) {
+        // The host that leaves may have the only copy of the commitment.
+        boolean isRemoval = kind == SecretsRequest.Kind.REMOVE_HOST || kind == SecretsRequest.Kind.REVOKE_ALL;
+        if (isRemoval && !logged.isOutdated(prover.getNetwork()) && isAwaitingCommitment(logged, round)) {
+            return Step.WAIT;
+        }
+        if (!isCommitter(logged, round)) {
+            return Step.TAKE_OVER;
+        }
+        NetworkKeys nextKeys = prover.getNetwork().secrets().nextKeys();
+        return kind == SecretsRequest.Kind.KEY_ROTATION && nextKeys != null && nextKeys != keys
+                ? Step.ROTATE_KEYS
+                : Step.APPLY_QUEUED_REQUEST;
+    }
+
+    private boolean lacksCommitment(LoggedNetwork logged) {
+        return logged.getRoot().length > 0 && !trees.hasRoot(logged.getRoot());
+    }
+
+    private boolean isAwaitingCommitment(LoggedNetwork logged, Round round) {
+        return lacksCommitment(logged) && search.pollResult(logged, round) == CommitmentSearch.Result.WAITING;
+    }
+
+    /** Takes over a key rotation that an unreachable committer has left unfinished. */
+    private Step selectStandbyStep(Round round) {
+        Partner committer = prover.findCommitterPartner();
+        if (prover.getNetwork().secrets().nextKeys() == null || committer == null || !committer.isDown()) {
+            rotationSeenNanos = null;
+            return Step.NONE;
+        }
+        rotationSeenNanos = Objects.requireNonNullElse(rotationSeenNanos, round.nowNanos());
+        if (round.nowNanos() - rotationSeenNanos < 2 * KEY_PROPAGATION_NANOS) {
+            return Step.WAIT;
+        }
+        rotationSeenNanos = null;
+        return Step.TAKE_OVER;
     }
 
     /** Returns the committer's next step that no operator waits for. */
@@ -285,9 +356,6 @@ final class NetworkState {
         NetworkSecrets secrets = prover.getNetwork().secrets();
         if (!secrets.hosts().isEmpty() && secrets.findHostPosition(round.host()) < 0) {
             return Step.DROP_HOSTS;
-        }
-        if (logged.findRemovedStandby(secrets) != null) {
-            return Step.REMOVE_STANDBY;
         }
         if (prover.getStatus().state() == State.STARTING && requests.isEmpty()) {
             return Step.COMMIT_POLICY;
@@ -305,21 +373,11 @@ final class NetworkState {
         return current != null && current.getEpoch() <= epochAtRotation ? Step.COMMIT_POLICY : Step.FINISH_ROTATION;
     }
 
-    private SecretsRequest.@Nullable Queued findQueuedRequest(boolean isOutdated) {
-        for (SecretsRequest.Queued queued : queuedRequests) {
-            if (!queued.isIncludedIn(prover.getNetwork().secrets())
-                    && (!isOutdated || queued.request().kind() == SecretsRequest.Kind.REVOKE_ALL)) {
-                return queued;
-            }
-        }
-        return null;
-    }
-
     Step stopAnswering(State state) {
         ProverStatus status = ProverStatus.of(state, 0);
         prover.publish(status, null, List.of());
         bundles.withdrawOffers();
-        revokedSinceNanos = null;
+        repairSinceNanos = null;
         requests.failAll(status.describeCause());
         return Step.NONE;
     }
@@ -331,25 +389,24 @@ final class NetworkState {
         NetworkSecrets secrets = prover.getNetwork().secrets();
         return switch (step) {
             case SERVE_REQUEST -> prepareRequest(logged, round);
-            case COMMIT_POLICY -> {
-                CommittedPolicy current = trees.getCurrent();
-                Policy policy =
-                        current != null ? current.policy() : prover.getNetwork().initialPolicy();
-                yield prepareTree(planner.inheritMetadata(logged), Objects.requireNonNull(policy), round, null);
-            }
-            case APPLY_QUEUED_REQUEST -> {
-                var queued = Objects.requireNonNull(findQueuedRequest(logged.isOutdated(prover.getNetwork())));
-                yield prepareSecrets(
-                        queued.request().applyTo(secrets, prover.getBudget().getConfiguredSettings()),
-                        queued.timeMillis(),
-                        logged,
-                        null);
-            }
-            case DROP_HOSTS -> prepareSecrets(secrets.withHosts(List.of()), 0, logged, null);
+            case COMMIT_POLICY -> prepareRecommit(logged, round);
+            case APPLY_QUEUED_REQUEST -> prepareSecrets(storeRequests.applyNext(logged), logged, null);
+            case DROP_HOSTS -> prepareSecrets(secrets.withHosts(List.of()), logged, null);
             case FINISH_ROTATION ->
-                prepareSecrets(secrets.withKeys(Objects.requireNonNull(secrets.nextKeys()), null), 0, logged, null);
+                prepareSecrets(secrets.withKeys(Objects.requireNonNull(secrets.nextKeys()), null), logged, null);
             default -> null;
         };
+    }
+
+    private Change prepareRecommit(LoggedNetwork logged, Round round) {
+        StoredNetwork network = prover.getNetwork();
+        StoredCommitment row = logged.findCurrentRow(network);
+        Plan plan = row == null
+                ? planner.planChange(
+                        planner.inheritMetadata(logged), Objects.requireNonNull(network.initialPolicy()), logged, round)
+                : planner.planRecommit(
+                        row, logged.getLastEpoch() + 1, round.directory().getSize(), round);
+        return prepareTree(plan, round, null);
     }
 
     private @Nullable Change prepareRequest(LoggedNetwork logged, Round round) {
@@ -370,7 +427,9 @@ final class NetworkState {
                 Policy policy = prover.getPolicy();
                 CommitmentMetadata metadata = change.update().apply(planner.inheritMetadata(logged));
                 next.needsTakeover = !isCommitter(logged, round);
-                return next.needsTakeover ? null : prepareTree(metadata, policy, round, request);
+                return next.needsTakeover
+                        ? null
+                        : prepareTree(planner.planChange(metadata, policy, logged, round), round, request);
             }
             NetworkSecrets updated =
                     ((ChangeRequest.OfSecrets) request).update().apply(network.secrets());
@@ -382,12 +441,40 @@ final class NetworkState {
                         null,
                         request);
             }
+            if (revokesBundle(updated) && !mayReplaceCommitment(next, logged, round)) {
+                return null;
+            }
             next.needsTakeover = !isCommitter(logged, round);
-            return next.needsTakeover ? null : prepareSecrets(updated, 0, logged, request);
+            return next.needsTakeover ? null : prepareSecrets(updated, logged, request);
         } catch (RuntimeException e) {
             request.result().completeExceptionally(e);
             return null;
         }
+    }
+
+    /** Returns whether {@code updated} may end access that the bundle of the current commitment gives. */
+    private boolean revokesBundle(NetworkSecrets updated) {
+        BudgetState current = BudgetState.decode(prover.getNetwork().budgetState());
+        BudgetState next = BudgetState.decode(updated.budgetState());
+        return !Arrays.equals(current.getTokenKey(), next.getTokenKey());
+    }
+
+    /**
+     * Returns whether this host has the log's commitment, or no host has it. Returns false while that is not known, and
+     * raises {@link ProverUnavailableException} if a host that may have it is unreachable.
+     */
+    private boolean mayReplaceCommitment(RequestQueue.Waiting next, LoggedNetwork logged, Round round) {
+        next.needsSearch = lacksCommitment(logged);
+        if (!next.needsSearch) {
+            return true;
+        }
+        CommitmentSearch.Result result = search.pollResult(logged, round);
+        if (result == CommitmentSearch.Result.UNREACHABLE) {
+            throw prover.createFailure("this host is behind the log, and a host that may have the current commitment is"
+                    + " unreachable. Nothing has changed; send the change to that host, or bring it back. If its disk is"
+                    + " lost, remove it with 'hopproof standby remove' and try again");
+        }
+        return result == CommitmentSearch.Result.LOST;
     }
 
     /**
@@ -405,6 +492,9 @@ final class NetworkState {
             throw new BadInputException(
                     "the policy is for " + Asn.format(policy.asn()) + ", not " + Asn.format(prover.getAsn()));
         }
+        if (!mayReplaceCommitment(next, logged, round)) {
+            return null;
+        }
         StoredNetwork network = prover.getNetwork();
         CommittedPolicy current = trees.getCurrent();
         CustomerEdits base = network.customerEdits();
@@ -418,7 +508,11 @@ final class NetworkState {
             next.needsTakeover = !isCommitter(logged, round);
             return next.needsTakeover
                     ? null
-                    : prepareTree(planner.inheritMetadata(logged).withCustomerEdits(edits), policy, round, request);
+                    : prepareTree(
+                            planner.planChange(
+                                    planner.inheritMetadata(logged).withCustomerEdits(edits), policy, logged, round),
+                            round,
+                            request);
         }
         CustomerChange change =
                 new CustomerChange(policy.asn(), fence, current.getEpoch(), base.getLatestTime(), edits);
@@ -451,24 +545,17 @@ final class NetworkState {
                 request);
     }
 
-    private Change prepareTree(
-            CommitmentMetadata inherited, Policy policy, Round round, @Nullable ChangeRequest request) {
+    private Change prepareTree(Plan plan, Round round, @Nullable ChangeRequest request) {
         StoredNetwork network = prover.getNetwork();
         LoggedNetwork logged = getLogged(round);
-        CommittedPolicy tree = trees.buildTree(
-                policy,
-                logged.getLastEpoch() + 1,
-                round.directory().getSize(),
-                Secrets.generateBytes(Leaves.SEED_LENGTH),
-                planner.planMetadata(inherited, policy, round),
-                round,
-                Objects.requireNonNull(logged.findKeys(network)));
+        CommittedPolicy tree = trees.buildTree(plan, round, Objects.requireNonNull(logged.findKeys(network)));
         return new Change(this, logged.replacePending(network, tree.toStored(), null), tree.getEpoch(), tree, request);
     }
 
-    private Change prepareSecrets(
-            NetworkSecrets secrets, long requestMillis, LoggedNetwork logged, @Nullable ChangeRequest request) {
-        NetworkSecrets.Version version = secrets.version().createSuccessor(logged.getSequence(), requestMillis);
+    private Change prepareSecrets(NetworkSecrets secrets, LoggedNetwork logged, @Nullable ChangeRequest request) {
+        NetworkSecrets.Version version = secrets.version()
+                .createSuccessor(
+                        Math.max(logged.getSequence(), prover.getNetwork().missedSequence()));
         return new Change(
                 this,
                 logged.replacePending(prover.getNetwork(), null, secrets.withVersion(version)),
@@ -493,38 +580,13 @@ final class NetworkState {
         }
     }
 
-    /** Signs the command of {@code step}, or returns null if it has none. */
-    @Nullable
-    Command createCommand(Step step, Round round) {
-        Directory directory = round.directory();
+    /** Signs the commands of {@code step}. */
+    List<Command> createCommands(Step step, Round round) {
         LoggedNetwork logged = getLogged(round);
         StoredNetwork network = prover.getNetwork();
-        NetworkKeys keys = Objects.requireNonNull(logged.findKeys(network));
-        int asn = network.asn();
-        return switch (step) {
-            case MOVE_NETWORK -> Commands.bindHost(directory, asn, keys, round.host(), null);
-            case ADD_HOST -> Commands.addHost(directory, asn, keys, round.host(), null);
-            case REMOVE_STANDBY ->
-                Commands.removeStandby(
-                        directory, asn, keys, Objects.requireNonNull(logged.findRemovedStandby(network.secrets())));
-            case TAKE_OVER -> Commands.takeOver(directory, asn, keys, round.host());
-            case ROTATE_KEYS ->
-                Commands.rotateKeys(
-                        directory,
-                        asn,
-                        keys,
-                        Objects.requireNonNull(network.secrets().nextKeys()));
-            case APPEND_CHANGE -> {
-                StoredCommitment row = logged.findPendingRow(network);
-                if (row != null) {
-                    yield Commands.commit(directory, asn, keys, row.epoch(), row.leafCount(), row.root());
-                }
-                NetworkSecrets.Version version = Objects.requireNonNull(logged.findPendingSecrets(network))
-                        .version();
-                yield Commands.raiseSecuritySequence(directory, asn, keys, logged.getSequence(), version.sequence());
-            }
-            default -> null;
-        };
+        NetworkSecrets pending = logged.findPendingSecrets(network);
+        return new NetworkCommands(logged, network, Objects.requireNonNull(logged.findKeys(network)))
+                .signStep(step, round.host(), pending != null && revokesBundle(pending) && lacksCommitment(logged));
     }
 
     private LoggedNetwork getLogged(Round round) {

@@ -3,8 +3,8 @@ package org.hopproof.prover;
 import org.hopproof.core.commitment.Leaves;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.log.directory.NetworkKeys;
+import org.hopproof.prover.CommitmentPlanner.Plan;
 import org.hopproof.prover.ProverStatus.State;
-import org.hopproof.prover.store.CommitmentMetadata;
 import org.hopproof.prover.store.CustomerEdits;
 import org.hopproof.prover.store.StoredCommitment;
 import org.hopproof.prover.store.StoredNetwork;
@@ -42,16 +42,34 @@ final class NetworkTrees {
         budgetPolicy = null;
     }
 
-    CommittedPolicy buildTree(
-            Policy policy,
-            int epoch,
-            int leafCount,
-            byte[] seed,
-            CommitmentMetadata metadata,
-            Round round,
-            NetworkKeys keys) {
+    CommittedPolicy buildTree(Plan plan, Round round, NetworkKeys keys) {
         return new CommittedPolicy(
-                policy, epoch, leafCount, seed, metadata, round.keyDirectory(), keys, epochs.getCurrent());
+                plan.policy(),
+                plan.epoch(),
+                plan.leafCount(),
+                plan.seed(),
+                plan.metadata(),
+                round.keyDirectory(),
+                keys,
+                epochs.getCurrent());
+    }
+
+    /** Returns the commitment that the log holds if the node made it by itself from a stored one, or else null. */
+    @Nullable
+    StoredCommitment deriveCurrent(CommitmentPlanner planner, LoggedNetwork logged, Round round) {
+        StoredNetwork network = prover.getNetwork();
+        NetworkKeys keys = logged.findKeys(network);
+        if (keys == null || logged.getRoot().length == 0 || logged.findCurrentRow(network) != null) {
+            return null;
+        }
+        int leafCount = logged.directory().getLeafCount(logged.index());
+        return network.commitments().stream()
+                .filter(row -> row.epoch() < logged.getLastEpoch())
+                .map(row -> buildTree(planner.planRecommit(row, logged.getLastEpoch(), leafCount, round), round, keys))
+                .filter(tree -> tree.hasRoot(logged.getRoot()))
+                .findFirst()
+                .map(CommittedPolicy::toStored)
+                .orElse(null);
     }
 
     void buildMissing(LoggedNetwork logged, Round round) {
@@ -81,7 +99,8 @@ final class NetworkTrees {
             return null;
         }
         Policy policy = prover.getNetwork().getEditedPolicy(row);
-        CommittedPolicy tree = buildTree(policy, row.epoch(), row.leafCount(), row.seed(), row.metadata(), round, keys);
+        CommittedPolicy tree =
+                buildTree(new Plan(policy, row.epoch(), row.leafCount(), row.seed(), row.metadata()), round, keys);
         return tree.hasRoot(row.root()) ? tree : null;
     }
 

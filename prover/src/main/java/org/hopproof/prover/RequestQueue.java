@@ -12,6 +12,10 @@ final class RequestQueue {
         final ChangeRequest request;
         final CustomerChangeAttempt attempt;
         boolean needsTakeover;
+
+        /** Whether the request would replace a commitment that this host lacks. */
+        boolean needsSearch;
+
         private final long arrivalNanos;
 
         private Waiting(ChangeRequest request, CustomerChangeAttempt attempt, long arrivalNanos) {

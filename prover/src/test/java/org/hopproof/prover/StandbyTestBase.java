@@ -85,6 +85,14 @@ abstract class StandbyTestBase extends ProverTestBase {
     }
 
     TestHost addStandby() throws IOException {
+        TestHost standby = createStandby();
+        waitUntil(
+                () -> first.getProver(1).getHosts().stream().allMatch(host -> host.isReachable() && host.isCurrent()));
+        return standby;
+    }
+
+    /** Like {@link #addStandby}, but does not wait for the other standbys. */
+    TestHost createStandby() throws IOException {
         List<HostRecord> partners = List.copyOf(hostList);
         TestHost standby = fixture.createHost();
         configureReplication(standby);
@@ -92,8 +100,6 @@ abstract class StandbyTestBase extends ProverTestBase {
                 .save(standby.replication.rejoinFile());
         submitRequest(first, SecretsRequest.addHosts(hostList));
         restartOn(standby, null);
-        waitUntil(
-                () -> first.getProver(1).getHosts().stream().allMatch(host -> host.isReachable() && host.isCurrent()));
         return standby;
     }
 

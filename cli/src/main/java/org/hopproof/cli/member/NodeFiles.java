@@ -7,12 +7,19 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.ExecutionException;
 import java.util.function.Predicate;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
 import org.hopproof.daemon.NodeConfig;
 import org.hopproof.gateway.client.ClientProfile;
+import org.hopproof.log.client.LogClient;
+import org.hopproof.log.client.RemoteLogClient;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.log.directory.Federation;
 import org.hopproof.net.Address;
+import org.hopproof.net.Environment;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.net.Identity;
 import org.hopproof.prover.ProverGroup;
@@ -81,21 +88,57 @@ record NodeFiles(NodeConfig config) {
         return Identity.load(getHostKeyFile()).getFingerprint();
     }
 
+    /** What has become of a request. One that waits for the node's start counts as not replicated. */
+    record Effect(boolean isInEffect, boolean isReplicated) {
+        /** Ends the sentence that reports the change. */
+        String describe() {
+            return (isInEffect ? "." : "; this takes effect when the node starts.")
+                    + " Earlier backups are then outdated: run 'hopproof backup'.";
+        }
+
+        void printWarning(ReportOptions report) {
+            if (isInEffect && !isReplicated) {
+                report.printProgress("warning: the change is in effect, but not replicated: another host of the network"
+                        + " has not confirmed it. Bring that host back, or run 'hopproof backup'.");
+            }
+        }
+    }
+
     /**
-     * Leaves {@code request} for the node. If that runs, it waits until the log holds the change, with any new epoch, and returns true.
+     * Leaves {@code request} for the node. If that runs, it waits until the log holds the change, with any new epoch and
+     * without any removed host.
      *
      * @param isApplied whether secrets show the change
      */
-    boolean submitRequest(NodeStore store, int asn, SecretsRequest request, Predicate<NetworkSecrets> isApplied)
+    Effect submitRequest(NodeStore store, int asn, SecretsRequest request, Predicate<NetworkSecrets> isApplied)
             throws IOException, InterruptedException {
         SecretsRequest.Queued queued = store.addRequest(asn, request);
-        if (!DataDirectoryLock.isLocked(getDataDirectory())) {
-            return false;
+        if (!isNodeRunning()) {
+            return new Effect(false, false);
         }
         if (!isApplied.test(waitForRequest(store, queued, secrets -> true, REQUEST_TIMEOUT))) {
             throw new IOException("a change on another host of the network replaced this one; run the command again");
         }
-        return true;
+        return new Effect(true, store.isLastRequestReplicated(asn));
+    }
+
+    boolean isNodeRunning() throws IOException {
+        return DataDirectoryLock.isLocked(getDataDirectory());
+    }
+
+    /** Returns the log's security sequence number of {@code network}; empty if the log cannot be read or lacks it. */
+    OptionalLong readLoggedSequence(StoredNetwork network) throws IOException, InterruptedException {
+        try (LogClient log = RemoteLogClient.createForHost(
+                Federation.load(getFederationFile()),
+                Identity.load(getHostKeyFile()),
+                Map.of(network.asn(), network.keys()),
+                Environment.SYSTEM)) {
+            Directory directory = log.sync().get();
+            int index = directory.findIndex(network.asn());
+            return index < 0 ? OptionalLong.empty() : OptionalLong.of(directory.getSecuritySequence(index));
+        } catch (ExecutionException e) {
+            return OptionalLong.empty();
+        }
     }
 
     /** Returns the secrets once the node has finished {@code queued} and they meet {@code condition}. */
@@ -112,12 +155,6 @@ record NodeFiles(NodeConfig config) {
             Thread.sleep(POLL_INTERVAL_MILLIS);
         }
         return store.loadNetwork(queued.asn()).secrets();
-    }
-
-    /** Ends the sentence that reports a change from {@link #submitRequest}. */
-    static String describeEffect(boolean isInEffect) {
-        return (isInEffect ? "." : "; this takes effect when the node starts.")
-                + " Earlier backups are then outdated: run 'hopproof backup'.";
     }
 
     Path getHostKeyFile() {

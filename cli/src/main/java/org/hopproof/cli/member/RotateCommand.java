@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
 import org.hopproof.gateway.client.ClientProfile;
@@ -14,6 +15,7 @@ import org.hopproof.prover.store.Access;
 import org.hopproof.prover.store.Credentials;
 import org.hopproof.prover.store.NodeStore;
 import org.hopproof.prover.store.SecretsRequest;
+import org.hopproof.prover.store.StoredNetwork;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -27,9 +29,9 @@ public final class RotateCommand {
 
     private record KeyReport(long asn, boolean isFinished) {}
 
-    private record CredentialReport(long asn, String profile, boolean isInEffect) {}
+    private record CredentialReport(long asn, String profile, boolean isInEffect, boolean replicated) {}
 
-    private record RevocationReport(long asn, boolean isInEffect) {}
+    private record RevocationReport(long asn, boolean isInEffect, boolean replicated) {}
 
     @Command(
             name = "keys",
@@ -57,8 +59,11 @@ public final class RotateCommand {
                 NodeFiles.waitForRequest(
                         store, queued, secrets -> secrets.nextKeys() == null, Duration.ofSeconds(timeoutSeconds));
             }
+            NodeFiles.Effect effect =
+                    new NodeFiles.Effect(timeoutSeconds > 0, timeoutSeconds > 0 && store.isLastRequestReplicated(asn));
+            effect.printWarning(report);
             report.printReport(
-                    new KeyReport(Asn.toLong(asn), timeoutSeconds > 0),
+                    new KeyReport(Asn.toLong(asn), effect.isInEffect()),
                     Asn.format(asn)
                             + (timeoutSeconds > 0 ? " has new keys." : " will rotate its keys while the node runs.")
                             + " Earlier backups then no longer work: run 'hopproof backup'.");
@@ -86,15 +91,15 @@ public final class RotateCommand {
         try (NodeStore store = files.openStore()) {
             int asn = NodeFiles.selectNetwork(store, asnText).asn();
             String credential = writeNewProfile(files, asn, file);
-            boolean isInEffect = files.submitRequest(
+            NodeFiles.Effect effect = files.submitRequest(
                     store,
                     asn,
                     SecretsRequest.replaceCredential(access, credential),
                     secrets -> secrets.authenticate(credential) == access);
+            effect.printWarning(report);
             report.printReport(
-                    new CredentialReport(Asn.toLong(asn), file.toString(), isInEffect),
-                    "Wrote the new credential of " + Asn.format(asn) + " to " + file
-                            + NodeFiles.describeEffect(isInEffect));
+                    new CredentialReport(Asn.toLong(asn), file.toString(), effect.isInEffect(), effect.isReplicated()),
+                    "Wrote the new credential of " + Asn.format(asn) + " to " + file + effect.describe());
         }
     }
 
@@ -125,22 +130,34 @@ public final class RotateCommand {
             throws IOException, InterruptedException {
         NodeFiles files = config.loadFiles();
         try (NodeStore store = files.openStore()) {
-            int asn = NodeFiles.selectNetwork(store, asnText).asn();
+            StoredNetwork network = NodeFiles.selectNetwork(store, asnText);
+            int asn = network.asn();
+            boolean isRunning = files.isNodeRunning();
+            OptionalLong loggedSequence = isRunning ? OptionalLong.empty() : files.readLoggedSequence(network);
+            if (!isRunning && loggedSequence.isEmpty()) {
+                report.printProgress(
+                        "warning: the log cannot be read, so this rotation applies only if the node's secrets"
+                                + " are current. If 'hopproof status' says that they are outdated, run this command again.");
+            }
             List<String> credentials = new ArrayList<>();
             for (Access access : List.of(Access.ROUTER, Access.OPERATOR)) {
                 Path file = files.getProfileFile(access);
                 credentials.add(writeNewProfile(
                         files, asn, outputDirectory == null ? file : outputDirectory.resolve(file.getFileName())));
             }
-            boolean isInEffect = files.submitRequest(
+            NodeFiles.Effect effect = files.submitRequest(
                     store,
                     asn,
-                    SecretsRequest.revokeAll(credentials.get(0), credentials.get(1)),
+                    loggedSequence.isEmpty()
+                            ? SecretsRequest.revokeAll(credentials.get(0), credentials.get(1))
+                            : SecretsRequest.revokeAll(
+                                    credentials.get(0), credentials.get(1), loggedSequence.getAsLong()),
                     secrets -> secrets.authenticate(credentials.get(1)) == Access.OPERATOR);
+            effect.printWarning(report);
             report.printReport(
-                    new RevocationReport(Asn.toLong(asn), isInEffect),
+                    new RevocationReport(Asn.toLong(asn), effect.isInEffect(), effect.isReplicated()),
                     "Replaced the credentials and the token key of " + Asn.format(asn)
-                            + NodeFiles.describeEffect(isInEffect)
+                            + effect.describe()
                             + "\nBefore that, repeat any 'budget block', give the routers the new profile and the output of"
                             + " 'tokens export', and set your limits with 'budget set'.");
         }

@@ -36,7 +36,8 @@ import picocli.CommandLine.Option;
 public final class StandbyCommand {
     private static final String ASN_DESCRIPTION = "The network, if the node runs several.";
 
-    private record ChangeReport(long asn, Address address, Fingerprint fingerprint, boolean isInEffect) {}
+    private record ChangeReport(
+            long asn, Address address, Fingerprint fingerprint, boolean isInEffect, boolean replicated) {}
 
     private record JoinReport(long asn, String config, Fingerprint hostFingerprint) {}
 
@@ -84,14 +85,20 @@ public final class StandbyCommand {
             // Written first, so that an unwritable file lists no host whose key is lost.
             createInvitation(files, network, RejoinFile.create(identity, standby, hosts, 1))
                     .save(outputFile);
-            boolean isInEffect = files.submitRequest(
+            NodeFiles.Effect effect = files.submitRequest(
                     store,
                     network.asn(),
                     SecretsRequest.addHosts(List.of(local, standby)),
                     secrets -> secrets.hosts().contains(standby));
+            effect.printWarning(report);
             report.printReport(
-                    new ChangeReport(Asn.toLong(network.asn()), address, standby.fingerprint(), isInEffect),
-                    "Added the standby at " + address + NodeFiles.describeEffect(isInEffect) + "\nCopy " + outputFile
+                    new ChangeReport(
+                            Asn.toLong(network.asn()),
+                            address,
+                            standby.fingerprint(),
+                            effect.isInEffect(),
+                            effect.isReplicated()),
+                    "Added the standby at " + address + effect.describe() + "\nCopy " + outputFile
                             + ", which is secret, to that machine and run there:"
                             + "\n  hopproof standby join --input " + outputFile.getFileName() + " --directory DIR");
         }
@@ -207,14 +214,20 @@ public final class StandbyCommand {
             if (removed.fingerprint().equals(files.loadFingerprint())) {
                 throw new BadInputException("--address " + address + " is this host; remove it on a host that stays");
             }
-            boolean isInEffect = files.submitRequest(
+            NodeFiles.Effect effect = files.submitRequest(
                     store,
                     network.asn(),
                     SecretsRequest.removeHost(removed.fingerprint()),
                     secrets -> !secrets.hosts().contains(removed));
+            effect.printWarning(report);
             report.printReport(
-                    new ChangeReport(Asn.toLong(network.asn()), address, removed.fingerprint(), isInEffect),
-                    "Removed the host at " + address + NodeFiles.describeEffect(isInEffect)
+                    new ChangeReport(
+                            Asn.toLong(network.asn()),
+                            address,
+                            removed.fingerprint(),
+                            effect.isInEffect(),
+                            effect.isReplicated()),
+                    "Removed the host at " + address + effect.describe()
                             + "\nIts disk holds the network's keys: erase it, or rotate keys, credentials and tokens.");
         }
     }

@@ -5,17 +5,18 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.hopproof.log.directory.Binary;
 import org.hopproof.prover.store.StoredNetwork;
+import org.hopproof.prover.store.StoredNetwork.Format;
 import org.jspecify.annotations.Nullable;
 
 /** The payloads between the hosts of a network. Each begins with the format version. */
 final class Messages {
     private static final int FORMAT_VERSION = 1;
 
-    /** The version of a list of networks with their commitments' metadata. */
-    static final byte NETWORKS_VERSION = 2;
+    /** The version of a list of networks in {@link Format#RELEASE_0_4}. Each earlier format has one less. */
+    static final byte NETWORKS_VERSION = 3;
 
     /**
-     * The high half of the process id of a host that reads {@link #NETWORKS_VERSION}. Version 0.2.0 rejects any new field,
+     * The high half of the process id of a host that reads {@link Format#RELEASE_0_3}. Version 0.2.0 rejects any new field,
      * and draws the whole id at random.
      */
     private static final long PROCESS_ID_PREFIX = 0x48505202;
@@ -41,10 +42,10 @@ final class Messages {
      */
     record Request(
             long processId, long height, boolean needsLedgers, byte @Nullable [] ledger, List<StoredNetwork> networks) {
-        void writeTo(ByteBuf output, boolean isLegacy) {
+        void writeTo(ByteBuf output, Format format) {
             output.writeByte(FORMAT_VERSION).writeLong(processId).writeLong(height);
             writeLedger(ledger, output.writeBoolean(needsLedgers));
-            writeNetworks(networks, output, isLegacy);
+            writeNetworks(networks, output, format);
         }
 
         static Request readFrom(ByteBuf input) {
@@ -72,18 +73,28 @@ final class Messages {
         }
     }
 
-    static void writeNetworks(List<StoredNetwork> networks, ByteBuf output, boolean isLegacy) {
-        output.writeByte(isLegacy ? FORMAT_VERSION : NETWORKS_VERSION);
-        Binary.writeList(output, networks, (network, target) -> network.writeTo(target, isLegacy));
+    static void writeNetworks(List<StoredNetwork> networks, ByteBuf output, Format format) {
+        output.writeByte(format.ordinal() + 1);
+        Binary.writeList(output, networks, (network, target) -> network.writeTo(target, format));
     }
 
     static List<StoredNetwork> readNetworks(ByteBuf input) {
+        boolean isLegacy = readFormat(input) == Format.RELEASE_0_2;
+        return Binary.readList(input, source -> StoredNetwork.readFrom(source, isLegacy));
+    }
+
+    /** Reads the version that begins a list of networks. */
+    static Format readFormat(ByteBuf input) {
         int version = input.readByte();
-        boolean isLegacy = version == FORMAT_VERSION;
-        if (!isLegacy) {
+        if (version < 1 || version > NETWORKS_VERSION) {
             Binary.requireVersion("replicated network", version, NETWORKS_VERSION);
         }
-        return Binary.readList(input, source -> StoredNetwork.readFrom(source, isLegacy));
+        return Format.values()[version - 1];
+    }
+
+    /** Returns the newest format that both this host and the sender of a {@code READ_NETWORKS} request read. */
+    static Format selectFormat(byte[] request) {
+        return Format.values()[request.length == 0 ? 0 : Math.max(1, Math.min(request[0], NETWORKS_VERSION)) - 1];
     }
 
     private static void readVersion(ByteBuf input) {

@@ -11,6 +11,7 @@ import java.util.stream.Collectors;
 import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.wire.RpcException;
 import org.hopproof.prover.store.StoredNetwork;
+import org.hopproof.prover.store.StoredNetwork.Format;
 import org.jspecify.annotations.Nullable;
 
 /** Another host of some of this host's networks, and which of them it has yet to confirm. Thread-safe. */
@@ -41,6 +42,7 @@ public final class Partner {
 
     private volatile Health health = Health.UNKNOWN;
     private volatile @Nullable Long processId;
+    private volatile @Nullable Format format;
     private volatile @Nullable PartnerLink link;
 
     Partner(HostRecord host, Runnable changeListener) {
@@ -112,6 +114,21 @@ public final class Partner {
     public boolean isUpgraded(boolean fallback) {
         Long known = processId;
         return known == null ? fallback : !Messages.isLegacyProcess(known);
+    }
+
+    /** Returns whether the host ran version 0.4.0 or later when it was last heard. */
+    public boolean hasCurrentFormat() {
+        return format == Format.RELEASE_0_4;
+    }
+
+    /** Returns the newest format that the host's present process reads, or null if it has not said. */
+    @Nullable
+    Format findFormat() {
+        return format;
+    }
+
+    void setFormat(@Nullable Format newFormat) {
+        format = newFormat;
     }
 
     /** Completes with whether the host has saved {@code change}, and fails if it cannot be asked. */

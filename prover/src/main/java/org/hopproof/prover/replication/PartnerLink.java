@@ -3,6 +3,7 @@ package org.hopproof.prover.replication;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -16,6 +17,7 @@ import org.hopproof.prover.replication.Messages.Request;
 import org.hopproof.prover.replication.Messages.Response;
 import org.hopproof.prover.replication.Partner.Health;
 import org.hopproof.prover.store.StoredNetwork;
+import org.hopproof.prover.store.StoredNetwork.Format;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,6 +59,7 @@ final class PartnerLink implements AutoCloseable {
         }
         if (partnerProcessId == null || partnerProcessId != processId) {
             nextHeartbeatNanos = System.nanoTime();
+            partner.setFormat(Messages.isLegacyProcess(processId) ? Format.RELEASE_0_2 : null);
         }
         partner.setProcessId(processId);
     }
@@ -67,13 +70,35 @@ final class PartnerLink implements AutoCloseable {
 
     /** Fails if the partner does not share {@code asn}. Version 0.2.0 ignores the request and sends all networks. */
     CompletableFuture<StoredNetwork> fetchCopy(int asn) {
-        byte[] request = Binary.encode(
-                output -> output.writeByte(Messages.NETWORKS_VERSION).writeInt(asn));
-        return client.call(Method.READ_NETWORKS, request, Messages::readNetworks)
+        return client.call(Method.READ_NETWORKS, encodeReadRequest(asn), Messages::readNetworks)
                 .thenApply(copies -> copies.stream()
                         .filter(copy -> copy.asn() == asn)
                         .findFirst()
                         .orElseThrow());
+    }
+
+    private static byte[] encodeReadRequest(int asn) {
+        return Binary.encode(
+                output -> output.writeByte(Messages.NETWORKS_VERSION).writeInt(asn));
+    }
+
+    /** Reads AS0, which no host runs. The empty response has the newest format that both hosts read. */
+    private CompletableFuture<?> negotiateFormat(long processId) {
+        if (partner.findFormat() != null) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return client.call(Method.READ_NETWORKS, encodeReadRequest(0), input -> {
+                    Format format = Messages.readFormat(input);
+                    input.skipBytes(input.readableBytes());
+                    return format;
+                })
+                .thenAcceptAsync(
+                        format -> {
+                            if (Objects.equals(partner.getProcessId(), processId)) {
+                                partner.setFormat(format);
+                            }
+                        },
+                        thread);
     }
 
     /** Calls the partner if it lacks something or a heartbeat is due. Until a call succeeds, only heartbeats are sent. */
@@ -81,15 +106,20 @@ final class PartnerLink implements AutoCloseable {
         if (isCalling) {
             return;
         }
-        Map<Integer, Long> changes = partner.isUp() ? partner.selectChanges(MAX_BATCH_SIZE) : Map.of();
+        Format format = partner.findFormat();
+        Map<Integer, Long> changes =
+                partner.isUp() && format != null ? partner.selectChanges(MAX_BATCH_SIZE) : Map.of();
         long ledgerVersion = budgets.getLedgerVersion();
         // The partner's copy of this host's ledger is replaced only after this host has read it.
         boolean sendsLedger = partner.isUp() && !needsLedgers && ledgerVersion != sentLedgerVersion;
         if (changes.isEmpty() && !sendsLedger && System.nanoTime() - nextHeartbeatNanos < 0) {
             return;
         }
-        List<StoredNetwork> networks =
-                changes.keySet().stream().map(local::getNetwork).toList();
+        List<StoredNetwork> networks = changes.keySet().stream()
+                .map(asn ->
+                        local.getNetwork(asn).selectForHost(partner.getHost().fingerprint()))
+                .filter(Objects::nonNull)
+                .toList();
         // Read after the networks, so that it is at least the height at which they were made.
         long currentHeight = height.getAsLong();
         Request request = new Request(
@@ -100,14 +130,18 @@ final class PartnerLink implements AutoCloseable {
                 networks);
         isCalling = true;
         // Every version reads a heartbeat, whose response names the version of the partner.
-        boolean isLegacy = networks.isEmpty() || !partner.isUpgraded(false);
-        client.call(Method.REPLICATE, Binary.encode(output -> request.writeTo(output, isLegacy)), Response::readFrom)
+        Format requestFormat = networks.isEmpty() || format == null ? Format.RELEASE_0_2 : format;
+        client.call(
+                        Method.REPLICATE,
+                        Binary.encode(output -> request.writeTo(output, requestFormat)),
+                        Response::readFrom)
                 .thenComposeAsync(
                         response -> {
                             partner.confirmChanges(changes);
                             sentLedgerVersion = sendsLedger ? ledgerVersion : sentLedgerVersion;
                             observeProcess(response.processId());
-                            return restoreLedger(response, budgets);
+                            return CompletableFuture.allOf(
+                                    restoreLedger(response, budgets), negotiateFormat(response.processId()));
                         },
                         thread)
                 .whenCompleteAsync((unused, failure) -> finishCall(failure, !changes.isEmpty()), thread);

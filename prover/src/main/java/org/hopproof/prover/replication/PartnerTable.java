@@ -4,6 +4,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.HostRecord;
 import org.hopproof.net.Fingerprint;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 public final class PartnerTable {
     private final Fingerprint localFingerprint;
     private final Map<HostRecord, Partner> partners = new LinkedHashMap<>();
+    private final Set<Integer> localAsns = ConcurrentHashMap.newKeySet();
+    private final Set<Integer> sharedAsns = ConcurrentHashMap.newKeySet();
     private @Nullable HostRecord localHost;
     private volatile Runnable changeListener = () -> {};
 
@@ -25,6 +30,7 @@ public final class PartnerTable {
 
     /** Sets the hosts of a network, and returns its partners: none unless {@code hosts} includes this host. */
     public synchronized List<Partner> assignHosts(int asn, List<HostRecord> hosts) {
+        localAsns.add(asn);
         boolean isIncluded = hosts.stream().anyMatch(host -> host.fingerprint().equals(localFingerprint));
         List<Partner> assigned = new ArrayList<>();
         for (HostRecord host : isIncluded ? hosts : List.<HostRecord>of()) {
@@ -44,7 +50,26 @@ public final class PartnerTable {
             }
             return partner.sharedAsns.isEmpty();
         });
+        if (assigned.isEmpty()) {
+            sharedAsns.remove(asn);
+        } else {
+            sharedAsns.add(asn);
+        }
         return List.copyOf(assigned);
+    }
+
+    /** Returns whether {@code directory} binds {@code host} to any network of this host. */
+    boolean isBoundToLocalNetwork(Fingerprint host, Directory directory) {
+        int hostIndex = directory.findHostIndex(host);
+        return hostIndex >= 0
+                && localAsns.stream()
+                        .mapToInt(directory::findIndex)
+                        .anyMatch(index -> index >= 0 && directory.isHostedBy(index, hostIndex));
+    }
+
+    /** Returns the number of networks that have a partner. */
+    int countSharedNetworks() {
+        return sharedAsns.size();
     }
 
     public synchronized List<Partner> getPartners() {

@@ -8,9 +8,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import org.hopproof.core.BadInputException;
 import org.hopproof.log.directory.Binary;
@@ -33,6 +35,7 @@ import org.slf4j.LoggerFactory;
  *
  * @param hostKey the content of the host's PEM file
  * @param host the host's own entry in its networks' host lists
+ * @param networkCount the networks that have a partner; version 0.3.0 counted the host's other networks too
  */
 public record RejoinFile(int version, String hostKey, HostRecord host, List<HostRecord> partners, int networkCount) {
     /** The file's name, beside the configuration. */
@@ -74,7 +77,7 @@ public record RejoinFile(int version, String hostKey, HostRecord host, List<Host
 
     /**
      * If {@code file} exists and {@code dataDirectory} has no store, restores the host key and fetches the networks from
-     * the partners. It blocks until they have sent all of them.
+     * the partners. It blocks until they have sent all of them, or each partner has sent all that it shares.
      */
     public static void restoreIfEmpty(
             Path file, Path dataDirectory, Path hostKeyFile, Transport.Interceptor interceptor) throws IOException {
@@ -95,7 +98,10 @@ public record RejoinFile(int version, String hostKey, HostRecord host, List<Host
         List<RpcClient> clients = new ArrayList<>();
         partners.forEach(partner -> clients.add(new RpcClient(transport, identity, partner, null)));
         Map<Integer, StoredNetwork> networks = new HashMap<>();
-        for (int attempt = 0; networks.size() < networkCount; attempt++) {
+        Set<RpcClient> answered = new HashSet<>();
+        for (int attempt = 0;
+                networks.size() < networkCount && (networks.isEmpty() || answered.size() < clients.size());
+                attempt++) {
             RpcClient client = clients.get(attempt % clients.size());
             if (attempt >= clients.size()) {
                 Thread.sleep(RETRY_DELAY_MILLIS);
@@ -103,7 +109,12 @@ public record RejoinFile(int version, String hostKey, HostRecord host, List<Host
             try {
                 client.call(Method.READ_NETWORKS, new byte[] {Messages.NETWORKS_VERSION}, Messages::readNetworks)
                         .get()
-                        .forEach(network -> networks.putIfAbsent(network.asn(), network));
+                        .forEach(network -> networks.putIfAbsent(
+                                network.asn(),
+                                // As the committer, this host may have forgotten the partner's pending change, and
+                                // acknowledged a later one. As a standby, it gets that change again.
+                                network.withPendingFence(StoredNetwork.VOID_FENCE)));
+                answered.add(client);
             } catch (ExecutionException e) {
                 if (attempt < clients.size()) {
                     LOGGER.warn(
@@ -113,7 +124,9 @@ public record RejoinFile(int version, String hostKey, HostRecord host, List<Host
                 }
             }
         }
-        LOGGER.info("fetched {} networks from the other hosts", networks.size());
+        LOGGER.info(
+                "fetched {} networks from the other hosts; a network without a standby must be restored from a backup",
+                networks.size());
         return List.copyOf(networks.values());
     }
 

@@ -35,6 +35,7 @@ import org.hopproof.prover.replication.Messages.Request;
 import org.hopproof.prover.replication.Messages.Response;
 import org.hopproof.prover.store.NodeStore;
 import org.hopproof.prover.store.StoredNetwork;
+import org.hopproof.prover.store.StoredNetwork.Format;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -187,7 +188,9 @@ public final class Replicator implements AutoCloseable {
         RejoinFile saved = rejoin;
         boolean isSame = saved == null
                 ? host == null
-                : saved.host().equals(host) && saved.partners().equals(hosts);
+                : saved.host().equals(host)
+                        && saved.partners().equals(hosts)
+                        && saved.networkCount() == table.countSharedNetworks();
         if (isSame || local.isOutdated()) {
             return;
         }
@@ -195,7 +198,7 @@ public final class Replicator implements AutoCloseable {
             Files.deleteIfExists(settings.rejoinFile());
             rejoin = null;
         } else {
-            RejoinFile current = RejoinFile.create(settings.identity(), host, hosts, local.getNetworkCount());
+            RejoinFile current = RejoinFile.create(settings.identity(), host, hosts, table.countSharedNetworks());
             current.save(settings.rejoinFile());
             rejoin = current;
         }
@@ -232,7 +235,12 @@ public final class Replicator implements AutoCloseable {
         @Override
         public RpcServer.Access getAccess() {
             RejoinFile saved = rejoin;
-            return table.findPartner(client) != null || (saved != null && saved.hasPartner(client))
+            // An outdated store does not list a host that was added since, and only that host may have the current
+            // copy.
+            return table.findPartner(client) != null
+                            || (saved != null && saved.hasPartner(client))
+                            || table.isBoundToLocalNetwork(
+                                    client, mirror.getView().directory())
                     ? RpcServer.Access.REPLICA
                     : RpcServer.Access.NONE;
         }
@@ -285,7 +293,7 @@ public final class Replicator implements AutoCloseable {
      * @param request empty from version 0.2.0; otherwise a format version, and an ASN if only that network is requested
      */
     private CompletableFuture<byte[]> encodeSharedNetworks(Fingerprint client, byte[] request) {
-        boolean isLegacy = request.length == 0;
+        Format format = Messages.selectFormat(request);
         Integer selectedAsn = request.length > 1
                 ? Binary.decode(request, input -> input.skipBytes(1).readInt())
                 : null;
@@ -294,10 +302,11 @@ public final class Replicator implements AutoCloseable {
                 ? List.of()
                 : partner.sharedAsns.stream()
                         .filter(asn -> selectedAsn == null || selectedAsn.equals(asn))
-                        .map(local::getNetwork)
+                        .map(asn -> local.getNetwork(asn).selectForHost(client))
+                        .filter(Objects::nonNull)
                         .toList();
         for (StoredNetwork network : networks) {
-            if (isLegacy && network.isSealingEnabled()) {
+            if (format == Format.RELEASE_0_2 && network.isSealingEnabled()) {
                 return CompletableFuture.failedFuture(new RpcException(
                         RpcException.Code.DENIED,
                         Asn.format(network.asn()) + " has sealing enabled, which version 0.2.0 would drop; upgrade this"
@@ -305,7 +314,7 @@ public final class Replicator implements AutoCloseable {
             }
         }
         return CompletableFuture.completedFuture(
-                Binary.encode(output -> Messages.writeNetworks(networks, output, isLegacy)));
+                Binary.encode(output -> Messages.writeNetworks(networks, output, format)));
     }
 
     private CompletableFuture<byte[]> mergeRequest(Fingerprint client, Request request) {

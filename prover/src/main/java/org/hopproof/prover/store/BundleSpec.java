@@ -9,12 +9,12 @@ import org.hopproof.log.directory.Binary;
  *
  * @param entryCount the padded size, which an unsealed commitment passes on to the next
  * @param tokenKey empty if the commitment is not sealed
- * @param subjects the present and former neighbors, all of which have a leaf
+ * @param subjects the present and former neighbors, all of which have a leaf; an unsealed commitment passes them on too
  * @param refreshMillis the wall time at which the network commits again, and so seals its new customers
  */
 public record BundleSpec(int entryCount, byte[] tokenKey, int[] subjects, long refreshMillis) {
-    public static BundleSpec createUnsealed(int entryCount) {
-        return new BundleSpec(entryCount, new byte[0], new int[0], Long.MAX_VALUE);
+    public static BundleSpec createUnsealed(int entryCount, int[] subjects) {
+        return new BundleSpec(entryCount, new byte[0], subjects, Long.MAX_VALUE);
     }
 
     public boolean isSealed() {

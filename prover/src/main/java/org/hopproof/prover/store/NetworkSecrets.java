@@ -4,7 +4,10 @@ import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.hopproof.core.crypto.Secrets;
 import org.hopproof.log.directory.Binary;
 import org.hopproof.log.directory.HostRecord;
@@ -35,30 +38,32 @@ public record NetworkSecrets(
      *
      * @param sequence the security sequence number in the log; 0 for a network's first secrets. Its high half counts
      *     the changes, and its low half is random, which distinguishes two changes with one count
-     * @param requestMillis the time of the latest {@link SecretsRequest} that the secrets include
+     * @param requestMillis the time of the latest request that a host of version 0.3.0 or earlier applied. Such a host
+     *     deletes its queued requests up to that time, so this version never raises it
+     * @param requestIds the {@link SecretsRequest.Queued#computeId id} of each request that the secrets include
      */
-    public record Version(long sequence, long requestMillis) {
-        static final Version INITIAL = new Version(0, 0);
+    public record Version(long sequence, long requestMillis, Set<Long> requestIds) {
+        static final Version INITIAL = new Version(0, 0, Set.of());
 
         private static long getCount(long sequence) {
             return sequence >>> Integer.SIZE;
         }
 
-        /** Returns the version of a change that follows {@code loggedSequence}. */
-        public Version createSuccessor(long loggedSequence, long newRequestMillis) {
+        /** Returns the version of a change that follows both this version and {@code otherSequence}. */
+        public Version createSuccessor(long otherSequence) {
             int random = ByteBuffer.wrap(Secrets.generateBytes(Integer.BYTES)).getInt();
-            return new Version(
-                    (getCount(loggedSequence) + 1) << Integer.SIZE | Integer.toUnsignedLong(random),
-                    Math.max(requestMillis, newRequestMillis));
+            long count = getCount(Math.max(sequence, otherSequence)) + 1;
+            return new Version(count << Integer.SIZE | Integer.toUnsignedLong(random), requestMillis, requestIds);
         }
 
-        public boolean isSuccessorOf(long loggedSequence) {
-            return getCount(sequence) == getCount(loggedSequence) + 1;
+        /** Returns whether this version counts more changes than {@code loggedSequence}. */
+        public boolean isAheadOf(long loggedSequence) {
+            return getCount(sequence) > getCount(loggedSequence);
         }
 
         /** Returns whether the log holds a change that this version lacks. */
         public boolean isOutdated(long loggedSequence) {
-            return sequence != loggedSequence && getCount(sequence) <= getCount(loggedSequence);
+            return sequence != loggedSequence && !isAheadOf(loggedSequence);
         }
     }
 
@@ -101,6 +106,16 @@ public record NetworkSecrets(
     public NetworkSecrets withVersion(Version newVersion) {
         return new NetworkSecrets(
                 newVersion, keys, nextKeys, routerCredentialHash, operatorCredentialHash, budgetState, hosts);
+    }
+
+    /** Returns these secrets with {@code addedIds} among their requests; the same object if they have them already. */
+    public NetworkSecrets withRequestIds(Collection<Long> addedIds) {
+        if (version.requestIds().containsAll(addedIds)) {
+            return this;
+        }
+        Set<Long> requestIds = new HashSet<>(version.requestIds());
+        requestIds.addAll(addedIds);
+        return withVersion(new Version(version.sequence(), version.requestMillis(), Set.copyOf(requestIds)));
     }
 
     public NetworkSecrets withKeys(NetworkKeys newKeys, @Nullable NetworkKeys newNextKeys) {
@@ -157,13 +172,21 @@ public record NetworkSecrets(
 
     static NetworkSecrets readFrom(ByteBuf input) {
         return new NetworkSecrets(
-                new Version(input.readLong(), input.readLong()),
+                new Version(input.readLong(), input.readLong(), Set.of()),
                 readKeys(input),
                 Binary.readOptional(input, NetworkSecrets::readKeys),
                 Binary.readBytes(input),
                 Binary.readBytes(input),
                 Binary.readBytes(input),
                 Binary.readList(input, HostRecord::readFrom));
+    }
+
+    void writeRequestIds(ByteBuf output) {
+        Binary.writeList(output, version.requestIds().stream().sorted().toList(), (id, target) -> target.writeLong(id));
+    }
+
+    NetworkSecrets readRequestIds(ByteBuf input) {
+        return withRequestIds(Binary.readList(input, ByteBuf::readLong));
     }
 
     private static void writeKeys(NetworkKeys keys, ByteBuf output) {

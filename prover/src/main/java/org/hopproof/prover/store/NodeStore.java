@@ -6,10 +6,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
 import org.hopproof.log.directory.Binary;
@@ -24,8 +27,11 @@ import org.hopproof.net.Fingerprint;
 public final class NodeStore implements Closeable {
     public static final String FILE_NAME = "node.db";
 
-    private static final int FORMAT_VERSION = 3;
+    private static final int FORMAT_VERSION = 4;
     private static final String RESTORE_ACTION = "; stop the node and run 'hopproof restore --replace' with a backup";
+    private static final String SELECT_REQUESTS = "SELECT * FROM secrets_requests ORDER BY time_millis";
+    private static final String UNREPLICATED_TABLE =
+            "CREATE TABLE unreplicated_requests (asn INTEGER PRIMARY KEY) STRICT";
     private static final List<String> SCHEMA = List.of(
             "CREATE TABLE network_states (asn INTEGER PRIMARY KEY, state BLOB NOT NULL) STRICT",
             "CREATE TABLE move_requests (asn INTEGER PRIMARY KEY) STRICT",
@@ -35,6 +41,7 @@ public final class NodeStore implements Closeable {
                 PRIMARY KEY (asn, time_millis)) STRICT
             """,
             "CREATE TABLE ledger_copies (host TEXT PRIMARY KEY, ledger BLOB NOT NULL) STRICT",
+            UNREPLICATED_TABLE,
             "PRAGMA user_version = " + FORMAT_VERSION);
 
     private final Path file;
@@ -74,19 +81,52 @@ public final class NodeStore implements Closeable {
 
     private void migrateFormat() throws IOException {
         // Another process may have migrated the store before this transaction began.
-        if (database.readPragma("user_version") == 1) {
+        long version = database.readPragma("user_version");
+        if (version == 1) {
             createTables();
             writeNetworks(Version1Format.readTables(database).convertNetworks());
             database.executeStatement("INSERT INTO move_requests SELECT asn FROM networks WHERE is_move_requested");
             database.executeStatement("DROP TABLE networks");
             database.executeStatement("DROP TABLE commitments");
-        } else if (database.readPragma("user_version") == 2) {
-            writeNetworks(database.queryRows("SELECT state FROM network_states", row -> readNetwork(row, true)));
+        } else if (version < FORMAT_VERSION) {
+            migrateRequests(
+                    database.queryRows(
+                            "SELECT state FROM network_states", row -> decodeNetwork(row.getBytes(1), version == 2)),
+                    database.queryRows(SELECT_REQUESTS, row -> readRequest(row, row.getBytes("value"))));
+            database.executeStatement(UNREPLICATED_TABLE);
             database.executeStatement("PRAGMA user_version = " + FORMAT_VERSION);
         }
     }
 
-    /** Opens the store in {@code dataDirectory}, migrating versions 1 and 2. The message of a failure says what the operator must do. */
+    /** Rewrites the rows of version 2 or 3, whose secrets name their requests by time, with ids and checksums. */
+    private void migrateRequests(List<StoredNetwork> networks, List<SecretsRequest.Queued> requests)
+            throws IOException {
+        Map<Integer, List<SecretsRequest.Queued>> requestsByAsn =
+                requests.stream().collect(Collectors.groupingBy(SecretsRequest.Queued::asn));
+        List<StoredNetwork> migrated = new ArrayList<>();
+        for (StoredNetwork network : networks) {
+            List<SecretsRequest.Queued> queue = requestsByAsn.getOrDefault(network.asn(), List.of());
+            NetworkSecrets pending = network.pendingSecrets();
+            migrated.add(network.withSecrets(
+                    addIncludedIds(network.secrets(), queue), pending == null ? null : addIncludedIds(pending, queue)));
+        }
+        writeNetworks(migrated);
+        writeRequests(requests);
+    }
+
+    /** Only an equal time identifies a request, since another host's request may have raised the secrets' time. */
+    private static NetworkSecrets addIncludedIds(NetworkSecrets secrets, List<SecretsRequest.Queued> queue) {
+        long requestMillis = secrets.version().requestMillis();
+        if (queue.stream().noneMatch(queued -> queued.timeMillis() == requestMillis)) {
+            return secrets;
+        }
+        return secrets.withRequestIds(queue.stream()
+                .filter(queued -> queued.timeMillis() <= requestMillis)
+                .map(SecretsRequest.Queued::computeId)
+                .toList());
+    }
+
+    /** Opens the store in {@code dataDirectory}, migrating versions 1 to 3. The message of a failure says what the operator must do. */
     public static NodeStore open(Path dataDirectory) throws IOException {
         Path file = dataDirectory.resolve(FILE_NAME);
         if (!Files.exists(file)) {
@@ -98,7 +138,7 @@ public final class NodeStore implements Closeable {
             database = new Database(file);
             long version = database.readPragma("user_version");
             NodeStore store = new NodeStore(file, database);
-            if (version == 1 || version == 2) {
+            if (version >= 1 && version < FORMAT_VERSION) {
                 if (DataDirectoryLock.isLocked(dataDirectory)) {
                     throw new BadInputException("an earlier version of hopproof is running on " + dataDirectory
                             + ", and could not read the store after its migration; restart that node first");
@@ -135,20 +175,22 @@ public final class NodeStore implements Closeable {
 
     /** Returns the networks in ascending order of ASN. */
     public List<StoredNetwork> loadNetworks() throws IOException {
-        return loadRows("SELECT state FROM network_states ORDER BY asn", row -> readNetwork(row, false));
+        return loadRows("SELECT state FROM network_states ORDER BY asn", NodeStore::readNetwork);
     }
 
     public StoredNetwork loadNetwork(int asn) throws IOException {
-        return loadRows(
-                        "SELECT state FROM network_states WHERE asn = " + Asn.toLong(asn),
-                        row -> readNetwork(row, false))
+        return loadRows("SELECT state FROM network_states WHERE asn = " + Asn.toLong(asn), NodeStore::readNetwork)
                 .stream()
                 .findFirst()
                 .orElseThrow(() -> new BadInputException(file + " does not hold " + Asn.format(asn)));
     }
 
-    private static StoredNetwork readNetwork(ResultSet row, boolean isLegacy) throws SQLException {
-        return Binary.decode(row.getBytes("state"), input -> StoredNetwork.readFrom(input, isLegacy));
+    private static StoredNetwork readNetwork(ResultSet row) throws SQLException {
+        return decodeNetwork(Checksums.removeChecksum(row.getBytes("state")), false);
+    }
+
+    private static StoredNetwork decodeNetwork(byte[] state, boolean isLegacy) {
+        return Binary.decode(state, input -> StoredNetwork.readFrom(input, isLegacy));
     }
 
     private <T> List<T> loadRows(String sql, Database.RowReader<T> reader) throws IOException {
@@ -170,20 +212,36 @@ public final class NodeStore implements Closeable {
         database.updateRows(
                 "INSERT OR REPLACE INTO network_states VALUES (?, ?)",
                 networks.stream()
-                        .map(network -> new Object[] {Asn.toLong(network.asn()), Binary.encode(network::writeTo)})
+                        .map(network -> new Object[] {
+                            Asn.toLong(network.asn()), Checksums.appendChecksum(Binary.encode(network::writeTo))
+                        })
                         .toList());
     }
 
-    /** Deletes the requests that the secrets of {@code networks} include, which tells their commands that they are done. */
-    public void deleteRequests(List<StoredNetwork> networks) throws IOException {
-        database.runTransaction(() -> database.updateRows(
-                "DELETE FROM secrets_requests WHERE asn = ? AND time_millis <= ?",
-                networks.stream()
-                        .map(network -> new Object[] {
-                            Asn.toLong(network.asn()),
-                            network.secrets().version().requestMillis()
-                        })
-                        .toList()));
+    /**
+     * Deletes {@code finished}, which tells their commands that they are done.
+     *
+     * @param unreplicatedAsns the networks of which a host has not confirmed the change
+     */
+    public void deleteRequests(List<SecretsRequest.Queued> finished, Set<Integer> unreplicatedAsns) throws IOException {
+        database.runTransaction(() -> {
+            for (SecretsRequest.Queued queued : finished) {
+                long asn = Asn.toLong(queued.asn());
+                database.updateRow(
+                        "DELETE FROM secrets_requests WHERE asn = ? AND time_millis = ?", asn, queued.timeMillis());
+                database.updateRow(
+                        unreplicatedAsns.contains(queued.asn())
+                                ? "INSERT OR IGNORE INTO unreplicated_requests VALUES (?)"
+                                : "DELETE FROM unreplicated_requests WHERE asn = ?",
+                        asn);
+            }
+        });
+    }
+
+    /** Returns whether every host of {@code asn} had confirmed its latest finished request when that finished. */
+    public boolean isLastRequestReplicated(int asn) throws IOException {
+        return loadRows("SELECT asn FROM unreplicated_requests WHERE asn = " + Asn.toLong(asn), row -> row.getLong(1))
+                .isEmpty();
     }
 
     /** Returns whether {@code queued} is still to take effect. */
@@ -196,26 +254,38 @@ public final class NodeStore implements Closeable {
     public SecretsRequest.Queued addRequest(int asn, SecretsRequest request) throws IOException {
         AtomicLong timeMillis = new AtomicLong(System.currentTimeMillis());
         database.runTransaction(() -> {
-            timeMillis.accumulateAndGet(loadNetwork(asn).secrets().version().requestMillis() + 1, Math::max);
             loadRequests().forEach(queued -> timeMillis.accumulateAndGet(queued.timeMillis() + 1, Math::max));
-            database.updateRow(
-                    "INSERT INTO secrets_requests VALUES (?, ?, ?, ?)",
-                    Asn.toLong(asn),
-                    timeMillis.get(),
-                    request.kind().name(),
-                    request.value());
+            writeRequests(List.of(new SecretsRequest.Queued(loadNetwork(asn).asn(), timeMillis.get(), request)));
         });
         return new SecretsRequest.Queued(asn, timeMillis.get(), request);
     }
 
+    /** Queues the requests of a backup with their identities, so that none applies a second time. */
+    public void restoreRequests(List<SecretsRequest.Queued> requests) throws IOException {
+        database.runTransaction(() -> writeRequests(requests));
+    }
+
+    private void writeRequests(List<SecretsRequest.Queued> requests) throws IOException {
+        for (SecretsRequest.Queued queued : requests) {
+            database.updateRow(
+                    "INSERT OR REPLACE INTO secrets_requests VALUES (?, ?, ?, ?)",
+                    Asn.toLong(queued.asn()),
+                    queued.timeMillis(),
+                    queued.request().kind().name(),
+                    Checksums.appendChecksum(queued.request().value()));
+        }
+    }
+
     /** Returns the queued requests, oldest first. */
     public List<SecretsRequest.Queued> loadRequests() throws IOException {
-        return loadRows(
-                "SELECT * FROM secrets_requests ORDER BY time_millis",
-                row -> new SecretsRequest.Queued(
-                        (int) row.getLong("asn"),
-                        row.getLong("time_millis"),
-                        new SecretsRequest(SecretsRequest.Kind.valueOf(row.getString("kind")), row.getBytes("value"))));
+        return loadRows(SELECT_REQUESTS, row -> readRequest(row, Checksums.removeChecksum(row.getBytes("value"))));
+    }
+
+    private static SecretsRequest.Queued readRequest(ResultSet row, byte[] value) throws SQLException {
+        return new SecretsRequest.Queued(
+                (int) row.getLong("asn"),
+                row.getLong("time_millis"),
+                new SecretsRequest(SecretsRequest.Kind.valueOf(row.getString("kind")), value));
     }
 
     /** Sets whether the node takes the networks over from the host that the directory names. */

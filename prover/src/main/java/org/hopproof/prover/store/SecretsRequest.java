@@ -1,8 +1,10 @@
 package org.hopproof.prover.store;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.hopproof.core.crypto.Sha256;
 import org.hopproof.log.directory.Binary;
 import org.hopproof.log.directory.Directory;
@@ -25,10 +27,19 @@ public record SecretsRequest(Kind kind, byte[] value) {
         REVOKE_ALL
     }
 
-    /** A request in the store. It applies once: to secrets whose latest request is older than {@code timeMillis}. */
+    /** A request in the store. It applies once, to secrets that lack its id. {@code timeMillis} orders one host's queue. */
     public record Queued(int asn, long timeMillis, SecretsRequest request) {
+        public long computeId() {
+            return ByteBuffer.wrap(Sha256.hash(Binary.encode(output -> {
+                        Binary.writeString(
+                                output.writeLong(timeMillis), request.kind().name());
+                        output.writeBytes(request.value());
+                    })))
+                    .getLong();
+        }
+
         public boolean isIncludedIn(NetworkSecrets secrets) {
-            return timeMillis <= secrets.version().requestMillis();
+            return secrets.version().requestIds().contains(computeId());
         }
     }
 
@@ -38,7 +49,7 @@ public record SecretsRequest(Kind kind, byte[] value) {
                 Credentials.hash(credential));
     }
 
-    /** An unfinished rotation keeps its keys, which the log may hold. */
+    /** The log must hold the keys of an unfinished rotation before this request applies. */
     public static SecretsRequest rotateKeys(NetworkKeys nextKeys) {
         return new SecretsRequest(Kind.KEY_ROTATION, nextKeys.toBytes());
     }
@@ -61,13 +72,29 @@ public record SecretsRequest(Kind kind, byte[] value) {
                         .writeBytes(Credentials.hash(operatorCredential))));
     }
 
+    /** Like {@link #revokeAll(String, String)}, for a stopped node, whose outdated secrets it replaces only while the log holds {@code loggedSequence}. */
+    public static SecretsRequest revokeAll(String routerCredential, String operatorCredential, long loggedSequence) {
+        byte[] hashes = revokeAll(routerCredential, operatorCredential).value();
+        return new SecretsRequest(
+                Kind.REVOKE_ALL,
+                Binary.encode(output -> output.writeBytes(hashes).writeLong(loggedSequence)));
+    }
+
+    /** Returns whether this is a revocation that was made while the log held {@code loggedSequence}. */
+    public boolean citesSequence(long loggedSequence) {
+        return kind == Kind.REVOKE_ALL
+                && value.length > 2 * Sha256.LENGTH
+                && ByteBuffer.wrap(value).getLong(2 * Sha256.LENGTH) == loggedSequence;
+    }
+
     /** {@code configuredSettings} are the limits of the host's configuration. */
     public NetworkSecrets applyTo(NetworkSecrets secrets, BudgetSettings configuredSettings) {
         return switch (kind) {
             case ROUTER_CREDENTIAL -> secrets.withCredentialHashes(value, secrets.operatorCredentialHash());
             case OPERATOR_CREDENTIAL -> secrets.withCredentialHashes(secrets.routerCredentialHash(), value);
             case KEY_ROTATION ->
-                secrets.nextKeys() != null ? secrets : secrets.withKeys(secrets.keys(), NetworkKeys.fromBytes(value));
+                secrets.withKeys(
+                        Objects.requireNonNullElse(secrets.nextKeys(), secrets.keys()), NetworkKeys.fromBytes(value));
             case ADD_HOSTS ->
                 putHosts(secrets, Binary.decode(value, input -> Binary.readList(input, HostRecord::readFrom)));
             case REMOVE_HOST ->
@@ -77,7 +104,7 @@ public record SecretsRequest(Kind kind, byte[] value) {
             case REVOKE_ALL ->
                 secrets.withCredentialHashes(
                                 Arrays.copyOf(value, Sha256.LENGTH),
-                                Arrays.copyOfRange(value, Sha256.LENGTH, value.length))
+                                Arrays.copyOfRange(value, Sha256.LENGTH, 2 * Sha256.LENGTH))
                         .withBudgetState(
                                 BudgetState.decode(secrets.budgetState()).closeAll(configuredSettings))
                         .withHosts(List.of());

@@ -5,6 +5,7 @@ import java.util.List;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.log.directory.Binary;
 import org.hopproof.log.directory.NetworkKeys;
+import org.hopproof.net.Fingerprint;
 import org.hopproof.prover.budget.BudgetState;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param initialPolicy committed only if the log has never held a commitment of the network
  * @param isInitiallySealing whether the first commitment turns sealing on
  * @param isUpgraded whether every host of the network is known to read {@link CommitmentMetadata}
+ * @param missedSequence the highest security sequence number that this host has seen in the log while its secrets were
+ *     outdated, or 0 if they are current. A revocation or a forced recovery lowers the log's number, but not this one
  */
 public record StoredNetwork(
         int asn,
@@ -29,7 +32,22 @@ public record StoredNetwork(
         CustomerEdits customerEdits,
         @Nullable Policy initialPolicy,
         boolean isInitiallySealing,
-        boolean isUpgraded) {
+        boolean isUpgraded,
+        long missedSequence) {
+
+    /** The encodings, by the release that introduced them. Each extends the one before it. */
+    public enum Format {
+        RELEASE_0_2,
+        RELEASE_0_3,
+        RELEASE_0_4
+    }
+
+    /** A {@code pendingFence} that the log never holds. */
+    public static final int VOID_FENCE = -1;
+
+    // The bits of the byte that ends the encoding of version 0.3.0.
+    private static final int UPGRADED_FLAG = 1;
+    private static final int EXTENSION_FLAG = 2;
 
     /** Returns a new network, which seals. */
     public static StoredNetwork create(
@@ -55,7 +73,8 @@ public record StoredNetwork(
             List<StoredCommitment> commitments,
             @Nullable Policy initialPolicy,
             boolean isNew) {
-        return new StoredNetwork(asn, secrets, null, commitments, 0, CustomerEdits.NONE, initialPolicy, isNew, isNew);
+        return new StoredNetwork(
+                asn, secrets, null, commitments, 0, CustomerEdits.NONE, initialPolicy, isNew, isNew, 0);
     }
 
     public NetworkKeys keys() {
@@ -93,7 +112,8 @@ public record StoredNetwork(
                 customerEdits,
                 initialPolicy,
                 isEnabled,
-                isUpgraded);
+                isUpgraded,
+                missedSequence);
     }
 
     public StoredNetwork withUpgraded(boolean areHostsUpgraded) {
@@ -106,7 +126,8 @@ public record StoredNetwork(
                 customerEdits,
                 initialPolicy,
                 isInitiallySealing,
-                areHostsUpgraded);
+                areHostsUpgraded,
+                missedSequence);
     }
 
     public StoredNetwork withSecrets(NetworkSecrets newSecrets, @Nullable NetworkSecrets newPendingSecrets) {
@@ -119,7 +140,8 @@ public record StoredNetwork(
                 customerEdits,
                 initialPolicy,
                 isInitiallySealing,
-                isUpgraded);
+                isUpgraded,
+                missedSequence);
     }
 
     public StoredNetwork withCommitments(List<StoredCommitment> newCommitments) {
@@ -132,7 +154,8 @@ public record StoredNetwork(
                 customerEdits,
                 initialPolicy,
                 isInitiallySealing,
-                isUpgraded);
+                isUpgraded,
+                missedSequence);
     }
 
     public StoredNetwork withPendingFence(int fence) {
@@ -145,7 +168,8 @@ public record StoredNetwork(
                 customerEdits,
                 initialPolicy,
                 isInitiallySealing,
-                isUpgraded);
+                isUpgraded,
+                missedSequence);
     }
 
     public StoredNetwork withCustomerEdits(CustomerEdits edits) {
@@ -158,37 +182,90 @@ public record StoredNetwork(
                 edits,
                 initialPolicy,
                 isInitiallySealing,
-                isUpgraded);
+                isUpgraded,
+                missedSequence);
     }
 
-    /** The encoding in the store, in a backup and between hosts. Each of them carries the format version. */
+    public StoredNetwork withMissedSequence(long sequence) {
+        return new StoredNetwork(
+                asn,
+                secrets,
+                pendingSecrets,
+                commitments,
+                pendingFence,
+                customerEdits,
+                initialPolicy,
+                isInitiallySealing,
+                isUpgraded,
+                sequence);
+    }
+
+    /** Returns the part that {@code host} may receive: no secrets that omit it from the hosts. Null if that is nothing. */
+    public @Nullable StoredNetwork selectForHost(Fingerprint host) {
+        if (secrets.findHostPosition(host) < 0) {
+            return null;
+        }
+        return pendingSecrets == null || pendingSecrets.findHostPosition(host) >= 0 ? this : withSecrets(secrets, null);
+    }
+
+    /** The encoding in the store and in a backup. Each of them carries the format version. */
     public void writeTo(ByteBuf output) {
-        writeTo(output, false);
+        writeTo(output, Format.RELEASE_0_4);
     }
 
-    /** {@code isLegacy} selects the encoding of version 0.2.0, which lacks the metadata and the last two fields. */
-    public void writeTo(ByteBuf output, boolean isLegacy) {
+    public void writeTo(ByteBuf output, Format format) {
+        boolean isLegacy = format == Format.RELEASE_0_2;
         secrets.writeTo(output.writeInt(asn));
         Binary.writeOptional(output, pendingSecrets, NetworkSecrets::writeTo);
         Binary.writeList(output, commitments, (row, target) -> row.writeTo(target, isLegacy));
         customerEdits.writeTo(output.writeInt(pendingFence));
         Binary.writeOptional(output, initialPolicy, PolicyCodec::writePolicy);
-        if (!isLegacy) {
-            output.writeBoolean(isInitiallySealing).writeBoolean(isUpgraded);
+        if (isLegacy) {
+            return;
+        }
+        boolean hasExtension = format == Format.RELEASE_0_4;
+        output.writeBoolean(isInitiallySealing)
+                .writeByte((isUpgraded ? UPGRADED_FLAG : 0) | (hasExtension ? EXTENSION_FLAG : 0));
+        if (hasExtension) {
+            secrets.writeRequestIds(output);
+            if (pendingSecrets != null) {
+                pendingSecrets.writeRequestIds(output);
+            }
+            commitments.forEach(row -> Binary.writeBytes(output, row.metadata().baseSeed()));
+            output.writeLong(missedSequence);
         }
     }
 
+    /** {@code isLegacy} selects {@link Format#RELEASE_0_2}. The later formats identify themselves. */
     public static StoredNetwork readFrom(ByteBuf input, boolean isLegacy) {
         int asn = input.readInt();
+        NetworkSecrets secrets = NetworkSecrets.readFrom(input);
+        NetworkSecrets pending = Binary.readOptional(input, NetworkSecrets::readFrom);
+        List<StoredCommitment> rows = Binary.readList(input, row -> StoredCommitment.readFrom(asn, row, isLegacy));
+        int pendingFence = input.readInt();
+        CustomerEdits edits = CustomerEdits.readFrom(input);
+        Policy initialPolicy = Binary.readOptional(input, policy -> PolicyCodec.readPolicy(asn, policy));
+        boolean isInitiallySealing = !isLegacy && input.readBoolean();
+        int flags = isLegacy ? 0 : input.readByte();
+        long missedSequence = 0;
+        if ((flags & EXTENSION_FLAG) != 0) {
+            secrets = secrets.readRequestIds(input);
+            pending = pending == null ? null : pending.readRequestIds(input);
+            rows = rows.stream()
+                    .map(row -> row.withBaseSeed(Binary.readBytes(input)))
+                    .toList();
+            missedSequence = input.readLong();
+        }
         return new StoredNetwork(
                 asn,
-                NetworkSecrets.readFrom(input),
-                Binary.readOptional(input, NetworkSecrets::readFrom),
-                Binary.readList(input, row -> StoredCommitment.readFrom(asn, row, isLegacy)),
-                input.readInt(),
-                CustomerEdits.readFrom(input),
-                Binary.readOptional(input, policy -> PolicyCodec.readPolicy(asn, policy)),
-                !isLegacy && input.readBoolean(),
-                !isLegacy && input.readBoolean());
+                secrets,
+                pending,
+                rows,
+                pendingFence,
+                edits,
+                initialPolicy,
+                isInitiallySealing,
+                (flags & UPGRADED_FLAG) != 0,
+                missedSequence);
     }
 }

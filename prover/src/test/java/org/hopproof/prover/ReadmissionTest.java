@@ -1,0 +1,79 @@
+package org.hopproof.prover;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.hopproof.net.Polling.waitUntil;
+import static org.hopproof.prover.ProverFixture.withProviders;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.hopproof.log.directory.Commands;
+import org.hopproof.prover.ProverStatus.State;
+import org.hopproof.prover.store.Access;
+import org.hopproof.prover.store.NodeStore;
+import org.hopproof.prover.store.SecretsRequest;
+import org.junit.jupiter.api.Test;
+
+/** A revocation and a second admission with the same keys reset the log's record, but not the network's history. */
+class ReadmissionTest extends StandbyTestBase {
+    private void admitAgain() {
+        fixture.log
+                .appendAll(List.of(Commands.revoke(fixture.log.getDirectory(), fixture.log.getFederationKey(), 1)))
+                .join();
+        fixture.admitNetworks(1);
+    }
+
+    private LoggedNetwork getLogged() {
+        return LoggedNetwork.find(fixture.log.getDirectory(), 1);
+    }
+
+    @Test
+    void oldDiskStaysOutdated() throws IOException {
+        submitRequest(first, SecretsRequest.removeHost(second.fingerprint));
+        Path oldDisk = copyDisk(first);
+        submitRequest(first, SecretsRequest.replaceCredential(Access.OPERATOR, "replacement"));
+        admitAgain();
+        first.getProver(1).setPolicy(withProviders(1, 3)).join();
+        restartOn(first, oldDisk);
+        assertThat(first.getProver(1).getStatus().state()).isEqualTo(State.SECRETS_OUTDATED);
+    }
+
+    @Test
+    void removedHostThatStartsFirstStaysRemoved() throws IOException {
+        submitRequest(second, SecretsRequest.removeHost(first.fingerprint));
+        first.waitForState(1, State.MOVED);
+        try (NodeStore store = NodeStore.open(first.dataDirectory)) {
+            waitUntil(() -> store.loadNetwork(1).missedSequence() > 0);
+        }
+        first.stop();
+        second.stop();
+        admitAgain();
+        first.start();
+        assertThat(getLogged().findCommitter()).isNull();
+        second.start();
+        assertThat(second.getProver(1).setPolicy(withProviders(1, 3)).join()).isEqualTo(2);
+    }
+
+    @Test
+    void hostThatMissedItsRemovalYieldsToTheNewerSecrets() throws IOException {
+        first.stop();
+        submitRequest(second, SecretsRequest.removeHost(first.fingerprint));
+        second.stop();
+        admitAgain();
+        first.start();
+        waitUntil(() -> getLogged().getSequence() > 0);
+        second.start();
+        first.waitForState(1, State.MOVED);
+        assertThat(getLogged().findCommitter()).isEqualTo(second.fingerprint);
+    }
+
+    @Test
+    void keepsTheChoiceOfSealing() {
+        first.getProver(1).setSealing(true).join();
+        admitAgain();
+        first.getProver(1).setPolicy(withProviders(1, 3)).join();
+        assertThat(first.getProver(1).getCurrent().getMetadata().isSealingEnabled())
+                .isTrue();
+        waitUntil(() -> second.getProver(1).getStatus().epoch() == 3);
+    }
+}
