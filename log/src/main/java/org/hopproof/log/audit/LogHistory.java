@@ -86,6 +86,9 @@ public final class LogHistory {
         }
         int previousCount = pendingSignatures.size();
         editor.applyBlock(block.toDelta(), (position, operation, key) -> {
+            if (operation.isInEffect(editor)) {
+                throw new BadInputException("block " + height + ", command " + position + ": it changes nothing");
+            }
             pendingSignatures.add(
                     new PendingSignature(height, position, new Command(operation, key, block.getSignature(position))));
             if (operation instanceof Operation.Commit commit) {
@@ -94,6 +97,9 @@ public final class LogHistory {
                         new Commitment(commit.leafCount(), commit.root(), height));
             }
         });
+        if (pendingSignatures.size() == previousCount) {
+            throw new BadInputException("block " + height + " is empty");
+        }
         if (block.signatures().length != (pendingSignatures.size() - previousCount) * SigningKey.SIGNATURE_LENGTH) {
             throw new BadInputException("block " + height + " does not have one signature for each command");
         }

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.crypto.Sha256;
 import org.hopproof.log.client.InMemoryLog;
@@ -94,6 +95,24 @@ class LogHistoryTest {
 
         assertThatThrownBy(() -> LogHistory.load(writeExport(blocks), null))
                 .hasMessageContaining("block 5, command 0: the signature is invalid");
+    }
+
+    @Test
+    void blockThatNoReplicaWouldStoreIsFound() {
+        Block listing = log.getBlocks().get(2);
+        Map<String, Block> blocksByMessage = Map.of(
+                "block 5, command 0: it changes nothing",
+                listing,
+                "block 5 is empty",
+                new Block(listing.head(), new byte[Integer.BYTES], new byte[0]));
+        blocksByMessage.forEach((message, block) -> {
+            List<Block> blocks = new ArrayList<>(log.getBlocks());
+            DirectoryEditor editor = new DirectoryEditor(log.getDirectory());
+            editor.applyBlock(block.toDelta());
+            blocks.add(new Block(editor.getHead(), block.operations(), block.signatures()));
+
+            assertThatThrownBy(() -> LogHistory.load(writeExport(blocks), null)).hasMessageContaining(message);
+        });
     }
 
     @Test
