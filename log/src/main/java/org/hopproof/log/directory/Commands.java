@@ -21,8 +21,13 @@ public final class Commands {
 
     private Commands() {}
 
-    /** Lists ASNs in the given order, skipping those already listed. */
+    /** Lists ASNs in the given order, skipping those already listed. Refuses them all if some would exceed the limit. */
     public static List<Command> listAsns(Directory directory, SigningKey federationKey, int... asns) {
+        String conflict = Conflicts.findSizeConflict(
+                new DirectoryEditor(directory), Arrays.stream(asns).distinct().toArray());
+        if (conflict != null) {
+            throw new BadInputException(conflict + "; none was listed");
+        }
         List<Command> commands = new ArrayList<>();
         for (int from = 0; from < asns.length; from += ASNS_PER_COMMAND) {
             int[] part = Arrays.copyOfRange(asns, from, Math.min(asns.length, from + ASNS_PER_COMMAND));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.log.client.InMemoryLog;
 import org.hopproof.net.Address;
@@ -52,6 +53,15 @@ class DirectoryEditorTest {
 
     private Command createRevocation() {
         return Commands.revoke(log.getDirectory(), log.getFederationKey(), ASN);
+    }
+
+    @Test
+    void listingThatExceedsTheLimitIsRefusedBeforeAnyPartOfIt() {
+        int[] asns =
+                IntStream.rangeClosed(100_000, 100_000 + Directory.MAX_SIZE - 3).toArray();
+
+        assertThatThrownBy(() -> Commands.listAsns(log.getDirectory(), log.getFederationKey(), asns))
+                .hasMessageContaining("1048577 listed ASNs would exceed the limit");
     }
 
     @Test
