@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.hopproof.log.directory.Binary;
 import org.hopproof.log.directory.Block;
 import org.hopproof.log.directory.Command;
@@ -13,6 +14,8 @@ import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.DirectoryEditor;
 import org.hopproof.log.directory.Outcome;
 import org.hopproof.log.storage.HistoryFile;
+import org.hopproof.log.storage.RaftImage;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies committed entries on the Raft thread, stores their blocks and publishes the directories to the feed.
@@ -36,6 +39,13 @@ final class DirectoryStateMachine implements StateMachine {
     private final HistoryFile history;
     private final Consumer<Throwable> failureHandler;
     private final List<Block> unpublishedBlocks = new ArrayList<>();
+
+    /** Entries whose prepared results were used, and that {@link #editor} has not executed. */
+    private final List<byte[]> skippedEntries = new ArrayList<>();
+
+    private PreparedReplay prepared = new PreparedReplay();
+    private long preparedSnapshotIndex;
+    private LongConsumer entryObserver = index -> {};
     private DirectoryEditor editor;
     private long lastStoredIndex;
     private Executor raftThread = Runnable::run;
@@ -48,6 +58,20 @@ final class DirectoryStateMachine implements StateMachine {
         this.history = history;
         this.failureHandler = failureHandler;
         editor = new DirectoryEditor(feed.getDirectory());
+    }
+
+    /** Executes the entries of {@code image} ahead of Raft, on the calling thread. Call it before Raft starts. */
+    void prepareReplay(RaftImage image) {
+        if (!image.entries().isEmpty()) {
+            prepared = new PreparedReplay(
+                    image.decodeSnapshot(feed.getDirectory().getFederation()), image.getCommandEntries());
+            preparedSnapshotIndex = image.snapshot().getIndex();
+        }
+    }
+
+    /** Calls {@code observer} with the index of each entry before it is applied. A test injects a failure there. */
+    void setEntryObserver(LongConsumer observer) {
+        entryObserver = observer;
     }
 
     /** Defers publishing the entries before {@code lastStoredIndex} to a later task of {@code raftThread}. */
@@ -91,10 +115,14 @@ final class DirectoryStateMachine implements StateMachine {
     }
 
     private List<Outcome> applyEntry(long commitIndex, byte[] entry) throws IOException {
+        entryObserver.accept(commitIndex);
         boolean isPublishScheduled = !unpublishedBlocks.isEmpty();
-        List<Outcome> outcomes = executeEntry(entry);
+        PreparedReplay.Result result = prepared.takeResult(entry);
+        List<Outcome> outcomes = executeEntry(entry, result);
         // With a replica list that is older than Raft's voters, a leader would undo a replacement.
-        if (commitIndex >= lastStoredIndex || editor.hasChangedReplicas()) {
+        if (result != null && result.directory() != null) {
+            publishDirectory(result.directory());
+        } else if (commitIndex >= lastStoredIndex || editor.hasChangedReplicas()) {
             publishBlocks();
         } else if (!isPublishScheduled) {
             // The commit index stays below lastStoredIndex if the leader has truncated this replica's log.
@@ -104,10 +132,17 @@ final class DirectoryStateMachine implements StateMachine {
     }
 
     /** The feed shows the result after {@link #publishBlocks}. */
-    private List<Outcome> executeEntry(byte[] entry) throws IOException {
+    private List<Outcome> executeEntry(byte[] entry, PreparedReplay.@Nullable Result result) throws IOException {
         appliedByteCount += entry.length;
         isSnapshotDue = appliedByteCount > MAX_BYTES_PER_SNAPSHOT;
-        DirectoryEditor.Execution execution = editor.executeCommands(decodeEntry(entry));
+        DirectoryEditor.Execution execution;
+        if (result == null) {
+            executeSkippedEntries();
+            execution = editor.executeCommands(decodeEntry(entry));
+        } else {
+            skippedEntries.add(entry);
+            execution = result.execution();
+        }
         Block block = execution.block();
         if (block != null) {
             history.appendBlock(block);
@@ -118,13 +153,26 @@ final class DirectoryStateMachine implements StateMachine {
 
     private void publishBlocks() {
         if (!hasFailed && !unpublishedBlocks.isEmpty()) {
-            feed.publishBlocks(editor.build(), unpublishedBlocks);
-            resetEditor();
+            executeSkippedEntries();
+            publishDirectory(editor.build());
         }
+    }
+
+    private void publishDirectory(Directory directory) {
+        if (!unpublishedBlocks.isEmpty()) {
+            feed.publishBlocks(directory, unpublishedBlocks);
+        }
+        resetEditor();
+    }
+
+    private void executeSkippedEntries() {
+        skippedEntries.forEach(entry -> editor.executeCommands(decodeEntry(entry)));
+        skippedEntries.clear();
     }
 
     private void resetEditor() {
         unpublishedBlocks.clear();
+        skippedEntries.clear();
         editor = new DirectoryEditor(feed.getDirectory());
     }
 
@@ -150,6 +198,9 @@ final class DirectoryStateMachine implements StateMachine {
     @Override
     public void installSnapshot(long commitIndex, List<Object> chunks) {
         runStep(commitIndex, () -> {
+            if (commitIndex != preparedSnapshotIndex) {
+                prepared = new PreparedReplay();
+            }
             feed.publishSnapshot(Binary.decode((byte[]) chunks.get(0), Directory::readFrom));
             resetEditor();
             return editor;

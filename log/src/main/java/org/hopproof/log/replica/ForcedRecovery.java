@@ -1,6 +1,5 @@
 package org.hopproof.log.replica;
 
-import io.microraft.model.log.LogEntry;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,12 +45,10 @@ public final class ForcedRecovery {
         try (DataDirectory data = DataDirectory.openOffline(config.dataDirectory(), federation)) {
             RaftImage image = data.raftFile().getImage();
             HistoryFile history = data.history();
-            if (image.getVoters().isEmpty()) {
+            if (image.getVoters().isEmpty() && history.getHeight() == 0) {
                 throw new BadInputException(config.dataDirectory() + " holds no readable log; use another replica");
             }
-            Directory snapshot = image.snapshot().getIndex() == 0
-                    ? Directory.createEmpty(federation)
-                    : Binary.decode(image.getSnapshotBytes(), Directory::readFrom);
+            Directory snapshot = image.decodeSnapshot(federation);
             if (history.contradictsHead(snapshot.getHead())) {
                 throw new BadInputException(config.dataDirectory() + ": " + HistoryFile.FILE_NAME + " contradicts "
                         + RaftFile.FILE_NAME + " at " + snapshot.getHead() + "; use another replica");
@@ -87,11 +84,7 @@ public final class ForcedRecovery {
     /** Selects the Raft log, unless the history, which holds only committed blocks, is longer or contradicts it. */
     private static Continuation selectContinuation(Directory snapshot, RaftImage image, HistoryFile history)
             throws IOException {
-        List<byte[]> entries = image.entries().stream()
-                .map(LogEntry::getOperation)
-                .filter(byte[].class::isInstance)
-                .map(byte[].class::cast)
-                .toList();
+        List<byte[]> entries = image.getCommandEntries();
         Replay replay = replayEntries(snapshot, entries);
         for (Block block : replay.blocks()) {
             if (history.contradictsHead(block.head())) {

@@ -13,6 +13,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.log.directory.ChainHead;
@@ -40,8 +41,13 @@ public final class LogReplica implements AutoCloseable {
     private static final long MAINTENANCE_INTERVAL_MILLIS = 200;
 
     /** The parts that tests replace. */
-    record Internals(int entriesPerSnapshot, RecoveryRule recoveryRule, RaftFile.Syncer syncer) {
+    record Internals(
+            int entriesPerSnapshot, RecoveryRule recoveryRule, RaftFile.Syncer syncer, LongConsumer entryObserver) {
         static final Internals DEFAULT = new Internals(8192, RecoveryRule::decideSafely, RaftFile.Syncer.FDATASYNC);
+
+        Internals(int entriesPerSnapshot, RecoveryRule recoveryRule, RaftFile.Syncer syncer) {
+            this(entriesPerSnapshot, recoveryRule, syncer, index -> {});
+        }
     }
 
     final Consensus consensus;
@@ -84,6 +90,7 @@ public final class LogReplica implements AutoCloseable {
         PeerConnections peers = new PeerConnections(replicaTransport, identity);
         feed = new DirectoryFeed(Directory.createEmpty(federation), history);
         stateMachine = new DirectoryStateMachine(feed, history, stopped::completeExceptionally);
+        stateMachine.setEntryObserver(internals.entryObserver());
         HostRecord record = federation.replicas().stream()
                 .filter(replica -> replica.fingerprint().equals(self))
                 .findFirst()
@@ -171,6 +178,7 @@ public final class LogReplica implements AutoCloseable {
             if (image == null) {
                 return;
             }
+            stateMachine.prepareReplay(image);
             consensus
                     .activate(image, internals.entriesPerSnapshot(), environment.clock())
                     .get();

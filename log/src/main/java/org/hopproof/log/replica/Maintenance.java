@@ -56,7 +56,7 @@ final class Maintenance {
         boolean isAddition = !missing.isEmpty();
         Optional<HostRecord> subject = isAddition
                 ? findRunning(missing).stream().findFirst()
-                : selectRemoval(voters, surplus, findRunning(voters), Peer.toRecord(leader.getLocalEndpoint()));
+                : selectRemoval(voters, surplus, Peer.toRecord(leader.getLocalEndpoint()));
         subject.ifPresent(replica -> {
             LOGGER.info("{} replica {}", isAddition ? "adding" : "removing", replica.address());
             awaitResult(leader.changeMembership(
@@ -67,8 +67,11 @@ final class Maintenance {
     }
 
     /** Prefers a replica that is down, and takes the leader last. A majority of the remaining voters must be running. */
-    private static Optional<HostRecord> selectRemoval(
-            List<HostRecord> voters, List<HostRecord> surplus, List<HostRecord> running, HostRecord leader) {
+    private Optional<HostRecord> selectRemoval(List<HostRecord> voters, List<HostRecord> surplus, HostRecord leader) {
+        // Behind NAT, the leader may not reach its own address.
+        List<HostRecord> others = subtractReplicas(voters, List.of(leader));
+        List<HostRecord> down = subtractReplicas(others, findRunning(others));
+        List<HostRecord> running = subtractReplicas(voters, down);
         return surplus.stream()
                 .min(Comparator.<HostRecord, Boolean>comparing(running::contains)
                         .thenComparing(replica -> replica.fingerprint().equals(leader.fingerprint())))

@@ -105,7 +105,8 @@ interface RecoveryRule {
         return 2 * missing.size() < listed.size()
                 ? decision
                 : new Wait("no majority of the replicas in the federation file has answered with a log; waiting for "
-                        + missing.stream().map(HostRecord::address).toList());
+                        + missing.stream().map(HostRecord::address).toList()
+                        + "; if they were removed, update the file and restart");
     }
 
     private static boolean isConfirmedLeader(Probe leader, Map<Fingerprint, Probe> probes) {

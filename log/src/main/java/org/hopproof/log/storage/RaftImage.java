@@ -12,6 +12,8 @@ import java.util.Collection;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.hopproof.log.directory.Binary;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.log.directory.Federation;
 import org.hopproof.log.directory.HostRecord;
 
 /**
@@ -50,6 +52,22 @@ public record RaftImage(int term, SnapshotChunk snapshot, List<LogEntry> entries
     /** Returns the encoded directory of the snapshot, which is empty at index 0. */
     public byte[] getSnapshotBytes() {
         return (byte[]) snapshot.getOperation();
+    }
+
+    /** Returns the directory of the snapshot, or the empty one of {@code federation} at index 0. */
+    public Directory decodeSnapshot(Federation federation) {
+        return snapshot.getIndex() == 0
+                ? Directory.createEmpty(federation)
+                : Binary.decode(getSnapshotBytes(), Directory::readFrom);
+    }
+
+    /** Returns the encoded commands of each entry that is not a membership change. */
+    public List<byte[]> getCommandEntries() {
+        return entries.stream()
+                .map(LogEntry::getOperation)
+                .filter(byte[].class::isInstance)
+                .map(byte[].class::cast)
+                .toList();
     }
 
     public BaseLogEntry getLastEntry() {

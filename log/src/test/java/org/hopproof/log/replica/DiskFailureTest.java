@@ -26,6 +26,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Execution(ExecutionMode.CONCURRENT)
 class DiskFailureTest {
@@ -98,12 +100,14 @@ class DiskFailureTest {
         }
     }
 
-    @Test
-    void forcedRecoveryContinuesFromAHistoryThatIsLongerThanTheReadableLog() throws IOException {
+    @ParameterizedTest
+    @ValueSource(doubles = {0.002, 0.5, 0.999})
+    void forcedRecoveryContinuesFromAHistoryThatIsLongerThanTheReadableLog(double damagedFraction) throws IOException {
         try (TestGroup group = new TestGroup(root, 1)) {
             group.listAsns(1, 20);
             group.stop(0);
-            flipBit(group.getConfig(0).dataDirectory().resolve(RaftFile.FILE_NAME), length -> length / 2);
+            flipBit(group.getConfig(0).dataDirectory().resolve(RaftFile.FILE_NAME), length ->
+                    (int) (damagedFraction * length));
 
             Directory forced = ForcedRecovery.forceRecovery(group.getConfig(0), group.federationKey);
             assertThat(forced.getSize()).isEqualTo(20);

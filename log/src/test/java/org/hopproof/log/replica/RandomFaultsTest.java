@@ -1,22 +1,12 @@
 package org.hopproof.log.replica;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
-import org.hopproof.log.audit.LogHistory;
-import org.hopproof.log.client.ForkException;
-import org.hopproof.log.client.RemoteLogClient;
-import org.hopproof.log.directory.Directory;
 import org.hopproof.log.storage.RaftFile;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -27,9 +17,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Set {@code -Dhopproof.seed} and {@code -Dhopproof.rounds} for another or a longer schedule. */
 @Execution(ExecutionMode.CONCURRENT)
 class RandomFaultsTest {
-    private final AtomicBoolean isDone = new AtomicBoolean();
-    private final AtomicInteger acknowledgedCount = new AtomicInteger();
-
     @ParameterizedTest
     @CsvSource({"3, true", "5, true", "3, false", "5, false"})
     void everyReadHoldsAllEarlierAcknowledgedEntries(int replicaCount, boolean isRebooting, @TempDir Path root)
@@ -40,35 +27,21 @@ class RandomFaultsTest {
                 root,
                 replicaCount,
                 new LogReplica.Internals(50, RecoveryRule::decideSafely, RaftFile.Syncer.FDATASYNC))) {
-            List<CompletableFuture<Void>> clients = new ArrayList<>();
-            RemoteLogClient writer = group.getOperator();
-            clients.add(startThread(() -> appendUntilDone(group, writer)));
-            for (int index : all) {
-                group.saveDisk(index);
-                RemoteLogClient reader = group.connectOperator(index);
-                clients.add(startThread(() -> readUntilDone(reader)));
-            }
-            try {
+            CheckedLoad load = new CheckedLoad(group, group.getOperator());
+            try (load) {
+                for (int index : all) {
+                    group.saveDisk(index);
+                    load.startReader(group.connectOperator(index));
+                }
                 for (int round = Integer.getInteger("hopproof.rounds", 6); round > 0; round--) {
                     injectFaults(group, all, isRebooting, random);
                     group.waitUntilReady();
-                    int previousCount = acknowledgedCount.get();
-                    TestGroup.waitUntil("appends resume", () -> acknowledgedCount.get() > previousCount + 5);
+                    int previousCount = load.getAcknowledgedCount();
+                    TestGroup.waitUntil("appends resume", () -> load.getAcknowledgedCount() > previousCount + 5);
                 }
-            } finally {
-                isDone.set(true);
             }
-            clients.forEach(CompletableFuture::join);
             for (int index : all) {
-                Directory directory = group.readFrom(index);
-                assertThat(directory.getSize()).isGreaterThanOrEqualTo(acknowledgedCount.get());
-                TestGroup.waitUntil(
-                        "the history is complete",
-                        () -> group.getReplica(index).getStatus().historyHeight() >= directory.getHeight());
-                assertThat(LogHistory.load(group.getConfig(index).dataDirectory(), group.federation)
-                                .getDirectory()
-                                .getHead())
-                        .isEqualTo(directory.getHead());
+                load.assertComplete(index);
             }
         }
     }
@@ -99,31 +72,5 @@ class RandomFaultsTest {
             TimeUnit.MILLISECONDS.sleep(random.nextInt(200));
         }
         group.healLinks();
-    }
-
-    private static CompletableFuture<Void> startThread(Runnable client) {
-        return CompletableFuture.runAsync(client, task -> new Thread(task).start());
-    }
-
-    private void appendUntilDone(TestGroup group, RemoteLogClient writer) {
-        while (!isDone.get()) {
-            writer.appendAll(group.createListing(acknowledgedCount.get() + 1))
-                    .thenRun(acknowledgedCount::incrementAndGet)
-                    .exceptionally(failure -> null)
-                    .join();
-        }
-    }
-
-    private void readUntilDone(RemoteLogClient reader) {
-        Directory directory = Directory.createEmpty(reader.getFederation());
-        while (!isDone.get()) {
-            int expectedCount = acknowledgedCount.get();
-            try {
-                directory = reader.sync(directory).join();
-                assertThat(directory.getSize()).isGreaterThanOrEqualTo(expectedCount);
-            } catch (CompletionException e) {
-                assertThat(e.getCause()).isNotInstanceOf(ForkException.class).hasMessageContaining("unavailable");
-            }
-        }
     }
 }

@@ -114,6 +114,18 @@ class ReplacementTest {
     }
 
     @Test
+    void leaderThatCannotReachItsOwnAddressCountsItselfAsRunning() throws IOException {
+        try (TestGroup group = new TestGroup(root, 2)) {
+            int leader = group.waitForLeader(0, 1);
+            group.cutLinks(leader, leader);
+            group.publishReplicas(leader);
+
+            group.waitForVoters(leader, leader);
+            assertThat(group.readFrom(leader).getFederation().replicas()).isEqualTo(group.getRecords(leader));
+        }
+    }
+
+    @Test
     void removalWaitsUntilAMajorityOfTheRemainingVotersRuns() throws IOException {
         try (TestGroup group = new TestGroup(root, 3)) {
             group.stop(2);

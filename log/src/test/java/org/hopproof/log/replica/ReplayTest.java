@@ -2,10 +2,13 @@ package org.hopproof.log.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.microraft.model.log.LogEntry;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.hopproof.log.directory.Binary;
 import org.hopproof.log.directory.Command;
@@ -17,6 +20,8 @@ import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.directory.SigningKey;
 import org.hopproof.log.directory.StateHasher;
 import org.hopproof.log.storage.HistoryFile;
+import org.hopproof.log.storage.RaftCodec;
+import org.hopproof.log.storage.RaftImage;
 import org.hopproof.log.wire.SyncResponse;
 import org.hopproof.net.Address;
 import org.hopproof.net.Identity;
@@ -24,6 +29,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The replay of stored entries after a start. Entry N lists ASN N, and the feed has a digest for each directory built. */
 class ReplayTest {
@@ -137,6 +144,59 @@ class ReplayTest {
                 1, DirectoryStateMachine.encodeEntry(List.of(Commands.setReplicas(empty, federationKey, replicas))));
 
         assertThat(feed.getDirectory().getFederation().replicas()).isEqualTo(replicas);
+    }
+
+    private void prepareEntries(int count) {
+        List<LogEntry> entries = IntStream.rangeClosed(1, count)
+                .mapToObj(
+                        index -> RaftCodec.createEntry(index, 1, DirectoryStateMachine.encodeEntry(createEntry(index))))
+                .toList();
+        stateMachine.prepareReplay(new RaftImage(1, RaftImage.EMPTY.snapshot(), entries, false));
+    }
+
+    /** Allocation stands for the work on the Raft thread, since it does not depend on the machine's load. */
+    @Test
+    void commitOfPreparedEntriesDoesNotExecuteThemAgain() {
+        List<byte[]> entries = IntStream.range(0, 10)
+                .mapToObj(index -> DirectoryStateMachine.encodeEntry(Commands.listAsns(
+                        empty, federationKey, IntStream.rangeClosed(1, 4000).toArray())))
+                .toList();
+        var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
+        stateMachine.prepareReplay(RaftImage.createForced(1, 0, List.of(), new byte[0], entries));
+        stateMachine.runOperation(1, entries.get(0));
+        long startByteCount = threads.getCurrentThreadAllocatedBytes();
+        for (int index = 2; index < entries.size(); index++) {
+            stateMachine.runOperation(index, entries.get(index - 1));
+        }
+
+        assertThat(threads.getCurrentThreadAllocatedBytes() - startByteCount).isLessThan(4L * entries.get(0).length);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 7, STORED_COUNT})
+    void preparedEntriesGiveTheSameDirectoryWhereverAQueryInterruptsThem(int queryIndex) {
+        prepareEntries(STORED_COUNT);
+        commitEntries(1, queryIndex);
+        assertThat(stateMachine.runOperation(queryIndex, DirectoryStateMachine.Query.HEIGHT))
+                .isEqualTo((long) queryIndex);
+        assertThat(feed.getDirectory().getSize()).isEqualTo(queryIndex);
+        commitEntries(queryIndex + 1, STORED_COUNT + 1);
+
+        assertThat(feed.findDigest(STORED_COUNT + 1))
+                .isEqualTo(new StateHasher().computeDigest(buildExpectedDirectory(STORED_COUNT + 1)));
+    }
+
+    @Test
+    void preparedEntriesThatTheLeaderReplacesHaveNoEffect() {
+        prepareEntries(10);
+        commitEntries(1, 5);
+        stateMachine.runOperation(6, DirectoryStateMachine.encodeEntry(createEntry(7)));
+        stateMachine.runOperation(7, DirectoryStateMachine.encodeEntry(createEntry(7)));
+        queuedTasks.forEach(Runnable::run);
+
+        assertThat(feed.getDirectory().getHeight()).isEqualTo(6);
+        assertThat(feed.getDirectory().getSize()).isEqualTo(6);
+        assertThat(feed.getDirectory().findIndex(6)).isNegative();
     }
 
     @Test

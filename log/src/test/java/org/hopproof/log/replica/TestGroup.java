@@ -183,15 +183,19 @@ final class TestGroup implements AutoCloseable {
                 .join();
     }
 
-    /** Waits until replica {@code observer} is ready and has committed exactly {@code voters} as its configuration. */
+    /** Returns whether replica {@code observer} is ready and has committed exactly {@code voters} as its configuration. */
+    boolean hasVoters(int observer, int... voters) {
+        RaftNode node = running.get(observer).consensus.findNode();
+        return node != null
+                && running.get(observer).isReady()
+                && Set.copyOf(Peer.toRecords(node.getCommittedMembers().getVotingMembers()))
+                        .equals(Set.copyOf(getRecords(voters)));
+    }
+
     void waitForVoters(int observer, int... voters) {
-        waitUntil("replica " + observer + " has the voters " + Arrays.toString(voters), () -> {
-            RaftNode node = running.get(observer).consensus.findNode();
-            return node != null
-                    && running.get(observer).isReady()
-                    && Set.copyOf(Peer.toRecords(node.getCommittedMembers().getVotingMembers()))
-                            .equals(Set.copyOf(getRecords(voters)));
-        });
+        waitUntil(
+                "replica " + observer + " has the voters " + Arrays.toString(voters),
+                () -> hasVoters(observer, voters));
     }
 
     /** Gives the machines of stopped replicas a new boot id. Their disks stay. */
