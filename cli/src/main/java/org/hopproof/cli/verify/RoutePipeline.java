@@ -45,6 +45,7 @@ final class RoutePipeline implements AutoCloseable {
     }
 
     private final VerifyClient client;
+    private final SilentHosts silentHosts;
     private final boolean withEvidence;
     private final Formatter formatter;
     private final Sink sink;
@@ -61,6 +62,7 @@ final class RoutePipeline implements AutoCloseable {
     RoutePipeline(VerifyClient client, boolean withEvidence, Formatter formatter, Sink sink) {
         this.formatter = formatter;
         this.client = client;
+        silentHosts = new SilentHosts(client::openSession);
         this.withEvidence = withEvidence;
         this.sink = sink;
     }
@@ -103,14 +105,24 @@ final class RoutePipeline implements AutoCloseable {
         }
     }
 
-    private CompletableFuture<Void> verifyRoutes(List<Route> routes, int attempt) {
+    private CompletableFuture<Void> verifyRoutes(List<Route> candidates, int attempt) {
+        List<Route> routes = new ArrayList<>();
+        for (Route route : candidates) {
+            route.result = silentHosts.findRefusal(requireNonNull(route.request).profile());
+            if (route.result == null) {
+                routes.add(route);
+            }
+        }
+        long sentNanos = System.nanoTime();
         List<VerifyClient.Request> requests =
                 routes.stream().map(route -> requireNonNull(route.request)).toList();
         return client.verifyAll(requests, withEvidence).thenCompose(results -> {
+            long nowNanos = System.nanoTime();
             List<Route> missed = new ArrayList<>();
             for (int index = 0; index < routes.size(); index++) {
                 Result result = results.get(index);
                 routes.get(index).result = result;
+                silentHosts.recordResult(requests.get(index).profile(), result, sentNanos, nowNanos);
                 if ((result.reason == Reason.OVERLOADED || result.reason == Reason.TIMEOUT)
                         && attempt < MAX_ATTEMPT_COUNT) {
                     missed.add(routes.get(index));
