@@ -127,6 +127,14 @@ public final class NetworkVerifier implements Verifier, WatchedTable {
     }
 
     @Override
+    public void repeatLeakReports(long sessionId, long[] routeIds) {
+        for (VerifierLoop loop : group.loops) {
+            loop.eventLoop.execute(() ->
+                    loop.watcher.findTables(ownPolicy).forEach(table -> table.repeatLeakReports(sessionId, routeIds)));
+        }
+    }
+
+    @Override
     public List<BlockedHop> listBlockedHops() {
         return blockedHops.listHops(LogReader.toMillis(group.clock.getMonotonicNanos())).stream()
                 .filter(hop -> !isAnswered(hop))

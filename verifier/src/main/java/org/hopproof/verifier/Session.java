@@ -135,6 +135,11 @@ final class Session implements VerifierSession, RouteTable.Listener {
     }
 
     @Override
+    public long getSessionId() {
+        return id;
+    }
+
+    @Override
     public void onLeakEnd(long routeId) {
         loop.counters.leakingRouteCount--;
         verifier.leakListeners.forEach(leakListener -> runGuarded(() -> leakListener.onLeakEnd(id, routeId)));

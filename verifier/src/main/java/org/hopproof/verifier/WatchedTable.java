@@ -47,6 +47,9 @@ public interface WatchedTable {
 
     void removeListener(Listener listener);
 
+    /** Reports those of a session's {@code routeIds} that still leak to the listeners again, after a new evaluation. */
+    void repeatLeakReports(long sessionId, long[] routeIds);
+
     CompletableFuture<List<NeighborCount>> countRoutesByNeighbor();
 
     /** Returns up to 1,000 hops that were blocked in the last ten minutes and are still unanswered, oldest first. */

@@ -8,7 +8,7 @@ import org.hopproof.core.verdict.Result;
 final class LeakReports implements WatchedTable.Listener {
     final Map<Long, Result> resultsByRouteId = new HashMap<>();
     private final String clientName;
-    private long sessionId;
+    long sessionId;
 
     LeakReports(WatchedTable table, String clientName) {
         this.clientName = clientName;

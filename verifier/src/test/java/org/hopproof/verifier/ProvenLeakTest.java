@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.verifier.SimulatedFederation.createTaggedPath;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.hopproof.core.path.Role;
+import org.hopproof.core.path.Update;
 import org.hopproof.core.policy.AspaRecords;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.core.verdict.Answer;
@@ -95,6 +97,23 @@ class ProvenLeakTest extends SimulationTestBase {
 
         assertThat(router.results.get(1L).reason).isEqualTo(Reason.STALE_LOG);
         assertThat(router.results.get(1L).leakProven).isFalse();
+        assertThat(router.results.get(1L).hopCount).isEqualTo(LEAKED_PATH.length - 1);
+        Result received = router.announceRoute(2, Update.of(Role.PROVIDER, LEAKER, WEST, ORIGIN));
+        assertThat(received.reason).isEqualTo(Reason.STALE_LOG);
+        assertThat(Arrays.copyOf(received.asns, received.hopCount + 1)).containsExactly(ORIGIN, WEST, LEAKER, 99);
+    }
+
+    @Test
+    void reportsALeakAgainOnRequestWithoutAPushToTheRouter() {
+        LeakReports reports = new LeakReports(verifier, "router");
+        router.announceRoute(1, createPath(LEAKED_PATH));
+        reports.resultsByRouteId.clear();
+
+        verifier.repeatLeakReports(reports.sessionId, new long[] {1, 2});
+        federation.advanceTime(5_000);
+
+        assertThat(reports.resultsByRouteId).containsOnlyKeys(1L);
+        assertThat(router.changeCount).isZero();
     }
 
     @Test

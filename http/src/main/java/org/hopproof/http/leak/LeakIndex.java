@@ -2,6 +2,7 @@ package org.hopproof.http.leak;
 
 import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -108,6 +109,23 @@ final class LeakIndex {
             routeIds.addAll(session.unindexedRouteIds);
         }
         return routeIds;
+    }
+
+    /** Asks the verifier to report up to {@code maxCount} unindexed leaks again, and returns their number. */
+    int requestUnindexedLeaks(LeakTracker.ReportRequester requester, int maxCount) {
+        int count = 0;
+        for (Long2ObjectMap.Entry<Session> session : sessions.long2ObjectEntrySet()) {
+            long[] routeIds = session.getValue()
+                    .unindexedRouteIds
+                    .longStream()
+                    .limit(maxCount - count)
+                    .toArray();
+            if (routeIds.length > 0) {
+                requester.repeatLeakReports(verifier, session.getLongKey(), routeIds);
+                count += routeIds.length;
+            }
+        }
+        return count;
     }
 
     void addUnindexedLeak(long sessionId, long routeId, long nowMillis) {

@@ -36,6 +36,11 @@ public final class LeakTracker implements AutoCloseable {
     private static final int POLL_MILLIS = 50;
     private static final int SAVE_MILLIS = 1000;
 
+    /** Each request for unindexed leaks makes the verifiers evaluate up to this many paths. */
+    private static final int MAX_REINDEX_COUNT = 16_384;
+
+    private static final int REINDEX_MILLIS = 3000;
+
     /** A query waits for at most this many changes. */
     private static final int MAX_SLICE_CHANGE_COUNT = 16_384;
 
@@ -45,6 +50,12 @@ public final class LeakTracker implements AutoCloseable {
      */
     record Limits(long maxBytes, Duration firstRetryDelay) {
         static final Limits DEFAULT = new Limits(Runtime.getRuntime().maxMemory() / 5, Duration.ofSeconds(1));
+    }
+
+    /** Calls {@link WatchedTable#repeatLeakReports} for network {@code asn}. */
+    @FunctionalInterface
+    interface ReportRequester {
+        void repeatLeakReports(int asn, long sessionId, long[] routeIds);
     }
 
     private final ScheduledExecutorService executor =
@@ -65,13 +76,27 @@ public final class LeakTracker implements AutoCloseable {
     /** Starts to follow the networks of {@code host}, which must have no route yet. */
     public static LeakTracker start(LeakSettings settings, Host host, Path dataDirectory) {
         List<Integer> asns = host.getNodes().stream().map(Node::getAsn).toList();
-        LeakTracker tracker = new LeakTracker(settings, asns, dataDirectory, host.getClock(), Limits.DEFAULT);
+        LeakTracker tracker = new LeakTracker(
+                settings,
+                asns,
+                dataDirectory,
+                host.getClock(),
+                Limits.DEFAULT,
+                (asn, sessionId, routeIds) -> Objects.requireNonNull(host.findNode(asn))
+                        .getWatchedTable()
+                        .repeatLeakReports(sessionId, routeIds));
         host.getNodes().forEach(node -> node.getWatchedTable().addListener(tracker.createListener(node.getAsn())));
         return tracker;
     }
 
     /** An unreadable history does not stop the node; {@link #getStatus} reports it. */
-    LeakTracker(LeakSettings settings, List<Integer> asns, Path dataDirectory, Clock clock, Limits limits) {
+    LeakTracker(
+            LeakSettings settings,
+            List<Integer> asns,
+            Path dataDirectory,
+            Clock clock,
+            Limits limits,
+            ReportRequester requester) {
         this.clock = clock;
         changes = new ChangeQueue(asn -> Objects.requireNonNull(indexes.get(asn)), usedBytes, limits.maxBytes());
         incidents = new IncidentTable(settings, clock);
@@ -90,6 +115,21 @@ public final class LeakTracker implements AutoCloseable {
                 () -> runLogged(this::applyChanges), POLL_MILLIS, POLL_MILLIS, TimeUnit.MILLISECONDS);
         executor.scheduleWithFixedDelay(
                 () -> runLogged(this::saveAndNotify), SAVE_MILLIS, SAVE_MILLIS, TimeUnit.MILLISECONDS);
+        executor.scheduleWithFixedDelay(
+                () -> runLogged(() -> requestUnindexedLeaks(requester, limits.maxBytes())),
+                REINDEX_MILLIS,
+                REINDEX_MILLIS,
+                TimeUnit.MILLISECONDS);
+    }
+
+    /** Waits until half of the memory is free, since a report takes more of it in the queue than in the index. */
+    private void requestUnindexedLeaks(ReportRequester requester, long maxBytes) {
+        int remainingCount = usedBytes.get() < maxBytes / 2 ? MAX_REINDEX_COUNT : 0;
+        for (LeakIndex index : indexes.values()) {
+            if (remainingCount > 0 && index.getCounts().unindexedRouteCount() > 0) {
+                remainingCount -= index.requestUnindexedLeaks(requester, remainingCount);
+            }
+        }
     }
 
     WatchedTable.Listener createListener(int asn) {

@@ -16,13 +16,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Answer;
@@ -63,6 +66,7 @@ class LeakTrackerTest {
     private volatile int failureStatus = 500;
     private volatile String retryAfter = "";
     private volatile CompletableFuture<Void> receiverAvailability = CompletableFuture.completedFuture(null);
+    private final Set<Long> requestedRouteIds = ConcurrentHashMap.newKeySet();
     private HttpServer receiver;
     private LeakTracker tracker;
     private WatchedTable.Listener listener;
@@ -102,7 +106,13 @@ class LeakTrackerTest {
         };
         String url = hasWebhook ? "http://127.0.0.1:" + receiver.getAddress().getPort() + "/hook" : null;
         LeakTracker.Limits limits = new LeakTracker.Limits(maxBytes, Duration.ofMillis(2));
-        tracker = new LeakTracker(new LeakSettings(url, 60), List.of(VERIFIER), directory, clock, limits);
+        tracker = new LeakTracker(
+                new LeakSettings(url, 60),
+                List.of(VERIFIER),
+                directory,
+                clock,
+                limits,
+                (asn, sessionId, routeIds) -> LongStream.of(routeIds).forEach(requestedRouteIds::add));
         listener = tracker.createListener(VERIFIER);
     }
 
@@ -506,5 +516,25 @@ class LeakTrackerTest {
                 .isEqualTo(IntStream.range(0, 30)
                         .mapToObj(LeakTrackerTest::formatPrefix)
                         .toList());
+    }
+
+    @Test
+    void listsALeakThatStartedAtTheMemoryLimitOnceMemoryIsFree() throws Exception {
+        startTracker(false, 100_000);
+        for (int id = 0; id < 2000; id++) {
+            listener.onLeakStart(createLeak(1, id, formatPrefix(id), 20, 30));
+            if (id % 100 == 0) {
+                // The queue's share of the memory is then free, so that the index fills.
+                listIncidents();
+            }
+        }
+        RouteReport lateLeak = createLeak(2, 5000, formatPrefix(1), 21, 30);
+        listener.onLeakStart(lateLeak);
+        assertThat(listPrefixes(21, 0, null)).isEmpty();
+        listener.onSessionEnd(1);
+        waitUntil(() -> requestedRouteIds.contains(5000L), isRequested -> isRequested);
+        listener.onLeakStart(lateLeak);
+        assertThat(listPrefixes(21, 0, null)).containsExactly(formatPrefix(1));
+        assertThat(tracker.getCounts(VERIFIER).unindexedRouteCount()).isZero();
     }
 }

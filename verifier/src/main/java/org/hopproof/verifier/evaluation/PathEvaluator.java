@@ -64,7 +64,7 @@ final class PathEvaluator {
         evaluation.lacksLinkToken = false;
         evaluation.awaitsPeerClaims = false;
         if (!log.isUsable()) {
-            return setUnproven(Reason.STALE_LOG);
+            return setUnproven(source, Reason.STALE_LOG);
         }
         Directory directory = log.getDirectory();
         Relation relation = Relation.NONE;
@@ -73,7 +73,7 @@ final class PathEvaluator {
         } else {
             OwnPolicy.Snapshot own = source.ownPolicy.findSnapshot(directory);
             if (own == null) {
-                return setUnproven(Reason.NO_COMMITMENT);
+                return setUnproven(source, Reason.NO_COMMITMENT);
             }
             result.reset(hopCount + 1);
             relation = readOwnHop(source, own, directory);
@@ -223,9 +223,10 @@ final class PathEvaluator {
         return index >= 0 && log.getDirectory().isMember(index) ? Answer.NONE : records.getAnswer(asn, subject);
     }
 
-    private boolean setUnproven(Reason reason) {
+    private boolean setUnproven(PathSource source, Reason reason) {
         NormalizedPath path = evaluation.path;
-        result.reset(path.getHopCount());
+        result.reset(path.getRole() == Role.OBSERVER ? path.getHopCount() : path.length);
+        result.asns[result.hopCount] = source.querier.asn();
         System.arraycopy(path.asns, 0, result.asns, 0, path.length);
         for (int hop = 0; hop < result.hopCount; hop++) {
             result.setHop(hop, HopType.UNPROVEN, Answer.NONE, 0, Answer.NONE, 0);

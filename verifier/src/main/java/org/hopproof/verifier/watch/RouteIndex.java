@@ -24,7 +24,12 @@ final class RouteIndex {
     }
 
     boolean containsKey(long routeId) {
-        return isDense(routeId) ? denseRoutes[(int) routeId] != NO_ROUTE : sparseRoutes.findId(routeId) != NO_ROUTE;
+        return get(routeId) != NO_ROUTE;
+    }
+
+    /** Returns the route, or {@link WatchedPaths#NO_ROUTE}. */
+    int get(long routeId) {
+        return isDense(routeId) ? denseRoutes[(int) routeId] : sparseRoutes.findId(routeId);
     }
 
     /** Returns the replaced route, or {@link WatchedPaths#NO_ROUTE}. */

@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 public final class RouteTable extends PathSource {
     /** Receives what happens to the routes. It must not call back into the table, or keep an argument. */
     public interface Listener {
+        long getSessionId();
+
         void onRouteResult(long routeId, Result result, boolean isFirstResult);
 
         /** {@code isNew} is false when the route had another result with a proven leak. */
@@ -112,6 +114,24 @@ public final class RouteTable extends PathSource {
         int oldSize = routes.getSize();
         endLeak(routeId, routes.removeRoute(routeId));
         watcher.watchedRouteCount += routes.getSize() - oldSize;
+    }
+
+    /** Does nothing unless this is the table of {@code sessionId}. A table keeps no result, so the paths are evaluated again. */
+    public void repeatLeakReports(long sessionId, long[] routeIds) {
+        if (sessionId != listener.getSessionId()) {
+            return;
+        }
+        watcher.log.refresh();
+        for (long routeId : routeIds) {
+            int pathId = routes.findLeakedPath(routeId);
+            if (pathId != WatchedPaths.NO_PATH) {
+                // The next result then counts as one with other citations.
+                paths.setLeak(pathId, 0, paths.getLeakHopHash(pathId), paths.getCitedEnds(pathId));
+                if (!paths.hasFlag(pathId, EVALUATING)) {
+                    refresher.scheduleRetry(pathId);
+                }
+            }
+        }
     }
 
     /** Ends every leak. The listener is not called afterwards. */

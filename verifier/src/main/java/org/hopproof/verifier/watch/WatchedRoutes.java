@@ -49,6 +49,14 @@ final class WatchedRoutes {
         return routesById.containsKey(routeId);
     }
 
+    /** Returns the path of {@code routeId} if its last result has a proven leak, and else {@link WatchedPaths#NO_PATH}. */
+    int findLeakedPath(long routeId) {
+        int route = routesById.get(routeId);
+        return route != NO_ROUTE && ResultCodes.isLeakProven(getResultCode(route))
+                ? getPathId(route)
+                : WatchedPaths.NO_PATH;
+    }
+
     /**
      * Adds a route on {@code pathId} that awaits its first result. Returns the result code of the route with the same
      * id that it replaced, or {@link ResultCodes#AWAITING}.
