@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.hopproof.core.BadInputException;
@@ -80,6 +81,10 @@ public final class NodeConfig {
 
     public static NodeConfig load(Path file) throws IOException {
         NodeConfig config = Json.readFile(Json.TOML, file, NodeConfig.class);
+        if (Files.readString(file).replace("\uFEFF", "").isBlank()) {
+            // A failed write leaves such a file, and the defaults would drop its privacy limits.
+            throw new BadInputException(file + " is empty; restore it, or write 'version = 1' for the defaults");
+        }
         config.baseDirectory = requireNonNull(file.toAbsolutePath().getParent());
         config.checkValues(file.toString());
         return config;

@@ -30,6 +30,11 @@ class NodeConfigTest {
     }
 
     @Test
+    void rejectsAnEmptyFile() {
+        assertThatThrownBy(() -> loadText("\uFEFF\r\n")).hasMessageContaining("is empty");
+    }
+
+    @Test
     void keepsEveryValueThroughSaveAndLoad() throws IOException {
         NodeConfig config = loadText("""
                 threads = 3

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides for each request whether this host may answer for a network: the mirror binds the host to it, and the prover
- * has the logged secrets and root. What a {@link Prover} publishes is not enough, because the committer's thread
+ * has the logged secrets and root, and has asked the other hosts what it missed while it was away. What a {@link Prover} publishes is not enough, because the committer's thread
  * publishes it, and that thread may be late or blocked on the disk. Thread-safe; never blocks.
  */
 public final class AnswerCheck {
@@ -28,10 +28,13 @@ public final class AnswerCheck {
     private final Fingerprint host;
     private final Clock clock;
     private final Supplier<LogView> appliedView;
+    private final PartnerCatchUp catchUp;
     private volatile boolean isReplaced;
 
     /** @param appliedView the view that the committer has applied to all provers */
-    AnswerCheck(LogMirror mirror, Fingerprint host, Clock clock, Supplier<LogView> appliedView) {
+    AnswerCheck(
+            LogMirror mirror, Fingerprint host, Clock clock, Supplier<LogView> appliedView, PartnerCatchUp catchUp) {
+        this.catchUp = catchUp;
         this.mirror = mirror;
         this.host = host;
         this.clock = clock;
@@ -91,9 +94,11 @@ public final class AnswerCheck {
         // Read first, so that the mirror's view is not the older one.
         LogView applied = appliedView.get();
         LogView view = mirror.getView();
-        if (view.directory().sharesNetworks(applied.directory())) {
-            return null;
-        }
+        State denial = view.directory().sharesNetworks(applied.directory()) ? null : compareWithLog(prover, view);
+        return denial == null && !catchUp.isCaughtUp(view) && prover.hasPartners() ? State.CATCHING_UP : denial;
+    }
+
+    private @Nullable State compareWithLog(Prover prover, LogView view) {
         LoggedNetwork logged = LoggedNetwork.find(view.directory(), prover.getAsn());
         if (logged == null || !logged.isHostedBy(host)) {
             return logged == null ? State.NOT_ADMITTED : State.MOVED;

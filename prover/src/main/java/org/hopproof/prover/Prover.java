@@ -475,7 +475,11 @@ public final class Prover {
     }
 
     private void configureBudget(Budget target, NetworkSecrets secrets) {
-        target.setState(BudgetState.decode(secrets.budgetState()));
+        BudgetState state = BudgetState.decode(secrets.budgetState());
+        if (!hasMergedAllPartners()) {
+            target.ignoreEarlierReset(state);
+        }
+        target.setState(state);
         target.setShare(
                 Math.max(0, secrets.findHostPosition(partnerTable.getLocalFingerprint())),
                 Math.max(1, secrets.hosts().size()));

@@ -18,9 +18,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.hopproof.core.path.Asn;
 import org.hopproof.log.client.LogMirror;
 import org.hopproof.log.client.LogView;
@@ -33,6 +33,7 @@ import org.hopproof.prover.budget.BudgetGroup;
 import org.hopproof.prover.budget.BudgetSettings;
 import org.hopproof.prover.budget.BudgetSpec;
 import org.hopproof.prover.budget.BudgetState;
+import org.hopproof.prover.budget.HostCheckpoint;
 import org.hopproof.prover.replication.CustomerChange;
 import org.hopproof.prover.replication.Partner;
 import org.hopproof.prover.replication.PartnerTable;
@@ -73,6 +74,8 @@ public final class ProverGroup implements QuestionHandler, Closeable {
     private final AtomicLong credentialVersion = new AtomicLong();
     private final Queue<Delivery> deliveries = new ConcurrentLinkedQueue<>();
     private final Responder responder;
+    private final SettingsCoordinator settingsCoordinator;
+    private final PartnerCatchUp catchUp;
     private final AnswerCheck answerCheck;
     private final ReadBarrier readBarrier;
     private final Queue<ChangeRequest> requests = new ConcurrentLinkedQueue<>();
@@ -118,8 +121,10 @@ public final class ProverGroup implements QuestionHandler, Closeable {
         provers.forEach(prover -> proverByAsn.put(prover.getAsn(), prover));
         committer = new Committer(provers, store, mirror, host, clock, wakeups::release);
         responder = new Responder(mirror, questionCounters);
-        answerCheck = new AnswerCheck(mirror, host, clock, committer::getAppliedView);
-        readBarrier = new ReadBarrier(mirror, host, answerCheck, new LocalNetworks());
+        settingsCoordinator = new SettingsCoordinator(mirror, provers);
+        catchUp = new PartnerCatchUp(mirror, partnerTable, settingsCoordinator, new LocalNetworks());
+        answerCheck = new AnswerCheck(mirror, host, clock, committer::getAppliedView, catchUp);
+        readBarrier = new ReadBarrier(mirror, host, answerCheck, catchUp, new LocalNetworks());
         lock = DataDirectoryLock.acquire(dataDirectory);
     }
 
@@ -149,6 +154,7 @@ public final class ProverGroup implements QuestionHandler, Closeable {
 
     /** Connects to the other hosts of the networks, now and whenever a standby is added. Call it once. */
     public void startReplication(Replicator.Settings settings) throws IOException {
+        settingsCoordinator.setSettings(settings.sharedSettings());
         replicator = new Replicator(settings, partnerTable, new LocalNetworks(), store, mirror);
     }
 
@@ -171,7 +177,9 @@ public final class ProverGroup implements QuestionHandler, Closeable {
 
     /** Returns the number of networks with a change that another of their hosts has not confirmed. */
     public int countUnreplicated() {
-        return (int) provers.stream().filter(prover -> !prover.hasAllCopies()).count();
+        return (int) provers.stream()
+                .filter(prover -> !prover.hasAllCopies() || !settingsCoordinator.isReplicated(prover))
+                .count();
     }
 
     /** Stops all provers for good, because another process has started with this host's key. */
@@ -202,6 +210,10 @@ public final class ProverGroup implements QuestionHandler, Closeable {
                 && (view.isUsable(clock) || !(prover.hasPartners() || mirror.isDenied()));
     }
 
+    public SettingsCoordinator getSettingsCoordinator() {
+        return settingsCoordinator;
+    }
+
     public AnswerCheck getAnswerCheck() {
         return answerCheck;
     }
@@ -226,7 +238,8 @@ public final class ProverGroup implements QuestionHandler, Closeable {
                     State state = prover.getStatus().state();
                     return state == State.STARTING || (state == State.CATCHING_UP && prover.hasLivePartner());
                 })
-                && getPartners().stream().allMatch(partner -> partner.isUp() || partner.isDown());
+                && getPartners().stream().allMatch(partner -> partner.isUp() || partner.isDown())
+                && (getPartners().isEmpty() || catchUp.isCaughtUp(mirror.getView()));
     }
 
     /** Returns whether routers should use this host for any of its networks. */
@@ -236,12 +249,17 @@ public final class ProverGroup implements QuestionHandler, Closeable {
 
     /** Returns the number of provers in each state that has any. */
     public Map<State, Integer> countByState() {
-        return countStates(answerCheck::getStatus);
+        return countStates(provers.stream().map(answerCheck::getStatus));
     }
 
-    private Map<State, Integer> countStates(Function<Prover, ProverStatus> statusReader) {
+    /** Like {@link #countByState}, for the provers that accept no credential. */
+    public Map<State, Integer> countOutdatedByState() {
+        return countStates(provers.stream().filter(Prover::isOutdated).map(answerCheck::getStatus));
+    }
+
+    private static Map<State, Integer> countStates(Stream<ProverStatus> statuses) {
         Map<State, Integer> counts = new EnumMap<>(State.class);
-        provers.forEach(prover -> counts.merge(statusReader.apply(prover).state(), 1, Integer::sum));
+        statuses.forEach(status -> counts.merge(status.state(), 1, Integer::sum));
         return counts;
     }
 
@@ -264,6 +282,7 @@ public final class ProverGroup implements QuestionHandler, Closeable {
     /** Runs on the mirror's thread, so that open sessions lose a replaced credential while the committer is blocked. */
     private void handleSync(LogView view) {
         wakeups.release();
+        catchUp.advance();
         Directory previous = lastSyncDirectory;
         lastSyncDirectory = view.directory();
         if (previous == null || !view.directory().sharesNetworks(previous)) {
@@ -282,6 +301,7 @@ public final class ProverGroup implements QuestionHandler, Closeable {
     private void runCommitter() {
         try {
             waitForFirstSync();
+            catchUp.advance();
             openBudgets(mirror.getView().directory());
             committer.rebuildTrees();
             runRounds();
@@ -322,23 +342,37 @@ public final class ProverGroup implements QuestionHandler, Closeable {
                 })
                 .toList();
         int hostIndex = directory.findHostIndex(host);
-        long loggedCheckpoint = hostIndex < 0 ? findMovedCheckpoint(directory) : directory.getLedgerSequence(hostIndex);
-        hasLoggedLedger = loggedCheckpoint > 0;
-        BudgetGroup group = BudgetGroup.open(
-                dataDirectory.resolve(LEDGER_DIRECTORY), clock, specs, loggedCheckpoint, this::updateBudgetState);
-        provers.forEach(prover -> prover.setBudget(group.getBudget(prover.getAsn())));
-        budgets = group;
-        group.startCheckpoints(mirror, host, this::findSigner);
-    }
-
-    /** A host with a new key continues the ledger of the host that it replaces, so an old copy of that must not pass. */
-    private long findMovedCheckpoint(Directory directory) throws IOException {
-        return store.loadMoveRequests().stream()
+        int[] movingIndexes = store.loadMoveRequests().stream()
                 .mapToInt(directory::findIndex)
-                .filter(index -> index >= 0 && directory.getCommitterIndex(index) >= 0)
-                .mapToLong(index -> directory.getLedgerSequence(directory.getCommitterIndex(index)))
-                .max()
-                .orElse(0);
+                .filter(index -> index >= 0
+                        && directory.getCommitterIndex(index) >= 0
+                        && !directory.isHostedBy(index, hostIndex))
+                .toArray();
+        // A host with a new key continues the files of the host that it replaces, so an old copy of those must not
+        // pass.
+        HostCheckpoint logged = hostIndex >= 0
+                ? HostCheckpoint.read(directory, hostIndex)
+                : IntStream.of(movingIndexes)
+                        .mapToObj(index -> HostCheckpoint.read(directory, directory.getCommitterIndex(index)))
+                        .reduce(HostCheckpoint.NONE, HostCheckpoint::mergeLatest);
+        hasLoggedLedger = logged.ledgerCheckpoint() > 0;
+        BudgetGroup group = BudgetGroup.open(
+                dataDirectory.resolve(LEDGER_DIRECTORY),
+                clock,
+                specs,
+                logged.ledgerCheckpoint(),
+                this::updateBudgetState);
+        if (hostIndex >= 0) {
+            // A network that returns to a former host finds an account that lacks what it paid elsewhere.
+            IntStream.of(movingIndexes)
+                    .forEach(index -> group.getBudget(directory.getAsn(index)).markLost());
+        } else if (!logged.equals(HostCheckpoint.NONE)) {
+            group.repeatCheckpoint();
+        }
+        provers.forEach(prover -> prover.setBudget(group.getBudget(prover.getAsn())));
+        settingsCoordinator.setBudgets(group, logged.settingsGeneration());
+        budgets = group;
+        group.startCheckpoints(mirror, host, this::findSigner, settingsCoordinator::getGeneration);
     }
 
     private CompletableFuture<?> updateBudgetState(int asn, UnaryOperator<BudgetState> update) {
@@ -445,6 +479,7 @@ public final class ProverGroup implements QuestionHandler, Closeable {
 
         @Override
         public void handleProgress() {
+            catchUp.advance();
             wakeups.release();
         }
     }
@@ -469,7 +504,7 @@ public final class ProverGroup implements QuestionHandler, Closeable {
     }
 
     private void reportStates() {
-        Map<State, Integer> counts = countStates(Prover::getStatus);
+        Map<State, Integer> counts = countStates(provers.stream().map(Prover::getStatus));
         counts.forEach((state, count) -> {
             if (!count.equals(loggedCounts.get(state))) {
                 logState(state, count);

@@ -25,12 +25,19 @@ public final class ReadBarrier {
     private final LogMirror mirror;
     private final Fingerprint host;
     private final AnswerCheck answerCheck;
+    private final PartnerCatchUp catchUp;
     private final Replicator.Local local;
 
-    ReadBarrier(LogMirror mirror, Fingerprint host, AnswerCheck answerCheck, Replicator.Local local) {
+    ReadBarrier(
+            LogMirror mirror,
+            Fingerprint host,
+            AnswerCheck answerCheck,
+            PartnerCatchUp catchUp,
+            Replicator.Local local) {
         this.mirror = mirror;
         this.host = host;
         this.answerCheck = answerCheck;
+        this.catchUp = catchUp;
         this.local = local;
     }
 
@@ -64,7 +71,7 @@ public final class ReadBarrier {
         }
         return CompletableFuture.allOf(copies.values().toArray(CompletableFuture<?>[]::new))
                 .thenCompose(fetched -> mirror.syncNow()
-                        .thenCompose(view -> mergeCopies(copies))
+                        .thenCompose(view -> CompletableFuture.allOf(mergeCopies(copies), catchUp.whenIdle()))
                         .orTimeout(CATCH_UP_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS))
                 .handle((merged, failure) -> {
                     if (failure != null) {

@@ -7,6 +7,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.UncheckedIOException;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeoutException;
 import org.hopproof.core.BadInputException;
 import org.hopproof.net.Json;
@@ -43,6 +44,9 @@ public record ApiResponse(HttpResponseStatus status, String contentType, byte[] 
         } else if (failure instanceof TimeoutException) {
             status = HttpResponseStatus.SERVICE_UNAVAILABLE;
             message = "the node did not complete the request in time; a change may still take effect";
+        } else if (failure instanceof RejectedExecutionException) {
+            status = HttpResponseStatus.SERVICE_UNAVAILABLE;
+            message = "the node is stopping; a change may still take effect";
         } else {
             LOG.error("HTTP handler failed", failure);
             status = HttpResponseStatus.INTERNAL_SERVER_ERROR;

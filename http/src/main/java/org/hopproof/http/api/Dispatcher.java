@@ -24,6 +24,7 @@ import org.hopproof.core.path.Asn;
 import org.hopproof.node.Host;
 import org.hopproof.node.Node;
 import org.hopproof.prover.ProverStatus;
+import org.hopproof.prover.ProverUnavailableException;
 import org.hopproof.prover.store.Access;
 import org.hopproof.prover.store.Credentials;
 import org.jspecify.annotations.Nullable;
@@ -130,15 +131,22 @@ final class Dispatcher {
         if (hostOperation != null) {
             checkMethod(request.method(), READ_METHODS);
             String credential = parseCredential(request, query);
-            if (credential.startsWith(Credentials.METRICS_PREFIX)) {
-                return openMetrics(hostOperation, credential, query, connection);
+            try {
+                return credential.startsWith(Credentials.METRICS_PREFIX)
+                        ? openMetrics(hostOperation, credential, query, connection)
+                        : openOperation(
+                                hostOperation,
+                                findOwner(node -> node.authenticate(credential) != null),
+                                credential,
+                                query,
+                                connection);
+            } catch (ProverUnavailableException e) {
+                if (!query.getPath().equals(METRICS_PATH)) {
+                    throw e;
+                }
+                connection.sendResponse(Metrics.formatOutdated(host.getProvers().countOutdatedByState()));
+                return Exchange.DISCARD;
             }
-            return openOperation(
-                    hostOperation,
-                    findOwner(node -> node.authenticate(credential) != null),
-                    credential,
-                    query,
-                    connection);
         }
         Matcher path = NETWORK_PATH.matcher(query.getPath());
         Map<HttpMethod, Operation> byMethod = path.matches() ? operations.get(path.group(2)) : null;

@@ -1,6 +1,7 @@
 package org.hopproof.http.api;
 
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,7 @@ import org.hopproof.core.BadInputException;
 import org.hopproof.core.Labels;
 import org.hopproof.core.path.Asn;
 import org.hopproof.node.Host;
+import org.hopproof.prover.SettingsCoordinator;
 import org.hopproof.prover.replication.Partner;
 import org.hopproof.prover.store.Access;
 import org.hopproof.router.enforcement.EnforcedRouter;
@@ -54,7 +56,11 @@ record EnforcementEndpoints(Host host, Enforcement enforcement) {
         return List.of(
                 new Endpoint(HttpMethod.GET, "enforcement", Access.ROUTER, request -> {
                     request.getQuery().checkNames();
-                    return createReport(request.getNode().getAsn());
+                    return host.getProvers()
+                            .getSettingsCoordinator()
+                            .fetchSettings(request.getNode().getProver())
+                            .thenApplyAsync(
+                                    unused -> createReport(request.getNode().getAsn()));
                 }),
                 new Endpoint(HttpMethod.GET, "enforcement/routes", Access.ROUTER, this::listRoutes),
                 createChange(HttpMethod.PUT, "enforcement/mode", this::setMode),
@@ -75,9 +81,18 @@ record EnforcementEndpoints(Host host, Enforcement enforcement) {
         return new Endpoint(method, path, Access.OPERATOR, request -> {
             request.getQuery().checkNames(parameterNames);
             int asn = request.getNode().getAsn();
-            change.apply(asn, request);
+            SettingsCoordinator coordinator = host.getProvers().getSettingsCoordinator();
+            coordinator.prepareChange(request.getNode().getProver());
+            try {
+                change.apply(asn, request);
+            } catch (IOException e) {
+                throw new ApiException(
+                        HttpResponseStatus.SERVICE_UNAVAILABLE,
+                        "cannot save the enforcement settings: " + e.getMessage() + "; the change is not in effect");
+            }
             long startNanos = host.getClock().getMonotonicNanos();
-            return enforcement.whenApplied(asn).thenComposeAsync(unused -> reportWhenReplicated(asn, startNanos));
+            return CompletableFuture.allOf(enforcement.whenApplied(asn), coordinator.whenLogged())
+                    .thenComposeAsync(unused -> reportWhenReplicated(asn, startNanos));
         });
     }
 

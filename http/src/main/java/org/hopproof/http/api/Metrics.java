@@ -4,13 +4,17 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.hopproof.core.Labels;
 import org.hopproof.http.aspa.AspaStatus;
 import org.hopproof.http.leak.LeakStatus;
 import org.hopproof.net.MetricSet;
+import org.hopproof.prover.ProverStatus;
 import org.hopproof.transport.TransportStatus;
 import org.hopproof.verifier.VerifierStatistics;
 
@@ -23,7 +27,7 @@ final class Metrics {
 
     private Metrics() {}
 
-    static ApiResponse formatResponse(HostStatus status, EnforcementHealth enforcement) throws IOException {
+    static ApiResponse formatResponse(HostStatus status, EnforcementHealth enforcement) {
         Metrics metrics = new Metrics();
         metrics.addHostMetrics(status);
         metrics.addVerifierMetrics(status.statistics().verifier());
@@ -33,8 +37,30 @@ final class Metrics {
         enforcement.addMetrics(metrics.series);
         metrics.addLeakMetrics(status.leaks());
         metrics.addAspaMetrics(status.aspa());
+        return metrics.formatSeries();
+    }
+
+    /** For a host that can confirm no credential. It discloses no more than the error of any other request does. */
+    static ApiResponse formatOutdated(Map<ProverStatus.State, Integer> outdatedCounts) {
+        Metrics metrics = new Metrics();
+        Map<String, Integer> countsByLabel = new LinkedHashMap<>();
+        outdatedCounts.forEach((state, count) -> countsByLabel.put(Labels.format(state), count));
+        metrics.addReadiness(false, countsByLabel);
+        return metrics.formatSeries();
+    }
+
+    private void addReadiness(boolean isReady, Map<String, Integer> networkStates) {
+        series.addGauge("ready", "1 if /health reports ready.", isReady ? 1 : 0);
+        series.addGauge("networks", "Networks of this host, by prover state.", "state", networkStates);
+    }
+
+    private ApiResponse formatSeries() {
         ByteArrayOutputStream body = new ByteArrayOutputStream();
-        PrometheusTextFormatWriter.create().write(body, metrics.series.buildSnapshots());
+        try {
+            PrometheusTextFormatWriter.create().write(body, series.buildSnapshots());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
         return new ApiResponse(HttpResponseStatus.OK, PrometheusTextFormatWriter.CONTENT_TYPE, body.toByteArray());
     }
 
@@ -42,13 +68,12 @@ final class Metrics {
         HostStatus.Log log = status.log();
         double syncAgeSeconds = log.syncAgeMs() == null ? Double.POSITIVE_INFINITY : log.syncAgeMs() / 1000.0;
         Runtime runtime = Runtime.getRuntime();
-        series.addGauge("ready", "1 if /health reports ready.", status.ready() ? 1 : 0);
+        addReadiness(status.ready(), status.networkStates());
         series.addGauge("stalled_event_loops", "Event loops that run no task.", status.stalledEventLoopCount());
         series.addGauge("log_sync_age_seconds", "Time since the last log sync was sent.", syncAgeSeconds);
         series.addGauge("log_height", "Height of the mirrored log.", log.height());
         series.addGauge("log_members", "Member networks in the directory.", log.memberCount());
         series.addGauge("log_hosts", "Hosts in the directory.", log.hostCount());
-        series.addGauge("networks", "Networks of this host, by prover state.", "state", status.networkStates());
         series.addGauge("budgets", "Networks of this host, by budget state.", "state", status.budgetStates());
         series.addGauge("heap_used_bytes", "JVM heap in use.", runtime.totalMemory() - runtime.freeMemory());
         series.addGauge("heap_max_bytes", "JVM heap limit.", runtime.maxMemory());

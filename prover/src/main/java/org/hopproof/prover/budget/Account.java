@@ -40,8 +40,10 @@ final class Account {
     /** The wall time of the last reset. */
     long resetMillis;
 
-    /** The wall time at which the ledger was found to be lost. */
+    /** While the ledger is lost, the time of the latest reset that may precede the loss. */
     long lostMillis;
+
+    Share share = Share.WHOLE;
 
     boolean isLost;
 
@@ -54,12 +56,11 @@ final class Account {
             case RESET -> {
                 resetMillis = entry.timeMillis();
                 isLost = false;
-                refillEndMillis.clear();
-                guesses.clear();
-                publicSinceMillis.clear();
-                publicSubjects.setElements();
-                disclosedSubjects.setElements();
+                clearSpending();
+                share = entry.subject() == 0 ? share : Share.fromEntry(entry);
             }
+            case CLEAR -> clearSpending();
+            case SHARE -> share = Share.fromEntry(entry);
             case LOST -> {
                 isLost = true;
                 lostMillis = entry.timeMillis();
@@ -84,6 +85,15 @@ final class Account {
         }
     }
 
+    private void clearSpending() {
+        refillEndMillis.clear();
+        guesses.clear();
+        publicSinceMillis.clear();
+        publicSubjects.setElements();
+        disclosedSubjects.setElements();
+        share = share.withForfeitedParts(0);
+    }
+
     /** Forgets what has outlived its window, whatever the subject's relation. */
     void removeExpired(long nowMillis) {
         refillEndMillis.values().removeIf((long endMillis) -> endMillis <= nowMillis);
@@ -95,7 +105,7 @@ final class Account {
 
     /** Adds the entries that rebuild this account. */
     void addSnapshotEntries(List<LedgerEntry> entries) {
-        entries.add(new LedgerEntry(EntryType.RESET, asn, 0, 0, resetMillis));
+        entries.add(share.toEntry(EntryType.RESET, asn, resetMillis));
         if (isLost) {
             entries.add(new LedgerEntry(EntryType.LOST, asn, 0, 0, lostMillis));
         }

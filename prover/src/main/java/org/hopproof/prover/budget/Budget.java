@@ -9,6 +9,7 @@ import java.util.function.UnaryOperator;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.commitment.PeerClaims.Release;
 import org.hopproof.core.policy.Policy;
+import org.hopproof.net.Fingerprint;
 import org.hopproof.prover.budget.LedgerEntry.EntryType;
 import org.hopproof.transport.Question;
 import org.hopproof.transport.Refusal;
@@ -38,6 +39,10 @@ public final class Budget {
     private volatile BudgetState state;
 
     private volatile BudgetSettings settings;
+
+    /** The time of the last reset that was requested at this host since it started. */
+    private volatile long requestedResetMillis;
+
     private CompletableFuture<?> blockMigration = CompletableFuture.completedFuture(null);
 
     Budget(BudgetSpec spec, Limiter limiter, BudgetGroup group) {
@@ -47,6 +52,7 @@ public final class Budget {
         configuredSettings = spec.settings();
         settings = configuredSettings;
         state = spec.state();
+        limiter.ignoreResetIfLost(state.resetMillis);
         setState(spec.state());
     }
 
@@ -91,8 +97,10 @@ public final class Budget {
         }
         Tokens tokens = admission.tokens;
         long nowMillis = group.getCoarseWallMillis();
-        boolean hasLinkToken = hasLinkToken(tokens, state, question);
-        boolean usesAnswerToken = !hasLinkToken && hasAnswerToken(tokens, state, question, nowMillis);
+        byte[] linkTokenKey = findLinkTokenKey(tokens, state, question);
+        boolean hasLinkToken = linkTokenKey != null;
+        byte[] tokenKey = hasLinkToken ? linkTokenKey : findAnswerTokenKey(tokens, state, question, nowMillis);
+        boolean usesAnswerToken = !hasLinkToken && tokenKey != null;
         boolean provesLink = hasLinkToken || (usesAnswerToken && Tokens.inheritsLinkToken(question.answerToken));
         if (!provesLink) {
             if (settings.guessLimit() == 0 || (question.requiresToken && !usesAnswerToken)) {
@@ -113,9 +121,11 @@ public final class Budget {
             admission.release = provesLink ? Release.SEED : settings.openPeerings() ? Release.SHARE : Release.NONE;
             // Renewing a token for neighbors alone would identify them, and renewing it for all would extend a guess
             // forever. So only a provider's token renews itself; that answer identifies the subject anyway.
+            // A new token ends with the key of the token that earned it.
             admission.answerToken = usesAnswerToken && !isListed(policy.providers(), question)
                     ? question.answerToken
-                    : tokens.createAnswerToken(state.tokenKey, question, provesLink, nowMillis);
+                    : tokens.createAnswerToken(
+                            tokenKey == null ? state.tokenKey : tokenKey, question, provesLink, nowMillis);
         }
     }
 
@@ -140,16 +150,29 @@ public final class Budget {
         }
     }
 
-    private boolean hasLinkToken(Tokens tokens, BudgetState state, Question question) {
-        return question.linkTokens[0] != 0
-                && (tokens.hasLinkToken(state.tokenKey, question)
-                        || (isInOverlap(state) && tokens.hasLinkToken(state.previousTokenKey, question)));
+    /** Returns the key under which {@code question} has a valid link token. */
+    private byte @Nullable [] findLinkTokenKey(Tokens tokens, BudgetState state, Question question) {
+        if (question.linkTokens[0] == 0) {
+            return null;
+        }
+        if (tokens.hasLinkToken(state.tokenKey, question)) {
+            return state.tokenKey;
+        }
+        return isInOverlap(state) && tokens.hasLinkToken(state.previousTokenKey, question)
+                ? state.previousTokenKey
+                : null;
     }
 
-    private boolean hasAnswerToken(Tokens tokens, BudgetState state, Question question, long nowMillis) {
-        return question.answerToken != 0
-                && (tokens.hasAnswerToken(state.tokenKey, question, nowMillis)
-                        || (isInOverlap(state) && tokens.hasAnswerToken(state.previousTokenKey, question, nowMillis)));
+    private byte @Nullable [] findAnswerTokenKey(Tokens tokens, BudgetState state, Question question, long nowMillis) {
+        if (question.answerToken == 0) {
+            return null;
+        }
+        if (tokens.hasAnswerToken(state.tokenKey, question, nowMillis)) {
+            return state.tokenKey;
+        }
+        return isInOverlap(state) && tokens.hasAnswerToken(state.previousTokenKey, question, nowMillis)
+                ? state.previousTokenKey
+                : null;
     }
 
     private boolean isInOverlap(BudgetState state) {
@@ -179,6 +202,22 @@ public final class Budget {
         int[] unmigratedBlocks = limiter.getUnmigratedBlocks();
         state = unmigratedBlocks.length == 0 ? newState : newState.withBlocks(true, unmigratedBlocks);
         limiter.configure(settings, newState.resetMillis);
+    }
+
+    /**
+     * Precedes {@link #setState} with a state from another host whose reset may be older than this process, and so older
+     * than a loss of the ledger. No clock can tell, since the hosts' clocks may differ.
+     */
+    public void ignoreEarlierReset(BudgetState newState) {
+        if (newState.resetMillis != requestedResetMillis) {
+            limiter.ignoreResetIfLost(newState.resetMillis);
+        }
+    }
+
+    /** Counts the budget as spent until a reset, for a network that another host has run since this ledger last did. */
+    public void markLost() {
+        limiter.markLost(state.resetMillis);
+        group.getLedger().commit();
     }
 
     public boolean hasDisclosureLimit() {
@@ -222,7 +261,12 @@ public final class Budget {
 
     /** Refills the limits on every host, and forgets disclosures and public subjects. Free subjects and blocks stay. */
     public CompletableFuture<?> reset() {
-        return updateState(stored -> stored.withReset(Math.max(group.getWallMillis(), limiter.getMinResetMillis())))
+        return updateState(stored -> {
+                    BudgetState updated =
+                            stored.withReset(Math.max(group.getWallMillis(), limiter.getMinResetMillis()));
+                    requestedResetMillis = updated.resetMillis;
+                    return updated;
+                })
                 .thenCompose(ignored -> group.getLedger().commit());
     }
 
@@ -256,6 +300,11 @@ public final class Budget {
     /** Adopts a current snapshot if the account is lost, and then any reset that the snapshot has not seen. */
     synchronized void restoreAccount(List<LedgerEntry> snapshot) {
         limiter.restoreAccount(snapshot);
+        setState(state);
+    }
+
+    synchronized void inheritAccount(Fingerprint partner, List<LedgerEntry> snapshot, boolean hasPaid) {
+        limiter.inheritAccount(partner, snapshot, hasPaid);
         setState(state);
     }
 

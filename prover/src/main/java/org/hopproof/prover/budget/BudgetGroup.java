@@ -19,6 +19,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.hopproof.core.path.Asn;
 import org.hopproof.log.client.LogMirror;
@@ -94,7 +95,7 @@ public final class BudgetGroup implements Closeable {
         try {
             group.createBudgets(specs, content, content.checkpoint() < loggedCheckpoint);
             group.ledger.start();
-        } catch (IOException | RuntimeException e) {
+        } catch (RuntimeException e) {
             group.close();
             throw e;
         }
@@ -107,6 +108,12 @@ public final class BudgetGroup implements Closeable {
         return group;
     }
 
+    /** Returns the checkpoint number of the ledger in {@code directory}, or -1 if it is missing or corrupt. */
+    public static long readCheckpoint(Path directory) throws IOException {
+        Content content = LedgerFiles.recoverContent(directory);
+        return content == null ? -1 : content.checkpoint();
+    }
+
     private void createBudgets(List<BudgetSpec> specs, Content content, boolean isRolledBack) {
         Int2ObjectMap<Account> accounts = new Int2ObjectOpenHashMap<>();
         for (LedgerEntry entry : content.entries()) {
@@ -117,7 +124,8 @@ public final class BudgetGroup implements Closeable {
             boolean isIncomplete = isRolledBack || !accounts.containsKey(spec.asn());
             Account account = accounts.computeIfAbsent(spec.asn(), Account::new);
             if (isIncomplete && spec.hasCommitment()) {
-                account.apply(new LedgerEntry(EntryType.LOST, spec.asn(), 0, 0, clock.getWallMillis()));
+                account.apply(new LedgerEntry(
+                        EntryType.LOST, spec.asn(), 0, 0, Math.max(account.lostMillis, spec.state().resetMillis)));
             }
             lostCount += account.isLost ? 1 : 0;
             budgets.put(
@@ -132,17 +140,29 @@ public final class BudgetGroup implements Closeable {
         }
     }
 
-    /** Keeps the checkpoint of {@code host} in the log current until this group is closed. */
+    /** Completes once the log holds the host's present {@link HostCheckpoint}. The ledger's number does not rise for it. */
+    public CompletableFuture<Void> repeatCheckpoint() {
+        return checkpointer.repeatCheckpoint();
+    }
+
+    /** Keeps the {@link HostCheckpoint} of {@code host} in the log current until this group is closed. */
     public void startCheckpoints(
-            LogMirror mirror, Fingerprint host, Function<Directory, Optional<Signer>> signerSource) {
+            LogMirror mirror,
+            Fingerprint host,
+            Function<Directory, Optional<Signer>> signerSource,
+            LongSupplier settingsGeneration) {
         startCheckpoints(checkpoint -> {
             Directory directory = mirror.getView().directory();
             Signer signer = signerSource
                     .apply(directory)
                     .orElseThrow(() -> new IllegalStateException("no network is bound to host " + host));
             return mirror.getClient()
-                    .appendAll(List.of(
-                            Commands.checkpointLedger(directory, signer.asn(), signer.keys(), host, checkpoint)));
+                    .appendAll(List.of(Commands.checkpointLedger(
+                            directory,
+                            signer.asn(),
+                            signer.keys(),
+                            host,
+                            new HostCheckpoint(settingsGeneration.getAsLong(), checkpoint).encode())));
         });
     }
 
@@ -178,6 +198,13 @@ public final class BudgetGroup implements Closeable {
         return content.checkpoint() < loggedCheckpoint
                 ? CompletableFuture.completedFuture(null)
                 : importAccounts(content, Budget::restoreAccount);
+    }
+
+    /** Starts each lost account of a host that has never paid from the accounts in the {@code export} of {@code partner}. */
+    public CompletableFuture<?> inheritLedger(Fingerprint partner, byte[] export) {
+        Content content = LedgerExport.decode(export, ledger.getTimeMillis());
+        return importAccounts(
+                content, (budget, snapshot) -> budget.inheritAccount(partner, snapshot, content.checkpoint() > 0));
     }
 
     private CompletableFuture<?> importAccounts(Content content, BiConsumer<Budget, List<LedgerEntry>> importer) {

@@ -200,7 +200,11 @@ public final class BudgetState {
                 subjectKey, newKey, tokenKey, newOverlapEndMillis, resetMillis, blockedQueriers, settingsOverride);
     }
 
-    BudgetState withSettings(@Nullable BudgetSettings settings) {
+    public boolean hasSettingsOverride() {
+        return settingsOverride != null;
+    }
+
+    public BudgetState withSettings(@Nullable BudgetSettings settings) {
         return new BudgetState(
                 subjectKey, tokenKey, previousTokenKey, overlapEndMillis, resetMillis, blockedQueriers, settings);
     }

@@ -63,10 +63,10 @@ final class Ledger implements Closeable {
         startNanos = clock.getMonotonicNanos();
     }
 
-    /** Makes the current state durable and starts committing. */
-    void start() throws IOException {
+    /** Makes the current state durable and starts committing. After a failed write it retries each second. */
+    void start() {
         entries.clear();
-        writeSnapshot();
+        writeBatch(List.of());
         thread.setDaemon(true);
         thread.start();
     }
@@ -158,7 +158,7 @@ final class Ledger implements Closeable {
         try {
             // After a failed fsync the journal's content is undefined, so only a snapshot restores the ledger.
             if (hasFailed || !files.hasCapacity(batch.size())) {
-                writeSnapshot();
+                files.writeSnapshot(new Content(timeMillis, checkpoint, snapshotSource.get()));
             } else {
                 files.writeCommit(new Content(timeMillis, checkpoint, batch));
             }
@@ -175,10 +175,6 @@ final class Ledger implements Closeable {
         }
         savedMillis = timeMillis;
         return null;
-    }
-
-    private void writeSnapshot() throws IOException {
-        files.writeSnapshot(new Content(timeMillis, checkpoint, snapshotSource.get()));
     }
 
     private static <T> List<T> drainQueue(Queue<T> queue) {

@@ -20,6 +20,7 @@ final class LedgerCheckpointer {
     private final ScheduledExecutorService executor;
     private @Nullable LongFunction<CompletableFuture<?>> logAppender;
     private @Nullable CompletableFuture<Void> nextCheckpoint;
+    private boolean needsNewNumber;
     private boolean isAppending;
 
     LedgerCheckpointer(Ledger ledger, ScheduledExecutorService executor) {
@@ -38,6 +39,12 @@ final class LedgerCheckpointer {
      * It never fails: the append is repeated until it succeeds.
      */
     synchronized CompletableFuture<Void> requestCheckpoint() {
+        needsNewNumber = true;
+        return repeatCheckpoint();
+    }
+
+    /** Like {@link #requestCheckpoint}, but keeps the number, so that the ledger's copies stay current. */
+    synchronized CompletableFuture<Void> repeatCheckpoint() {
         CompletableFuture<Void> requested = nextCheckpoint == null ? new CompletableFuture<>() : nextCheckpoint;
         nextCheckpoint = requested;
         startNextAppend();
@@ -47,14 +54,17 @@ final class LedgerCheckpointer {
     private void startNextAppend() {
         if (!isAppending && nextCheckpoint != null && logAppender != null) {
             isAppending = true;
-            appendCheckpoint(logAppender, nextCheckpoint);
+            appendCheckpoint(logAppender, needsNewNumber, nextCheckpoint);
+            needsNewNumber = false;
             nextCheckpoint = null;
         }
     }
 
-    private void appendCheckpoint(LongFunction<CompletableFuture<?>> appender, CompletableFuture<Void> result) {
-        ledger.createCheckpoint()
-                .thenComposeAsync(appender::apply, executor)
+    private void appendCheckpoint(
+            LongFunction<CompletableFuture<?>> appender, boolean isNew, CompletableFuture<Void> result) {
+        CompletableFuture<Long> number =
+                isNew ? ledger.createCheckpoint() : CompletableFuture.completedFuture(ledger.getDurableCheckpoint());
+        number.thenComposeAsync(appender::apply, executor)
                 .whenCompleteAsync(
                         (ignored, failure) -> {
                             if (failure == null) {
@@ -64,7 +74,7 @@ final class LedgerCheckpointer {
                                 LOGGER.debug(
                                         "The ledger checkpoint failed and will be retried: {}", failure.toString());
                                 executor.schedule(
-                                        () -> appendCheckpoint(appender, result),
+                                        () -> appendCheckpoint(appender, number.isCompletedExceptionally(), result),
                                         RETRY_DELAY_MILLIS,
                                         TimeUnit.MILLISECONDS);
                             }

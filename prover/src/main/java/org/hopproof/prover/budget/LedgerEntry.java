@@ -11,9 +11,12 @@ record LedgerEntry(EntryType type, int network, int subject, int querier, long t
 
     /** Ordinals are stored values. */
     enum EntryType {
-        /** Forgets all but the free subjects, at a wall time. Also the first entry of each network in a snapshot. */
+        /**
+         * Forgets all but the free subjects, at a wall time. Also the first entry of each network in a snapshot, where it
+         * has the fields of {@link #SHARE}, because version 0.3.0 reads exports and knows no later type.
+         */
         RESET,
-        /** Entries were found missing at a wall time, so the budget counts as spent until a reset or a restore. */
+        /** Entries were found missing, so the budget counts as spent until a restore, or a reset after {@code timeMillis}. */
         LOST,
         /** The bucket of {@code querier} (0: the shared bucket) is refilled at {@code timeMillis}. */
         BUCKET,
@@ -26,7 +29,11 @@ record LedgerEntry(EntryType type, int network, int subject, int querier, long t
         BLOCK,
         UNBLOCK,
         /** Ends {@link #LOST}: the preceding entries are from a current copy, whose last reset is at this wall time. */
-        RESTORED
+        RESTORED,
+        /** Assigns the host's {@link Share}. */
+        SHARE,
+        /** Forgets what {@link #RESET} does, and leaves the account lost. */
+        CLEAR
     }
 
     private static final EntryType[] TYPES = EntryType.values();

@@ -48,7 +48,9 @@ final class LedgerFiles implements Closeable {
     private final FileChannel journal;
     private final ByteBuffer page = ByteBuffer.allocate(PAGE_LENGTH);
     private long snapshotId;
-    private int tailIndex;
+
+    /** The journal has no capacity before the first snapshot. */
+    private int tailIndex = PAGE_COUNT;
 
     /** Opens the journal for writing. The caller must write a snapshot before the first commit. */
     LedgerFiles(Path directory) throws IOException {
@@ -71,7 +73,7 @@ final class LedgerFiles implements Closeable {
     /** Returns null if a file is missing or corrupt. An incomplete last commit is not corruption. */
     static @Nullable Content recoverContent(Path directory) throws IOException {
         Path snapshotFile = directory.resolve(SNAPSHOT_NAME);
-        if (!Files.exists(snapshotFile) || !hasJournal(directory)) {
+        if (!Files.isRegularFile(snapshotFile) || !hasJournal(directory)) {
             return null;
         }
         Block snapshot = decodeBlock(ByteBuffer.wrap(Files.readAllBytes(snapshotFile)));

@@ -6,6 +6,8 @@ import static org.hopproof.prover.budget.Account.WINDOW_MILLIS;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -16,6 +18,7 @@ import java.util.stream.IntStream;
 import org.hopproof.core.Labels;
 import org.hopproof.core.crypto.ConstantTime;
 import org.hopproof.core.path.Asn;
+import org.hopproof.net.Fingerprint;
 import org.hopproof.prover.budget.BudgetReport.Status;
 import org.hopproof.prover.budget.LedgerEntry.EntryType;
 import org.hopproof.transport.Refusal;
@@ -42,9 +45,11 @@ final class Limiter {
     private final LedgerCheckpointer checkpointer;
     private final AsnSet exhaustedQueriers = new AsnSet();
     private final IntSet pendingSubjects = new IntOpenHashSet(0);
+
+    /** The snapshots that other hosts have sent to a new host, until it has one from each. */
+    private Map<Fingerprint, List<LedgerEntry>> partnerSnapshots = Map.of();
+
     private BudgetSettings settings;
-    private int hostSlot;
-    private int hostCount = 1;
     private Status loggedStatus = Status.OPEN;
     private volatile int[] neighbors = NO_SUBJECTS;
 
@@ -135,7 +140,10 @@ final class Limiter {
      */
     synchronized void countDisclosure(int subject, boolean isDisclosure, int disclosureLimit, Admission admission) {
         boolean isRepeated = isDisclosure && account.disclosedSubjects.contains(subject);
-        if (!isRepeated && (account.isLost || account.disclosedSubjects.getSize() >= computeShare(disclosureLimit))) {
+        if (!isRepeated
+                && (account.isLost
+                        || account.disclosedSubjects.getSize()
+                                >= account.share.computeDisclosureLimit(disclosureLimit))) {
             admission.refusal = Refusal.BUDGET_EXCEEDED;
         } else if (isDisclosure) {
             if (!isRepeated) {
@@ -178,14 +186,9 @@ final class Limiter {
                         .toArray();
     }
 
-    /** Divides {@code total} among the network's hosts; the first slots get the remainder. */
-    private int computeShare(int total) {
-        return (total + hostCount - 1 - hostSlot) / hostCount;
-    }
-
     private int getChargeLimit(int bucket) {
         return bucket == ALL_QUERIERS
-                ? computeShare(settings.computeChargeLimit())
+                ? account.share.divideLimit(settings.computeChargeLimit())
                 : settings.computeQuerierChargeLimit();
     }
 
@@ -206,7 +209,10 @@ final class Limiter {
 
     /** Applies a change and queues it for the ledger. */
     synchronized void recordEntry(EntryType type, int subject, int querier, long timeMillis) {
-        LedgerEntry entry = new LedgerEntry(type, account.asn, subject, querier, timeMillis);
+        recordEntry(new LedgerEntry(type, account.asn, subject, querier, timeMillis));
+    }
+
+    private void recordEntry(LedgerEntry entry) {
         account.apply(entry);
         ledger.append(entry);
     }
@@ -218,7 +224,7 @@ final class Limiter {
             }
         }
         exhaustedQueriers.removeIf(querier -> !isBucketEmpty(querier));
-        if ((account.isLost && hostCount > 1 && settings.guessLimit() > 0) || isSmallShareSpent()) {
+        if ((account.isLost && account.share.hostCount() > 1 && settings.guessLimit() > 0) || isSmallShareSpent()) {
             sharedRefusal = Refusal.UNAVAILABLE;
         } else {
             sharedRefusal = account.isLost || isBucketEmpty(ALL_QUERIERS) ? Refusal.BUDGET_EXCEEDED : null;
@@ -229,7 +235,8 @@ final class Limiter {
     /** One route can spend such a share, so its host then sends the queriers to one with a larger share. */
     private boolean isSmallShareSpent() {
         return getChargeLimit(ALL_QUERIERS) < BudgetSettings.MIN_CHARGE_LIMIT
-                && -Math.floorDiv(-settings.computeChargeLimit(), hostCount) >= BudgetSettings.MIN_CHARGE_LIMIT
+                && -Math.floorDiv(-settings.computeChargeLimit(), account.share.hostCount())
+                        >= BudgetSettings.MIN_CHARGE_LIMIT
                 && isBucketEmpty(ALL_QUERIERS);
     }
 
@@ -252,6 +259,18 @@ final class Limiter {
         return Math.max(account.resetMillis, account.isLost ? account.lostMillis : 0) + 1;
     }
 
+    /** Keeps a lost account from taking the reset at {@code resetMillis}, which may precede the loss. */
+    synchronized void ignoreResetIfLost(long resetMillis) {
+        if (account.isLost && resetMillis > account.lostMillis) {
+            recordEntry(EntryType.LOST, 0, 0, resetMillis);
+        }
+    }
+
+    synchronized void markLost(long latestResetMillis) {
+        recordEntry(EntryType.LOST, 0, 0, latestResetMillis);
+        refreshBuckets();
+    }
+
     synchronized void configure(BudgetSettings newSettings, long resetMillis) {
         settings = newSettings;
         if (resetMillis >= getMinResetMillis()) {
@@ -260,19 +279,31 @@ final class Limiter {
         refreshLimits();
     }
 
-    /** What the share gains counts as spent, since the host that had it may have paid it out. Returns whether it grew. */
-    synchronized boolean setShare(int newHostSlot, int newHostCount) {
-        int previousLimit = getChargeLimit(ALL_QUERIERS);
-        int unspentCount = previousLimit - getSpentCount(ALL_QUERIERS);
-        hostSlot = newHostSlot;
-        hostCount = newHostCount;
-        int limit = getChargeLimit(ALL_QUERIERS);
-        if (limit > previousLimit) {
-            long refillMillis = (limit - unspentCount) * getRefillIntervalMillis(ALL_QUERIERS);
-            recordEntry(EntryType.BUCKET, 0, ALL_QUERIERS, ledger.getTimeMillis() + refillMillis);
+    /** What the share gains counts as spent, since the host that had it may have paid it out. Returns whether it changed. */
+    synchronized boolean setShare(int hostSlot, int hostCount) {
+        Share previous = account.share;
+        Share share = previous.reassign(hostSlot, hostCount);
+        if (share.equals(previous)) {
+            return false;
         }
+        long nowMillis = ledger.getTimeMillis();
+        long spentMillis = Math.max(0, account.refillEndMillis.get(ALL_QUERIERS) - nowMillis);
+        // The limit may be lower now than when a removed host paid, so this fraction does not depend on it.
+        long newSpentMillis = WINDOW_MILLIS
+                - (WINDOW_MILLIS - spentMillis) * Math.min(hostCount, previous.hostCount()) / previous.hostCount();
+        int previousLimit = getChargeLimit(ALL_QUERIERS);
+        int limit = share.divideLimit(settings.computeChargeLimit());
+        if (limit > previousLimit) {
+            int unspentCount = previousLimit - getSpentCount(ALL_QUERIERS);
+            newSpentMillis = Math.max(newSpentMillis, (limit - unspentCount) * (WINDOW_MILLIS / limit));
+        }
+        // The bucket comes first, so that a torn commit cannot leave a larger share unspent.
+        if (newSpentMillis > spentMillis) {
+            recordEntry(EntryType.BUCKET, 0, ALL_QUERIERS, nowMillis + newSpentMillis);
+        }
+        recordEntry(share.toEntry(EntryType.SHARE, account.asn, 0));
         refreshBuckets();
-        return limit > previousLimit;
+        return true;
     }
 
     /** {@code sortedAsns} become the neighbors. Returns whether a former neighbor was added to the free subjects. */
@@ -304,19 +335,64 @@ final class Limiter {
 
     /** Replaces a lost account with a current snapshot of it, unless that is lost too. */
     synchronized void restoreAccount(List<LedgerEntry> snapshot) {
-        if (!account.isLost || snapshot.stream().anyMatch(entry -> entry.type() == EntryType.LOST)) {
+        if (account.isLost && !isLost(snapshot)) {
+            replaceAccount(List.of(snapshot));
+        }
+    }
+
+    /**
+     * Starts the lost account of a host that has never paid, once every other host has sent its own. It takes the largest
+     * spent fraction, because each of them gives up a part of its share.
+     *
+     * @param hasPaid whether {@code partner} has ever recorded a checkpoint
+     */
+    synchronized void inheritAccount(Fingerprint partner, List<LedgerEntry> snapshot, boolean hasPaid) {
+        if (!account.isLost) {
             return;
         }
-        // RESTORED comes last, so that a torn commit leaves the account lost.
+        List<LedgerEntry> entries = snapshot;
+        if (isLost(snapshot)) {
+            long refillMillis = ledger.getTimeMillis() + WINDOW_MILLIS;
+            entries = hasPaid
+                    ? List.of(new LedgerEntry(EntryType.BUCKET, account.asn, 0, ALL_QUERIERS, refillMillis))
+                    : List.of();
+        }
+        partnerSnapshots = new HashMap<>(partnerSnapshots);
+        partnerSnapshots.put(partner, entries);
+        boolean hasAccount = partnerSnapshots.values().stream()
+                .flatMap(List::stream)
+                .anyMatch(entry -> entry.type() == EntryType.RESET);
+        if (hasAccount && partnerSnapshots.size() >= account.share.hostCount() - 1) {
+            replaceAccount(partnerSnapshots.values());
+        }
+    }
+
+    private static boolean isLost(List<LedgerEntry> snapshot) {
+        return snapshot.stream().anyMatch(entry -> entry.type() == EntryType.LOST);
+    }
+
+    /** Takes the most that any of {@code snapshots} has spent, and carries it over to the present share. */
+    private void replaceAccount(Collection<List<LedgerEntry>> snapshots) {
+        Share present = account.share;
+        Share saved = present.withForfeitedParts(0);
         long resetMillis = 0;
-        for (LedgerEntry entry : snapshot) {
+        recordEntry(EntryType.CLEAR, 0, 0, 0);
+        for (LedgerEntry entry : snapshots.stream().flatMap(List::stream).toList()) {
             if (entry.type() == EntryType.RESET) {
-                resetMillis = entry.timeMillis();
-            } else {
-                recordEntry(entry.type(), entry.subject(), entry.querier(), entry.timeMillis());
+                resetMillis = Math.max(resetMillis, entry.timeMillis());
+                Share other = entry.subject() == 0 ? saved : Share.fromEntry(entry);
+                saved = (other.hostCount() >= saved.hostCount() ? other : saved)
+                        .withForfeitedParts(Math.max(saved.forfeitedParts(), other.forfeitedParts()));
+            } else if (entry.type() != EntryType.BUCKET
+                    || entry.timeMillis() > account.refillEndMillis.get(entry.querier())) {
+                recordEntry(entry);
             }
         }
+        recordEntry(saved.toEntry(EntryType.SHARE, account.asn, 0));
+        setShare(present.hostSlot(), present.hostCount());
+        // RESTORED comes last, so that a torn commit leaves the account lost.
         recordEntry(EntryType.RESTORED, 0, 0, resetMillis);
+        partnerSnapshots = Map.of();
         publishFreeSubjects();
     }
 
@@ -326,7 +402,8 @@ final class Limiter {
 
     synchronized Status getStatus() {
         Integer disclosureLimit = settings.disclosureLimit();
-        int disclosureShare = disclosureLimit == null ? Integer.MAX_VALUE : computeShare(disclosureLimit);
+        int disclosureShare =
+                disclosureLimit == null ? Integer.MAX_VALUE : account.share.computeDisclosureLimit(disclosureLimit);
         int disclosedCount = account.disclosedSubjects.getSize();
         if (!ledger.isWritable()) {
             return Status.LEDGER_FAILED;

@@ -1,5 +1,6 @@
 package org.hopproof.prover.replication;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -141,9 +142,22 @@ public final class Partner {
      * call is repeated once, because the host may have closed the connection while this process was paused.
      */
     public CompletableFuture<StoredNetwork> fetchCopy(int asn) {
-        CompletableFuture<StoredNetwork> copy = callLink(open -> open.fetchCopy(asn));
-        return copy.exceptionallyCompose(failure ->
-                        callLink(open -> open.fetchCopy(asn)).orTimeout(DOWN_TIMEOUT_NANOS, TimeUnit.NANOSECONDS))
+        return callWithRetry(open -> open.fetchCopy(asn));
+    }
+
+    /** Like {@link #fetchCopy}, for all shared networks. */
+    public CompletableFuture<List<StoredNetwork>> fetchCopies() {
+        return callWithRetry(PartnerLink::fetchCopies);
+    }
+
+    /** Like {@link #fetchCopy}, and completes once the host's settings are merged into {@code settings}. */
+    public CompletableFuture<Void> fetchSettings(SharedSettings settings) {
+        return callWithRetry(open -> open.settings.fetchSettings(settings));
+    }
+
+    private <T> CompletableFuture<T> callWithRetry(Function<PartnerLink, CompletableFuture<T>> call) {
+        return callLink(call)
+                .exceptionallyCompose(failure -> callLink(call).orTimeout(DOWN_TIMEOUT_NANOS, TimeUnit.NANOSECONDS))
                 .orTimeout(getTimeoutNanos(), TimeUnit.NANOSECONDS);
     }
 

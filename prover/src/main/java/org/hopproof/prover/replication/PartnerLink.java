@@ -77,6 +77,10 @@ final class PartnerLink implements AutoCloseable {
                         .orElseThrow());
     }
 
+    CompletableFuture<List<StoredNetwork>> fetchCopies() {
+        return client.call(Method.READ_NETWORKS, new byte[] {Messages.NETWORKS_VERSION}, Messages::readNetworks);
+    }
+
     private static byte[] encodeReadRequest(int asn) {
         return Binary.encode(
                 output -> output.writeByte(Messages.NETWORKS_VERSION).writeInt(asn));
@@ -147,7 +151,7 @@ final class PartnerLink implements AutoCloseable {
                 .whenCompleteAsync((unused, failure) -> finishCall(failure, !changes.isEmpty()), thread);
     }
 
-    /** A host that has never checkpointed starts with its partner's spent fraction, so a new standby refills nothing. */
+    /** A host that has never checkpointed starts with its partners' spent fraction, so a new standby refills nothing. */
     private CompletableFuture<?> restoreLedger(Response response, BudgetGroup budgets) {
         byte[] own = response.requesterLedger();
         byte[] partners = response.responderLedger();
@@ -159,7 +163,8 @@ final class PartnerLink implements AutoCloseable {
             restored = budgets.restoreLedger(own);
         }
         if (!local.hasLoggedLedger()) {
-            restored = restored.thenCompose(unused -> budgets.restoreLedger(partners));
+            restored = restored.thenCompose(
+                    unused -> budgets.inheritLedger(partner.getHost().fingerprint(), partners));
         }
         return restored.thenCompose(unused -> budgets.mergeFreeSubjects(partners))
                 .thenRunAsync(() -> needsLedgers = false, thread);

@@ -271,8 +271,7 @@ public final class Replicator implements AutoCloseable {
     private byte[] mergeSettings(Fingerprint client, byte[] message) {
         Partner partner = table.findPartner(client);
         try {
-            settings.sharedSettings().mergeMessage(message, partner == null ? Set.of() : partner.sharedAsns);
-            return new byte[0];
+            return settings.sharedSettings().handleMessage(message, partner == null ? Set.of() : partner.sharedAsns);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -1,9 +1,12 @@
 package org.hopproof.prover.replication;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import org.hopproof.log.directory.Binary;
 import org.hopproof.log.wire.Method;
 import org.hopproof.log.wire.RpcClient;
 import org.hopproof.log.wire.RpcException;
@@ -12,7 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sends {@link SharedSettings} to one partner, in calls of their own: a host of version 0.2.0 refuses these and still
+ * Exchanges {@link SharedSettings} with one partner, in calls of their own: a host of version 0.2.0 refuses these and still
  * takes all others. Confined to the replicator's thread.
  */
 final class SettingsLink {
@@ -23,6 +26,7 @@ final class SettingsLink {
     private final RpcClient client;
     private final Executor thread;
     private long nextCallNanos = System.nanoTime();
+    private long nextFetchNanos = System.nanoTime();
     private int restartCount;
     private boolean isCalling;
     private boolean hasFailed;
@@ -39,12 +43,13 @@ final class SettingsLink {
         partner.settingsRevisions.clear();
     }
 
-    void callIfDue(SharedSettings settings) throws IOException {
+    void callIfDue(SharedSettings settings) {
         if (isCalling || !partner.isUp() || System.nanoTime() - nextCallNanos < 0) {
             return;
         }
         Map<Integer, Snapshot> snapshots = settings.findUnconfirmed(partner);
         if (snapshots.isEmpty()) {
+            fetchIfLost(settings);
             return;
         }
         byte[] message = SharedSettings.encodeNetworks(snapshots);
@@ -60,6 +65,30 @@ final class SettingsLink {
                                 hasFailed = false;
                                 snapshots.forEach(
                                         (asn, snapshot) -> partner.settingsRevisions.put(asn, snapshot.revision()));
+                            }
+                        },
+                        thread);
+    }
+
+    private void fetchIfLost(SharedSettings settings) {
+        if (System.nanoTime() - nextFetchNanos >= 0 && settings.isAnyLost(partner.sharedAsns)) {
+            nextFetchNanos = System.nanoTime() + RETRY_DELAY_NANOS;
+            fetchSettings(settings);
+        }
+    }
+
+    /** Completes once the partner's settings are merged. May be called on any thread. */
+    CompletableFuture<Void> fetchSettings(SharedSettings settings) {
+        return client.call(
+                        Method.MERGE_SETTINGS,
+                        SharedSettings.encodeNetworks(Map.of()),
+                        response -> Binary.readFixed(response, response.readableBytes()))
+                .thenAcceptAsync(
+                        response -> {
+                            try {
+                                settings.mergeFetched(response, partner.sharedAsns);
+                            } catch (IOException e) {
+                                throw new UncheckedIOException(e);
                             }
                         },
                         thread);

@@ -1,11 +1,16 @@
 package org.hopproof.prover.replication;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -16,6 +21,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
@@ -28,23 +34,49 @@ import org.jspecify.annotations.Nullable;
  * Text values by key for each network, which any of its hosts may change. They are on disk before they take effect. The
  * hosts merge key by key and the later change wins, so changes on two hosts that cannot reach each other are both kept,
  * and an old copy undoes nothing. Thread-safe; reads take no lock.
+ *
+ * <p>The <b>generation</b> rises with every change, to at least its time in seconds. The log holds each host's, so a host
+ * can detect an old file, and can date a change after those of hosts that it cannot reach.
  */
 public final class SharedSettings {
     public static final String FILE_NAME = "settings.json";
 
-    private static final int FORMAT_VERSION = 1;
+    private static final int MESSAGE_VERSION = 1;
+
+    /** Version 1 has only the fields of a message. */
+    private static final int FILE_VERSION = 2;
 
     /** A host that returns with a disk older than this can bring back a deleted key. */
     private static final long DELETION_RETENTION_MILLIS = Duration.ofDays(365).toMillis();
+
+    /** The time of generation 0. */
+    private static final long GENERATION_START_MILLIS =
+            Instant.parse("2025-01-01T00:00:00Z").toEpochMilli();
+
+    /** A clock that is decades ahead must leave the generation room to rise within 31 bits. */
+    private static final long MAX_CLOCK_GENERATION = 2_000_000_000;
 
     private static final BinaryOperator<Entry> SELECT_LATER = BinaryOperator.maxBy(
             Comparator.comparingLong(Entry::changedMillis).thenComparing(entry -> Objects.toString(entry.value(), "")));
 
     /** A deleted key has no {@code value}. */
-    record Entry(long changedMillis, @Nullable String value) {}
+    public record Entry(long changedMillis, @Nullable String value) {}
 
-    /** The content of the file, and of a message to another host. */
+    /** The content of a message to another host. */
     record Document(int version, Map<Long, Map<String, Entry>> networks) {}
+
+    /** The content of the file, and of a backup. */
+    record StoredDocument(
+            int version,
+            Map<Long, Map<String, Entry>> networks,
+            long generation,
+            @Nullable Set<Long> lostNetworks) {
+        Set<Integer> getLostAsns() {
+            return lostNetworks == null
+                    ? Set.of()
+                    : lostNetworks.stream().map(Asn::fromLong).collect(Collectors.toSet());
+        }
+    }
 
     /** {@code revision} counts the changes since this process started, from 1. */
     record Snapshot(long revision, Map<String, Entry> entries) {}
@@ -55,32 +87,38 @@ public final class SharedSettings {
     private final Clock clock;
     private final Map<Integer, Snapshot> networks = new ConcurrentHashMap<>();
     private final List<IntConsumer> listeners = new CopyOnWriteArrayList<>();
+    private volatile Set<Integer> lostAsns = Set.of();
+    private volatile long generation;
+    private long earliestChangeMillis;
 
     public SharedSettings(Path dataDirectory, Clock clock) throws IOException {
         file = dataDirectory.resolve(FILE_NAME);
         this.clock = clock;
         if (Files.exists(file)) {
             try {
-                getNetworks(Json.readFile(Json.MAPPER, file, Document.class))
+                StoredDocument stored = Json.readFile(Json.MAPPER, file, StoredDocument.class);
+                checkNetworks(stored.version(), FILE_VERSION, stored.networks())
                         .forEach((asn, entries) -> networks.put(Asn.fromLong(asn), new Snapshot(1, entries)));
+                lostAsns = stored.getLostAsns();
+                generation = stored.generation();
             } catch (BadInputException e) {
                 throw new BadInputException(
-                        e.getMessage() + "; move " + file + " away to start with a standby's settings or the defaults",
+                        e.getMessage() + "; move " + file + " away to start with a standby's settings or without any",
                         e);
             }
         }
     }
 
-    private static Map<Long, Map<String, Entry>> getNetworks(Document document) {
-        if (document.version() != FORMAT_VERSION) {
-            throw new BadInputException("settings version " + document.version() + " is not " + FORMAT_VERSION);
+    private static Map<Long, Map<String, Entry>> checkNetworks(
+            int version, int maxVersion, @Nullable Map<Long, Map<String, Entry>> networks) {
+        if (version < 1 || version > maxVersion) {
+            throw new BadInputException("settings version " + version + " is not from 1 to " + maxVersion);
         }
-        if (document.networks() == null
-                || document.networks().values().stream()
-                        .anyMatch(entries -> entries == null || entries.containsValue(null))) {
+        if (networks == null
+                || networks.values().stream().anyMatch(entries -> entries == null || entries.containsValue(null))) {
             throw new BadInputException("settings: networks is missing or holds null");
         }
-        return document.networks();
+        return networks;
     }
 
     /** {@code listener} gets the ASN of each network that has changed, on the thread of the change. */
@@ -99,8 +137,38 @@ public final class SharedSettings {
         return values;
     }
 
+    /** Returns the network's entries with their times, those of deleted keys included. */
+    public Map<String, Entry> getEntries(int asn) {
+        return Collections.unmodifiableMap(getSnapshot(asn).entries());
+    }
+
     private Snapshot getSnapshot(int asn) {
         return networks.getOrDefault(asn, EMPTY);
+    }
+
+    /** Returns whether the network's values may lack an acknowledged change, as after an old disk. */
+    public boolean isLost(int asn) {
+        return lostAsns.contains(asn);
+    }
+
+    public long getGeneration() {
+        return generation;
+    }
+
+    /** Dates this host's next changes after all that a host had saved at {@code otherGeneration}. */
+    public synchronized void observeGeneration(long otherGeneration) {
+        earliestChangeMillis = Math.max(earliestChangeMillis, GENERATION_START_MILLIS + (otherGeneration + 1) * 1000);
+    }
+
+    /**
+     * Marks the values of {@code asns} as lost. That takes effect even if the write fails, which then leaves the
+     * generation below {@code loggedGeneration} for the next start.
+     */
+    public synchronized void markLost(Collection<Integer> asns, long loggedGeneration) throws IOException {
+        lostAsns = Stream.concat(lostAsns.stream(), asns.stream()).collect(Collectors.toSet());
+        generation = Math.max(generation, loggedGeneration);
+        notifyListeners(asns);
+        DurableFiles.writeSecret(file, encodeStored(networks, generation, lostAsns));
     }
 
     /**
@@ -109,23 +177,48 @@ public final class SharedSettings {
      */
     public synchronized void changeValues(int asn, Set<String> assignedKeys, Consumer<Map<String, String>> editor)
             throws IOException {
+        mergeEntries(computeChanges(asn, assignedKeys, editor), Set.of());
+    }
+
+    /** Like {@link #changeValues}, for a change by which the operator accepts the values, so that they are not lost. */
+    public synchronized void confirmValues(int asn, Set<String> assignedKeys, Consumer<Map<String, String>> editor)
+            throws IOException {
+        mergeEntries(computeChanges(asn, assignedKeys, editor), Set.of(asn));
+    }
+
+    private Map<Long, Map<String, Entry>> computeChanges(
+            int asn, Set<String> assignedKeys, Consumer<Map<String, String>> editor) {
         Map<String, String> oldValues = getValues(asn);
         Map<String, String> values = getValues(asn);
         editor.accept(values);
-        Map<String, Entry> entries = getSnapshot(asn).entries();
+        long changedMillis = getSnapshot(asn).entries().values().stream()
+                .mapToLong(entry -> entry.changedMillis() + 1)
+                .reduce(Math.max(earliestChangeMillis, clock.getWallMillis()), Math::max);
         Map<String, Entry> changes = new HashMap<>();
         Stream.of(oldValues.keySet(), values.keySet(), assignedKeys)
                 .flatMap(Set::stream)
                 .filter(key -> assignedKeys.contains(key) || !Objects.equals(oldValues.get(key), values.get(key)))
-                .forEach(key -> {
-                    Entry replaced = entries.get(key);
-                    long earliestMillis = replaced == null ? 0 : replaced.changedMillis() + 1;
-                    changes.put(key, new Entry(Math.max(earliestMillis, clock.getWallMillis()), values.get(key)));
-                });
-        mergeEntries(Map.of(Asn.toLong(asn), changes));
+                .forEach(key -> changes.put(key, new Entry(changedMillis, values.get(key))));
+        return Map.of(Asn.toLong(asn), changes);
     }
 
-    private synchronized void mergeEntries(Map<Long, Map<String, Entry>> changes) throws IOException {
+    /** @param confirmedAsns the networks whose values are then no longer lost */
+    private synchronized void mergeEntries(Map<Long, Map<String, Entry>> changes, Set<Integer> confirmedAsns)
+            throws IOException {
+        Map<Integer, Snapshot> changed = computeSnapshots(changes);
+        long newGeneration = changed.values().stream()
+                .flatMap(snapshot -> snapshot.entries().values().stream())
+                .mapToLong(entry ->
+                        Math.min(MAX_CLOCK_GENERATION, (entry.changedMillis() - GENERATION_START_MILLIS) / 1000))
+                .reduce(generation + 1, Math::max);
+        Set<Integer> stillLost = new HashSet<>(lostAsns);
+        if (stillLost.removeAll(confirmedAsns) || !changed.isEmpty()) {
+            saveState(changed, newGeneration, stillLost);
+        }
+    }
+
+    /** Returns the snapshots that {@code changes} alter. */
+    private Map<Integer, Snapshot> computeSnapshots(Map<Long, Map<String, Entry>> changes) {
         long oldestDeletionMillis = clock.getWallMillis() - DELETION_RETENTION_MILLIS;
         Map<Integer, Snapshot> changed = new HashMap<>();
         changes.forEach((asn, entries) -> {
@@ -137,30 +230,113 @@ public final class SharedSettings {
                 changed.put(Asn.fromLong(asn), new Snapshot(old.revision() + 1, merged));
             }
         });
-        if (!changed.isEmpty()) {
-            Map<Integer, Snapshot> all = new HashMap<>(networks);
-            all.putAll(changed);
-            DurableFiles.writeSecret(file, encodeNetworks(all));
-            networks.putAll(changed);
-            changed.keySet().forEach(asn -> listeners.forEach(listener -> listener.accept(asn)));
-        }
+        return changed;
     }
 
-    static byte[] encodeNetworks(Map<Integer, Snapshot> snapshots) throws IOException {
+    private void saveState(Map<Integer, Snapshot> changed, long newGeneration, Set<Integer> newLostAsns)
+            throws IOException {
+        Map<Integer, Snapshot> all = new HashMap<>(networks);
+        all.putAll(changed);
+        DurableFiles.writeSecret(file, encodeStored(all, newGeneration, newLostAsns));
+        Set<Integer> affectedAsns = new HashSet<>(changed.keySet());
+        lostAsns.stream().filter(asn -> !newLostAsns.contains(asn)).forEach(affectedAsns::add);
+        networks.putAll(changed);
+        lostAsns = newLostAsns;
+        generation = newGeneration;
+        notifyListeners(affectedAsns);
+    }
+
+    private void notifyListeners(Collection<Integer> asns) {
+        asns.forEach(asn -> listeners.forEach(listener -> listener.accept(asn)));
+    }
+
+    private static Map<Long, Map<String, Entry>> mapEntries(Map<Integer, Snapshot> snapshots) {
         Map<Long, Map<String, Entry>> entries = new TreeMap<>();
         snapshots.forEach((asn, snapshot) -> entries.put(Asn.toLong(asn), snapshot.entries()));
-        return Json.MAPPER.writeValueAsBytes(new Document(FORMAT_VERSION, entries));
+        return entries;
     }
 
-    /** Merges what {@link #encodeNetworks} wrote on another host, which may speak for {@code sharedAsns} only. */
-    void mergeMessage(byte[] message, Set<Integer> sharedAsns) throws IOException {
-        Map<Long, Map<String, Entry>> changes = getNetworks(Json.MAPPER.readValue(message, Document.class));
+    private static byte[] encodeStored(Map<Integer, Snapshot> snapshots, long generation, Set<Integer> lostAsns)
+            throws IOException {
+        Set<Long> lostNetworks = lostAsns.stream().map(Asn::toLong).collect(Collectors.toSet());
+        return Json.MAPPER.writeValueAsBytes(
+                new StoredDocument(FILE_VERSION, mapEntries(snapshots), generation, lostNetworks));
+    }
+
+    /** Returns all that is stored about {@code asns}, for {@link #restoreBackup}. */
+    public synchronized byte[] encodeBackup(Set<Integer> asns) throws IOException {
+        Map<Integer, Snapshot> selected = new HashMap<>(networks);
+        selected.keySet().retainAll(asns);
+        return encodeStored(
+                selected, generation, lostAsns.stream().filter(asns::contains).collect(Collectors.toSet()));
+    }
+
+    /**
+     * Merges the settings of a backup, so that later changes on this disk stay. No node may be running.
+     *
+     * @param backup null if it has no settings; those of {@code asns} are then lost, unless this disk has some
+     * @param isWholeHost whether the backup is of all networks of a host, which its generation stands for
+     */
+    public synchronized void restoreBackup(byte @Nullable [] backup, Set<Integer> asns, boolean isWholeHost)
+            throws IOException {
+        if (backup == null) {
+            markLost(asns.stream().filter(asn -> !networks.containsKey(asn)).toList(), 0);
+            return;
+        }
+        StoredDocument stored = Json.MAPPER.readValue(backup, StoredDocument.class);
+        boolean isNewer = isWholeHost && stored.generation() >= generation;
+        Set<Integer> newLostAsns = new HashSet<>(lostAsns);
+        newLostAsns.removeIf(asn -> isNewer && asns.contains(asn));
+        newLostAsns.addAll(stored.getLostAsns());
+        saveState(
+                computeSnapshots(checkNetworks(stored.version(), FILE_VERSION, stored.networks())),
+                isNewer ? stored.generation() : generation,
+                newLostAsns);
+    }
+
+    static byte[] encodeNetworks(Map<Integer, Snapshot> snapshots) {
+        return Json.MAPPER
+                .valueToTree(new Document(MESSAGE_VERSION, mapEntries(snapshots)))
+                .toString()
+                .getBytes(StandardCharsets.UTF_8);
+    }
+
+    /**
+     * Merges what {@link #encodeNetworks} wrote on another host, which may speak for {@code sharedAsns} only. A message
+     * without networks is a fetch, whose response has each shared network that is not lost. Other responses are empty.
+     */
+    byte[] handleMessage(byte[] message, Set<Integer> sharedAsns) throws IOException {
+        Map<Long, Map<String, Entry>> changes = decodeNetworks(message);
+        if (changes.isEmpty()) {
+            return encodeNetworks(sharedAsns.stream()
+                    .filter(asn -> !isLost(asn))
+                    .collect(Collectors.toMap(asn -> asn, this::getSnapshot)));
+        }
         for (long asn : changes.keySet()) {
             if (!sharedAsns.contains(Asn.fromLong(asn))) {
                 throw new IOException("the sender of the settings is not known as a host of AS" + asn);
             }
         }
-        mergeEntries(changes);
+        mergeEntries(changes, Set.of());
+        return new byte[0];
+    }
+
+    /** Merges the response to a fetch, which ends the loss of the networks in it. That of version 0.3.0 is empty. */
+    void mergeFetched(byte[] response, Set<Integer> sharedAsns) throws IOException {
+        if (response.length > 0) {
+            Map<Long, Map<String, Entry>> changes = new HashMap<>(decodeNetworks(response));
+            changes.keySet().removeIf(asn -> !sharedAsns.contains(Asn.fromLong(asn)));
+            mergeEntries(changes, changes.keySet().stream().map(Asn::fromLong).collect(Collectors.toSet()));
+        }
+    }
+
+    boolean isAnyLost(Set<Integer> asns) {
+        return lostAsns.stream().anyMatch(asns::contains);
+    }
+
+    private static Map<Long, Map<String, Entry>> decodeNetworks(byte[] message) throws IOException {
+        Document document = Json.MAPPER.readValue(message, Document.class);
+        return checkNetworks(document.version(), MESSAGE_VERSION, document.networks());
     }
 
     /** Returns the networks whose present settings {@code partner} has not confirmed. */

@@ -11,14 +11,23 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import org.hopproof.core.BadInputException;
 import org.jspecify.annotations.Nullable;
 import org.sqlite.SQLiteConfig;
+import org.sqlite.SQLiteErrorCode;
 import org.sqlite.SQLiteOpenMode;
 
 /** One SQLite connection whose transactions are durable on return. Thread-safe; calls are serialized. */
 public final class Database implements Closeable {
     private static final int BUSY_TIMEOUT_MILLIS = 30_000;
+    private static final Set<SQLiteErrorCode> ENVIRONMENT_ERRORS = Set.of(
+            SQLiteErrorCode.SQLITE_BUSY,
+            SQLiteErrorCode.SQLITE_CANTOPEN,
+            SQLiteErrorCode.SQLITE_FULL,
+            SQLiteErrorCode.SQLITE_IOERR,
+            SQLiteErrorCode.SQLITE_NOMEM,
+            SQLiteErrorCode.SQLITE_READONLY);
 
     @FunctionalInterface
     public interface RowReader<T> {
@@ -111,6 +120,12 @@ public final class Database implements Closeable {
             }
             throw e;
         }
+    }
+
+    /** Returns whether {@code failure} comes from the disk, the permissions or a lock, and says nothing of the content. */
+    static boolean isEnvironmentFailure(IOException failure) {
+        return failure.getCause() instanceof SQLException cause
+                && ENVIRONMENT_ERRORS.contains(SQLiteErrorCode.getErrorCode(cause.getErrorCode() & 0xFF));
     }
 
     private IOException createFailure(Exception cause) {

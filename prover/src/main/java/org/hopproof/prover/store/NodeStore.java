@@ -133,6 +133,7 @@ public final class NodeStore implements Closeable {
             throw new BadInputException(
                     file + " does not exist" + RESTORE_ACTION + ", or 'hopproof init' for a new member");
         }
+        SqliteLibrary.load();
         Database database = null;
         try {
             database = new Database(file);
@@ -155,8 +156,15 @@ public final class NodeStore implements Closeable {
             if (e instanceof BadInputException badInput) {
                 throw badInput;
             }
-            throw new IOException(e.getMessage() + RESTORE_ACTION, e);
+            throw addRemedy((IOException) e);
         }
+    }
+
+    /** A restore would set an intact store aside for an older one, so only damage gets that advice. */
+    private static IOException addRemedy(IOException failure) {
+        return Database.isEnvironmentFailure(failure)
+                ? failure
+                : new DamagedStoreException(failure.getMessage() + RESTORE_ACTION, failure);
     }
 
     /** Moves the files of a closed store, which may be missing or corrupt, to {@code targetDirectory}. */
@@ -197,7 +205,7 @@ public final class NodeStore implements Closeable {
         try {
             return database.queryRows(sql, reader);
         } catch (IOException e) {
-            throw new IOException(e.getMessage() + RESTORE_ACTION, e);
+            throw addRemedy(e);
         }
     }
 

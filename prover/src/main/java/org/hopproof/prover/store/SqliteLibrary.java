@@ -35,7 +35,9 @@ final class SqliteLibrary {
             SQLiteJDBCLoader.initialize();
             isLoaded = true;
         } catch (Exception e) {
-            throw new IOException("cannot load SQLite's native library from " + parent + ": " + e.getMessage(), e);
+            throw new IOException(
+                    "cannot load SQLite's native library from " + parent + "; check its free space: " + e.getMessage(),
+                    e);
         } finally {
             System.setProperty(DIRECTORY_PROPERTY, parent);
             FileTrees.delete(directory);

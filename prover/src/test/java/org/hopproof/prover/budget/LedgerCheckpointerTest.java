@@ -40,7 +40,7 @@ class LedgerCheckpointerTest {
             mirror.whenSynced().join();
             fixture.start(BudgetSettings.DEFAULT);
             fixture.group.startCheckpoints(
-                    mirror, host.fingerprint(), view -> Optional.of(new BudgetGroup.Signer(NETWORK, keys)));
+                    mirror, host.fingerprint(), view -> Optional.of(new BudgetGroup.Signer(NETWORK, keys)), () -> 0);
 
             log.setAvailable(false);
             fixture.isLogAvailable = false;

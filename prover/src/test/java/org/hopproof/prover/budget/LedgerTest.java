@@ -179,6 +179,25 @@ class LedgerTest extends BudgetTestBase {
     }
 
     @Test
+    void failedWriteAtTheStartRefusesOnlyQuestionsWithoutAToken() throws IOException {
+        fixture.start(BudgetSettings.DEFAULT);
+        fixture.close();
+        Path snapshot = fixture.directory.resolve(LedgerFiles.SNAPSHOT_NAME);
+        Files.delete(snapshot);
+        Path blockingDirectory = Files.createDirectories(snapshot.resolve("blocking"));
+        fixture.restart();
+
+        assertThat(fixture.getStatus()).isEqualTo(Status.LEDGER_FAILED);
+        assertThat(fixture.sendQuestion(QUERIER, PROVIDER).isAnswered()).isFalse();
+        assertThat(fixture.sendQuestionWithLinkToken(QUERIER, PROVIDER).isAnswered())
+                .isTrue();
+        Files.delete(blockingDirectory);
+        Files.delete(snapshot);
+        fixture.budget.reset().join();
+        assertThat(fixture.getStatus()).isEqualTo(Status.OPEN);
+    }
+
+    @Test
     void filesAreReadableByTheOwnerOnly() throws IOException {
         fixture.start(BudgetSettings.DEFAULT);
         for (String name : List.of(LedgerFiles.SNAPSHOT_NAME, LedgerFiles.JOURNAL_NAME)) {

@@ -102,6 +102,26 @@ class TokensTest extends BudgetTestBase {
     }
 
     @Test
+    void answerTokensEndWithTheKeyOfTheTokenThatEarnedThem() throws IOException {
+        fixture.start(new BudgetSettings(0, 8, 1000, null));
+        long oldPeerToken = fixture.getLinkToken(PEER);
+        long oldProviderAnswer =
+                fixture.sendQuestionWithLinkToken(QUERIER, PROVIDER).answerToken();
+        fixture.budget.rotateTokenKey(Duration.ofHours(2)).join();
+        long peerAnswer = fixture.sendQuestion(QUERIER, PEER, oldPeerToken, 0).answerToken();
+        long renewedAnswer =
+                fixture.sendQuestion(QUERIER, PROVIDER, 0, oldProviderAnswer).answerToken();
+        assertThat(fixture.sendQuestion(QUERIER, PEER, 0, peerAnswer).isAnswered())
+                .isTrue();
+
+        fixture.advanceTime(Duration.ofHours(2));
+        assertThat(fixture.sendQuestion(QUERIER, PEER, 0, peerAnswer).isAnswered())
+                .isFalse();
+        assertThat(fixture.sendQuestion(QUERIER, PROVIDER, 0, renewedAnswer).isAnswered())
+                .isFalse();
+    }
+
+    @Test
     void mutatedStateDecodesOrIsRejected() throws IOException {
         fixture.start(BudgetSettings.DEFAULT);
         fixture.budget.setSettings(new BudgetSettings(1, 2, 3, 4)).join();

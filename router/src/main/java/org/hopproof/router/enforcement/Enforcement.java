@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -37,6 +38,7 @@ public final class Enforcement implements AutoCloseable {
     private static final String ROUTER_MODE_KEY_PREFIX = "enforcement/router-mode/";
     private static final String LIMIT_KEY = "enforcement/max-unrouted-prefixes";
     private static final String EXEMPTION_KEY_PREFIX = "enforcement/exemption/";
+    private static final SharedSettings.Entry UNSET = new SharedSettings.Entry(0, null);
 
     /** Polled, because an expiry is a time of the wall clock, which can be stepped. */
     private static final int EXPIRY_POLL_MILLIS = 250;
@@ -80,22 +82,34 @@ public final class Enforcement implements AutoCloseable {
                 .toList();
     }
 
+    /** A network whose settings are lost only reports, because its operator may have exempted any route. */
     public EnforcementRules readRules(int asn) {
-        Map<String, String> values = settings.getValues(asn);
+        boolean isLost = settings.isLost(asn);
+        Map<String, SharedSettings.Entry> entries = settings.getEntries(asn);
+        SharedSettings.Entry modeEntry = entries.getOrDefault(MODE_KEY, UNSET);
         Map<String, Mode> routerModes = new HashMap<>();
         List<Exemption> exemptions = new ArrayList<>();
-        values.forEach((key, value) -> {
-            if (key.startsWith(ROUTER_MODE_KEY_PREFIX)) {
-                routerModes.put(key.substring(ROUTER_MODE_KEY_PREFIX.length()), Labels.parse(Mode.class, key, value));
-            } else if (key.startsWith(EXEMPTION_KEY_PREFIX)) {
+        entries.forEach((key, entry) -> {
+            String value = entry.value();
+            if (value == null) {
+                return;
+            }
+            if (key.startsWith(EXEMPTION_KEY_PREFIX)) {
                 exemptions.add(parseExemption(value));
+            } else if (key.startsWith(ROUTER_MODE_KEY_PREFIX)
+                    && !isLost
+                    && entry.changedMillis() >= modeEntry.changedMillis()) {
+                // The host that set the mode of all routers may not have known of an earlier entry.
+                routerModes.put(key.substring(ROUTER_MODE_KEY_PREFIX.length()), Labels.parse(Mode.class, key, value));
             }
         });
         exemptions.removeIf(this::isExpired);
+        String mode = Objects.requireNonNullElse(modeEntry.value(), Mode.ENFORCE.getLabel());
+        String limit = entries.getOrDefault(LIMIT_KEY, UNSET).value();
         return new EnforcementRules(
-                Labels.parse(Mode.class, MODE_KEY, values.getOrDefault(MODE_KEY, Mode.ENFORCE.getLabel())),
+                isLost ? Mode.REPORT_ONLY : Labels.parse(Mode.class, MODE_KEY, mode),
                 routerModes,
-                Integer.parseInt(values.getOrDefault(LIMIT_KEY, "" + EnforcementRules.DEFAULT_MAX_UNROUTED_PREFIXES)),
+                limit == null ? EnforcementRules.DEFAULT_MAX_UNROUTED_PREFIXES : Integer.parseInt(limit),
                 exemptions);
     }
 
@@ -138,10 +152,12 @@ public final class Enforcement implements AutoCloseable {
 
     /** Sets the mode of every router of the network, those that have a mode of their own included. */
     public void setMode(int asn, Mode mode) throws IOException {
-        settings.changeValues(asn, Set.of(MODE_KEY), values -> {
-            values.keySet().removeIf(key -> key.startsWith(ROUTER_MODE_KEY_PREFIX));
-            values.put(MODE_KEY, mode.getLabel());
-        });
+        settings.confirmValues(asn, Set.of(MODE_KEY), values -> putMode(values, mode));
+    }
+
+    private static void putMode(Map<String, String> values, Mode mode) {
+        values.keySet().removeIf(key -> key.startsWith(ROUTER_MODE_KEY_PREFIX));
+        values.put(MODE_KEY, mode.getLabel());
     }
 
     /** The router need not be configured on this host, so that its mode can be set before its first session. */
@@ -151,7 +167,11 @@ public final class Enforcement implements AutoCloseable {
             throw new BadInputException("router '" + JsonValues.abbreviate(router) + "' is not an IP address");
         }
         String key = ROUTER_MODE_KEY_PREFIX + NetUtil.toAddressString(address);
-        settings.changeValues(asn, Set.of(key), values -> {
+        settings.confirmValues(asn, Set.of(key), values -> {
+            if (settings.isLost(asn)) {
+                // The other routers keep the mode that is in effect.
+                putMode(values, Mode.REPORT_ONLY);
+            }
             values.put(key, mode.getLabel());
             checkCount(values, ROUTER_MODE_KEY_PREFIX, MAX_ROUTER_MODE_COUNT, "routers with a mode of their own");
         });

@@ -1,0 +1,30 @@
+package org.hopproof.prover.budget;
+
+import org.hopproof.log.directory.Directory;
+
+/**
+ * The two numbers by which a host detects an old disk, as the halves of its ledger sequence number in the log. Neither
+ * ever falls. Before version 0.4.0 the high half was 0.
+ *
+ * @param settingsGeneration that of the host's shared settings
+ * @param ledgerCheckpoint that of its budget ledger
+ */
+public record HostCheckpoint(long settingsGeneration, long ledgerCheckpoint) {
+    public static final HostCheckpoint NONE = new HostCheckpoint(0, 0);
+
+    /** Returns {@link #NONE} for a negative {@code hostIndex}. */
+    public static HostCheckpoint read(Directory directory, int hostIndex) {
+        long sequence = hostIndex < 0 ? 0 : directory.getLedgerSequence(hostIndex);
+        return new HostCheckpoint(sequence >>> Integer.SIZE, Integer.toUnsignedLong((int) sequence));
+    }
+
+    public HostCheckpoint mergeLatest(HostCheckpoint other) {
+        return new HostCheckpoint(
+                Math.max(settingsGeneration, other.settingsGeneration),
+                Math.max(ledgerCheckpoint, other.ledgerCheckpoint));
+    }
+
+    long encode() {
+        return settingsGeneration << Integer.SIZE | ledgerCheckpoint;
+    }
+}

@@ -1,0 +1,62 @@
+package org.hopproof.router.enforcement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import org.hopproof.net.Clock;
+import org.hopproof.net.WallClock;
+import org.hopproof.prover.replication.SharedSettings;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The rules that follow from settings of several origins. */
+class EnforcementMergeTest {
+    private static final int ASN = 64500;
+    private static final String ROUTER = "192.0.2.1";
+
+    private final AtomicLong wallMillis = new AtomicLong(1_800_000_000_000L);
+    private final Clock clock = new WallClock(wallMillis::incrementAndGet);
+
+    @TempDir
+    private Path directory;
+
+    @Test
+    void theModeOfAllRoutersOverridesAnEarlierOneFromAnotherHost(@TempDir Path otherDirectory) throws IOException {
+        try (Enforcement local = openEnforcement(directory);
+                Enforcement other = openEnforcement(otherDirectory)) {
+            other.setRouterMode(ASN, ROUTER, Mode.ENFORCE);
+            wallMillis.addAndGet(5000);
+            local.setMode(ASN, Mode.REPORT_ONLY);
+            local.getSettings().restoreBackup(other.getSettings().encodeBackup(Set.of(ASN)), Set.of(ASN), false);
+            assertThat(local.readRules(ASN).getRouterModes()).isEmpty();
+
+            local.setRouterMode(ASN, ROUTER, Mode.ENFORCE);
+            assertThat(local.readRules(ASN).getRouterModes()).isEqualTo(Map.of(ROUTER, Mode.ENFORCE));
+        }
+    }
+
+    @Test
+    void aBackupWithoutSettingsOnlyReportsUntilTheOperatorSetsAMode() throws IOException {
+        new SharedSettings(directory, clock).restoreBackup(null, Set.of(ASN), true);
+        try (Enforcement enforcement = openEnforcement(directory)) {
+            enforcement.setMaxUnroutedPrefixes(ASN, 100);
+            assertThat(enforcement.readRules(ASN).getMode()).isEqualTo(Mode.REPORT_ONLY);
+
+            enforcement.setRouterMode(ASN, ROUTER, Mode.ENFORCE);
+            assertThat(enforcement.readRules(ASN).getMode()).isEqualTo(Mode.REPORT_ONLY);
+            assertThat(enforcement.readRules(ASN).getRouterModes()).isEqualTo(Map.of(ROUTER, Mode.ENFORCE));
+            enforcement.setMode(ASN, Mode.ENFORCE);
+        }
+        try (Enforcement restarted = openEnforcement(directory)) {
+            assertThat(restarted.readRules(ASN).getMode()).isEqualTo(Mode.ENFORCE);
+        }
+    }
+
+    private Enforcement openEnforcement(Path dataDirectory) throws IOException {
+        return new Enforcement(new SharedSettings(dataDirectory, clock), clock);
+    }
+}
