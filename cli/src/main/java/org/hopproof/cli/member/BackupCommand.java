@@ -4,14 +4,19 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.hopproof.core.BadInputException;
-import org.hopproof.core.path.Asn;
+import org.hopproof.net.Clock;
+import org.hopproof.prover.replication.SharedSettings;
 import org.hopproof.prover.store.Backup;
 import org.hopproof.prover.store.NodeStore;
+import org.hopproof.prover.store.SecretsRequest;
+import org.hopproof.prover.store.StoredNetwork;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -25,7 +30,7 @@ import picocli.CommandLine.Option;
 public final class BackupCommand implements Callable<Integer> {
     static final String CONFIG_ROLE = "config";
 
-    private record Report(String output, int networkCount, String passphraseFile) {}
+    private record Report(String output, int networkCount, String passphraseFile, boolean isNewPassphrase) {}
 
     @Mixin
     private ConfigOption config;
@@ -52,29 +57,45 @@ public final class BackupCommand implements Callable<Integer> {
                     "--output " + outputFile + " already exists; name another file or give --replace");
         }
         NodeFiles files = config.loadFiles();
-        Map<String, Path> settingFiles = new HashMap<>(files.mapSettingFiles());
-        settingFiles.put(CONFIG_ROLE, config.getFile());
         Backup backup;
         try (NodeStore store = files.openStore()) {
-            backup = new Backup(
-                    Files.readAllBytes(files.getHostKeyFile()),
-                    store.loadNetworks(),
-                    readExisting(settingFiles),
-                    readExisting(listLedgerFiles(files.getLedgerDirectory())));
+            backup = readBackup(files, store);
         }
-        if (asnText != null) {
-            backup = backup.selectNetwork(Asn.parse(asnText));
-        }
-        passphrase.createDefaultIfMissing(config.getFile());
+        boolean isNewPassphrase = passphrase.createDefaultIfMissing(config.getFile());
         backup.save(outputFile, passphrase.readPassphrase(config.getFile()));
         Path passphraseFile = passphrase.getFile(config.getFile());
         report.printReport(
-                new Report(outputFile.toString(), backup.networks().size(), passphraseFile.toString()),
+                new Report(outputFile.toString(), backup.networks().size(), passphraseFile.toString(), isNewPassphrase),
                 "Saved " + backup.networks().size() + " network(s) to " + outputFile + ", encrypted."
+                        + (isNewPassphrase
+                                ? "\nDrew a NEW passphrase: none that you stored earlier opens this backup."
+                                : "")
                         + "\nKeep a copy of " + passphraseFile
                         + " off this machine and apart from the backup, which cannot be restored without it."
-                        + "\nRepeat the backup after each change of the policy, the budget, the secrets or the hosts.");
+                        + "\nRepeat the backup after each change of the policy, the budget, the secrets, the hosts or the"
+                        + " enforcement settings.");
         return ExitCode.OK;
+    }
+
+    private Backup readBackup(NodeFiles files, NodeStore store) throws IOException {
+        // Read before the networks, because a running node deletes a request after it has saved its effect.
+        List<SecretsRequest.Queued> requests = store.loadRequests();
+        Set<Integer> movingAsns = store.loadMoveRequests();
+        boolean isWholeHost = asnText == null;
+        List<StoredNetwork> networks =
+                isWholeHost ? store.loadNetworks() : List.of(NodeFiles.selectNetwork(store, asnText));
+        Set<Integer> asns = networks.stream().map(StoredNetwork::asn).collect(Collectors.toSet());
+        Map<String, Path> settingFiles = new HashMap<>(files.mapSettingFiles());
+        settingFiles.put(CONFIG_ROLE, config.getFile());
+        return new Backup(
+                isWholeHost ? Files.readAllBytes(files.getHostKeyFile()) : null,
+                networks,
+                isWholeHost ? readExisting(settingFiles) : Map.of(),
+                isWholeHost ? readExisting(listLedgerFiles(files.getLedgerDirectory())) : Map.of(),
+                new SharedSettings(files.getDataDirectory(), Clock.SYSTEM).encodeBackup(asns),
+                requests.stream().filter(queued -> asns.contains(queued.asn())).toList(),
+                isWholeHost ? movingAsns : Set.of(),
+                files.config().budget);
     }
 
     private static Map<String, Path> listLedgerFiles(Path directory) throws IOException {

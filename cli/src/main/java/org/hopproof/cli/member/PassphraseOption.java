@@ -1,6 +1,6 @@
 package org.hopproof.cli.member;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
@@ -24,18 +24,27 @@ final class PassphraseOption {
             names = "--passphrase-file",
             paramLabel = "FILE",
             description = "A file with the backup's passphrase. Default: " + DEFAULT_FILE_NAME
-                    + " beside the configuration, which the first backup creates.")
+                    + " beside the configuration, which a restore or the first backup creates.")
     private @Nullable Path passphraseFile;
 
     Path getFile(Path configFile) {
         return passphraseFile != null ? passphraseFile : configFile.resolveSibling(DEFAULT_FILE_NAME);
     }
 
-    void createDefaultIfMissing(Path configFile) throws IOException {
-        if (passphraseFile == null && !Files.exists(getFile(configFile))) {
-            String passphrase = HexFormat.of().formatHex(Secrets.generateBytes(RANDOM_LENGTH));
-            DurableFiles.writeSecret(getFile(configFile), (passphrase + "\n").getBytes(US_ASCII));
+    /** Returns whether it drew a passphrase. */
+    boolean createDefaultIfMissing(Path configFile) throws IOException {
+        return passphraseFile == null
+                && saveDefaultIfMissing(configFile, HexFormat.of().formatHex(Secrets.generateBytes(RANDOM_LENGTH)));
+    }
+
+    /** Makes {@code passphrase} that of later backups, unless the node has one. Returns whether it did. */
+    static boolean saveDefaultIfMissing(Path configFile, String passphrase) throws IOException {
+        Path file = configFile.resolveSibling(DEFAULT_FILE_NAME);
+        boolean isMissing = !Files.exists(file);
+        if (isMissing) {
+            DurableFiles.writeSecret(file, (passphrase + "\n").getBytes(UTF_8));
         }
+        return isMissing;
     }
 
     /** Ignores what an editor may change: a byte order mark, surrounding white space and the Unicode normal form. */

@@ -10,6 +10,9 @@ import java.security.GeneralSecurityException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import javax.crypto.AEADBadTagException;
@@ -21,10 +24,10 @@ import javax.crypto.spec.SecretKeySpec;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.crypto.Secrets;
 import org.hopproof.core.crypto.Sha256;
-import org.hopproof.core.path.Asn;
 import org.hopproof.log.directory.Binary;
 import org.hopproof.net.DurableFiles;
 import org.hopproof.net.Json;
+import org.hopproof.prover.budget.BudgetSettings;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,14 +38,22 @@ import org.jspecify.annotations.Nullable;
  * @param hostKey the host's PEM file; absent from the backup of one network, since it speaks for the others too
  * @param files the configuration and the profiles, by the name of their role
  * @param ledgerFiles the budget ledger's files by name; the log shows whether they are still current
+ * @param sharedSettings the encoded enforcement settings; absent before version 4
+ * @param requests the changes that commands have queued in the store
+ * @param movingAsns the networks that {@code move} has requested
+ * @param budgetSettings the configured limits; absent before version 4
  */
 public record Backup(
         byte @Nullable [] hostKey,
         List<StoredNetwork> networks,
         Map<String, byte[]> files,
-        Map<String, byte[]> ledgerFiles) {
+        Map<String, byte[]> ledgerFiles,
+        byte @Nullable [] sharedSettings,
+        List<SecretsRequest.Queued> requests,
+        Set<Integer> movingAsns,
+        @Nullable BudgetSettings budgetSettings) {
     private static final byte[] MAGIC = {'H', 'P', 'B', 'A', 'C', 'K', 'U', 'P'};
-    private static final byte FORMAT_VERSION = 3;
+    private static final byte FORMAT_VERSION = 4;
     private static final int CHECKSUM_OFFSET = MAGIC.length + 1;
     private static final int BODY_OFFSET = CHECKSUM_OFFSET + Sha256.LENGTH;
     private static final long MAX_FILE_LENGTH = 1L << 30;
@@ -63,16 +74,28 @@ public record Backup(
             byte @Nullable [] hostKey,
             List<byte[]> networks,
             Map<String, byte[]> files,
-            Map<String, byte[]> ledgerFiles) {}
+            Map<String, byte[]> ledgerFiles,
+            byte @Nullable [] sharedSettings,
+            @Nullable List<StoredRequest> requests,
+            @Nullable Set<Integer> movingAsns,
+            @Nullable BudgetSettings budgetSettings) {}
 
-    /** Returns the part about {@code asn}, without the host key and the files. */
-    public Backup selectNetwork(int asn) {
-        List<StoredNetwork> selected =
-                networks.stream().filter(network -> network.asn() == asn).toList();
-        if (selected.isEmpty()) {
-            throw new BadInputException("this node does not run " + Asn.format(asn));
+    private record StoredRequest(int asn, long timeMillis, SecretsRequest.Kind kind, byte[] value) {
+        static StoredRequest of(SecretsRequest.Queued queued) {
+            return new StoredRequest(
+                    queued.asn(),
+                    queued.timeMillis(),
+                    queued.request().kind(),
+                    queued.request().value());
         }
-        return new Backup(null, selected, Map.of(), Map.of());
+
+        SecretsRequest.Queued toQueued() {
+            return new SecretsRequest.Queued(asn, timeMillis, new SecretsRequest(kind, value));
+        }
+    }
+
+    public Set<Integer> getAsns() {
+        return networks.stream().map(StoredNetwork::asn).collect(Collectors.toSet());
     }
 
     /** Writes the encrypted backup with mode 0600. */
@@ -81,7 +104,19 @@ public record Backup(
                 .map(network -> Binary.encode(network::writeTo))
                 .toList();
         ByteArrayOutputStream plaintext = new ByteArrayOutputStream();
-        Json.MAPPER.writeValue(new GZIPOutputStream(plaintext), new Body(hostKey, encoded, files, ledgerFiles));
+        List<StoredRequest> storedRequests =
+                requests.stream().map(StoredRequest::of).toList();
+        Json.MAPPER.writeValue(
+                new GZIPOutputStream(plaintext),
+                new Body(
+                        hostKey,
+                        encoded,
+                        files,
+                        ledgerFiles,
+                        sharedSettings,
+                        storedRequests,
+                        movingAsns,
+                        budgetSettings));
         byte[] parameters = Secrets.generateBytes(PARAMETER_LENGTH);
         byte[] ciphertext;
         try {
@@ -119,10 +154,11 @@ public record Backup(
         int version = bytes[MAGIC.length];
         if (version == 1 && body[0] == '{') {
             Version1Format rows = Json.MAPPER.readValue(body, Version1Format.class);
-            return new Backup(rows.hostKey(), rows.convertNetworks(), Map.of(), Map.of());
+            return new Backup(
+                    rows.hostKey(), rows.convertNetworks(), Map.of(), Map.of(), null, List.of(), Set.of(), null);
         }
         boolean isLegacy = version == 2;
-        if (!isLegacy) {
+        if (!isLegacy && version != 3) {
             Binary.requireVersion(file + ": backup format", version, FORMAT_VERSION);
         }
         byte[] plaintext;
@@ -141,7 +177,15 @@ public record Backup(
                         .map(network -> Binary.decode(network, input -> StoredNetwork.readFrom(input, isLegacy)))
                         .toList(),
                 content.files(),
-                content.ledgerFiles());
+                content.ledgerFiles(),
+                content.sharedSettings(),
+                content.requests() == null
+                        ? List.of()
+                        : content.requests().stream()
+                                .map(StoredRequest::toQueued)
+                                .toList(),
+                Objects.requireNonNullElse(content.movingAsns(), Set.of()),
+                content.budgetSettings());
     }
 
     /** {@code parameters} begins with the salt and the nonce. */

@@ -1,0 +1,202 @@
+package org.hopproof.cli.member;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.hopproof.core.crypto.Sha256;
+import org.hopproof.daemon.NodeConfig;
+import org.hopproof.gateway.client.ClientProfile;
+import org.hopproof.net.Clock;
+import org.hopproof.net.FileTrees;
+import org.hopproof.prover.Prover;
+import org.hopproof.prover.budget.BudgetSettings;
+import org.hopproof.prover.replication.SharedSettings;
+import org.hopproof.prover.store.Access;
+import org.hopproof.prover.store.Backup;
+import org.hopproof.prover.store.Database;
+import org.hopproof.prover.store.NodeStore;
+import org.hopproof.prover.store.StoredNetwork;
+import org.hopproof.router.enforcement.Enforcement;
+import org.hopproof.router.enforcement.EnforcementRules;
+import org.hopproof.router.enforcement.Mode;
+import org.junit.jupiter.api.Test;
+
+/** What a backup carries, and what a restore keeps. */
+class BackupContentTest extends MemberTestBase {
+    /** Files that are compared by table, or hold no state of a network. */
+    private static final Set<String> UNCOMPARED_FILE_NAMES =
+            Set.of(NodeStore.FILE_NAME, "node.db-journal", NodeFiles.ADMISSION_NAME);
+
+    @Test
+    void restoresEveryFileAndTable() throws IOException {
+        Prover prover = startNode(nodeDirectory);
+        prover.setPolicy(POLICY).join();
+        prover.getBudget().setBlocked(64502, true).join();
+        prover.getBudget().rotateTokenKey(Duration.ofDays(1)).join();
+        stopNodes();
+        changeEnforcement(nodeDirectory);
+        runCommand(new MoveCommand(), "--config", getConfig(nodeDirectory));
+        runCommand(new RotateCommand(), "credential", "router", "--config", getConfig(nodeDirectory));
+        saveBackup();
+
+        Path target = restoreOnAnotherMachine();
+        assertThat(readFiles(target)).isEqualTo(readFiles(nodeDirectory));
+        assertThat(readTables(target)).isEqualTo(readTables(nodeDirectory));
+        assertThat(startNode(target).authenticate(readCredential(target, Access.ROUTER)))
+                .isEqualTo(Access.ROUTER);
+    }
+
+    @Test
+    void aBackupOfOneNetworkCarriesItsEnforcementAndLimits() throws IOException {
+        BudgetSettings limits = new BudgetSettings(32, 16, 0, 2);
+        NodeConfig config = NodeConfig.load(getConfig(nodeDirectory));
+        config.budget = limits;
+        config.save(getConfig(nodeDirectory));
+        changeEnforcement(nodeDirectory);
+        Path target = addToAnotherHost();
+
+        assertThat(readRules(target)).usingRecursiveComparison().isEqualTo(readRules(nodeDirectory));
+        assertThat(startNode(target).getBudget().createReport().settings()).isEqualTo(limits);
+    }
+
+    @Test
+    void replacingOneNetworkKeepsTheOthers() throws IOException {
+        Path target = addToAnotherHost();
+        restoreBackup(target, "--replace");
+
+        try (NodeStore store = NodeStore.open(target.resolve("data"))) {
+            assertThat(store.loadNetworks()).map(StoredNetwork::asn).containsExactlyInAnyOrder(ASN, 64501);
+        }
+    }
+
+    @Test
+    void replacingAnOldDiskReplacesItsProfilesAndLedger() throws IOException {
+        startNode(nodeDirectory).setPolicy(POLICY).join();
+        stopNodes();
+        Path oldDisk = root.resolve("old");
+        FileTrees.copySecret(nodeDirectory, oldDisk);
+        Files.delete(oldDisk.resolve("data/ledger/ledger.snapshot"));
+        startNode(nodeDirectory);
+        runCommand(new RotateCommand(), "credential", "operator", "--config", getConfig(nodeDirectory));
+        stopNodes();
+        saveBackup();
+
+        restoreBackup(oldDisk, "--replace");
+        assertThat(readCredential(oldDisk, Access.OPERATOR)).isEqualTo(readCredential(nodeDirectory, Access.OPERATOR));
+        assertThat(oldDisk.resolve("data/ledger/ledger.snapshot"))
+                .hasSameBinaryContentAs(nodeDirectory.resolve("data/ledger/ledger.snapshot"));
+    }
+
+    @Test
+    void theRestoredPassphraseOpensLaterBackups() throws IOException {
+        saveBackup();
+        Path laterBackup = root.resolve("later.backup");
+        runCommand(new BackupCommand(), "--config", getConfig(restoreOnAnotherMachine()), "--output", laterBackup);
+
+        String storedPassphrase =
+                Files.readString(nodeDirectory.resolve("backup.passphrase")).strip();
+        assertThat(Backup.load(laterBackup, () -> storedPassphrase).networks()).hasSize(1);
+    }
+
+    @Test
+    void onlyTheBackupThatDrawsAPassphraseSaysSo() {
+        Object[] arguments = {"--config", getConfig(nodeDirectory), "--output", backupFile, "--replace"};
+        assertThat(runCommand(new BackupCommand(), arguments)).contains("NEW passphrase");
+        assertThat(runCommand(new BackupCommand(), arguments)).doesNotContain("NEW passphrase");
+    }
+
+    private Path addToAnotherHost() {
+        Path target = root.resolve("other");
+        runInit("--as", "64501", "--directory", target);
+        runCommand(
+                new BackupCommand(),
+                "--config",
+                getConfig(nodeDirectory),
+                "--output",
+                backupFile,
+                "--as",
+                "4200000000");
+        restoreBackup(target);
+        return target;
+    }
+
+    private void restoreBackup(Path directory, Object... options) {
+        Stream<Object> arguments = Stream.of(
+                "--config",
+                getConfig(directory),
+                "--input",
+                backupFile,
+                "--passphrase-file",
+                nodeDirectory.resolve("backup.passphrase"));
+        runCommand(
+                new RestoreCommand(),
+                Stream.concat(arguments, Stream.of(options)).toArray());
+    }
+
+    private static Enforcement openEnforcement(Path directory) throws IOException {
+        return new Enforcement(new SharedSettings(directory.resolve("data"), Clock.SYSTEM), Clock.SYSTEM);
+    }
+
+    private static void changeEnforcement(Path directory) throws IOException {
+        try (Enforcement enforcement = openEnforcement(directory)) {
+            enforcement.setMode(ASN, Mode.REPORT_ONLY);
+            enforcement.setRouterMode(ASN, "192.0.2.1", Mode.ENFORCE);
+            enforcement.setMaxUnroutedPrefixes(ASN, 100);
+        }
+    }
+
+    private static EnforcementRules readRules(Path directory) throws IOException {
+        try (Enforcement enforcement = openEnforcement(directory)) {
+            return enforcement.readRules(ASN);
+        }
+    }
+
+    private static String readCredential(Path directory, Access access) throws IOException {
+        return ClientProfile.load(NodeFiles.load(getConfig(directory)).getProfileFile(access))
+                .credential();
+    }
+
+    /** Returns the SHA-256 of every file that is not empty, so that a new kind of file fails the comparison. */
+    private static Map<Path, String> readFiles(Path directory) throws IOException {
+        Map<Path, String> hashes = new HashMap<>();
+        try (Stream<Path> files = Files.walk(directory)) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                if (Files.size(file) > 0
+                        && !UNCOMPARED_FILE_NAMES.contains(file.getFileName().toString())) {
+                    hashes.put(
+                            directory.relativize(file),
+                            HexFormat.of().formatHex(Sha256.hash(Files.readAllBytes(file))));
+                }
+            }
+        }
+        return hashes;
+    }
+
+    /** Returns the rows of every table of the store. */
+    private static Map<String, List<String>> readTables(Path directory) throws IOException {
+        Map<String, List<String>> tables = new HashMap<>();
+        try (Database database = new Database(directory.resolve("data").resolve(NodeStore.FILE_NAME))) {
+            for (String name : database.queryRows(
+                    "SELECT name FROM sqlite_schema WHERE type = 'table'", row -> row.getString(1))) {
+                tables.put(name, database.queryRows("SELECT * FROM " + name + " ORDER BY 1", row -> {
+                    StringBuilder text = new StringBuilder();
+                    for (int column = 1; column <= row.getMetaData().getColumnCount(); column++) {
+                        text.append(HexFormat.of().formatHex(row.getBytes(column)))
+                                .append(' ');
+                    }
+                    return text.toString();
+                }));
+            }
+        }
+        return tables;
+    }
+}
