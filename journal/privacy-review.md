@@ -31,8 +31,6 @@ What held:
 
 Left open, by reading only:
 
-- The queue delay is a running median over reply messages. A prover that is asked often and answers late, one question a
-  message, can raise it and so narrow the admission window for all provers of that event loop.
 - A host may open 1,024 links to a relay, and each has write buffers outside the relay's queue budget.
 - A prover's replies to all queriers share one flow between two relays, so a flood at a hub hurts its other queriers once
   that link is congested.

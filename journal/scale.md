@@ -482,7 +482,7 @@ Without the stops, on a core that other builds shared, the fill took 52 to 63 s 
 The price is that a fill with 40,000 open fetches notices a silent parent up to 8 s later.
 
 The old relay did finish here, since its peers were fast. Among real relays each also waits for starved parents; that this explains the whole failure is an inference, and 300 relays were not run again.
-Reconnections still have no backoff.
+Reconnections got a [backoff](bug-reconnection-without-backoff.md) later.
 
 ## Two open results of release 0.2.0
 

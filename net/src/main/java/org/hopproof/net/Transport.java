@@ -97,6 +97,11 @@ public class Transport implements AutoCloseable {
                         : executor ->
                                 new PacedIoHandler(factory.newHandler(executor), pollIntervalNanos, pollNanosPerEvent));
         group.forEach(executor -> eventLoops.add((EventLoop) executor));
+        eventLoops.forEach(eventLoop -> eventLoop.terminationFuture().addListener(termination -> {
+            if (!termination.isSuccess()) {
+                TaskGuard.reportFatalFailure(threadName, termination.cause());
+            }
+        }));
     }
 
     /** Makes a paced event loop wait {@code nanos} for each socket that its last poll found ready, up to 8 ms. */

@@ -1,10 +1,9 @@
 package org.hopproof.relay;
 
 import java.util.Arrays;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.hopproof.relay.link.ConnectBackoff;
 import org.hopproof.relay.link.Link;
-import org.hopproof.relay.link.Timing;
 import org.jspecify.annotations.Nullable;
 
 /** The links to one other relay. Either end may have opened each, and each carries both directions. Thread-safe. */
@@ -13,7 +12,7 @@ final class PeerRelay {
 
     private volatile Link[] links = new Link[0];
     private boolean isConnecting;
-    private long nextConnectNanos = Long.MIN_VALUE;
+    private final ConnectBackoff backoff = new ConnectBackoff();
 
     /** Returns the same link for the same {@code selector} while the links do not change, or null if there is none. */
     @Nullable
@@ -24,16 +23,16 @@ final class PeerRelay {
 
     /** Returns whether the caller must open a link now, and then call {@link #endConnect}. */
     synchronized boolean beginConnect(int expectedCount, long nowNanos) {
-        if (isConnecting || links.length >= expectedCount || nextConnectNanos > nowNanos) {
+        if (isConnecting || links.length >= expectedCount || !backoff.isDue(nowNanos)) {
             return false;
         }
         isConnecting = true;
         return true;
     }
 
-    synchronized void endConnect(long nowNanos) {
+    synchronized void endConnect(long nowNanos, int relayCount) {
         isConnecting = false;
-        nextConnectNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(Timing.PROBE_INTERVAL_MILLIS);
+        backoff.recordAttempt(nowNanos, relayCount);
     }
 
     /** Returns false if there are {@link #MAX_LINK_COUNT} links already. */

@@ -23,6 +23,7 @@ import org.hopproof.net.Address;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.net.Identity;
 import org.hopproof.net.PinnedTls;
+import org.hopproof.net.TaskGuard;
 import org.hopproof.net.Transport;
 import org.hopproof.relay.bundle.BundleFrames;
 import org.hopproof.relay.datagram.DatagramCounters;
@@ -136,7 +137,8 @@ public final class Relay implements AutoCloseable {
         channels.add(serverChannel);
         connectTicks = transport
                 .getNextEventLoop()
-                .scheduleWithFixedDelay(this::runTick, 0, Timing.TICK_MILLIS, TimeUnit.MILLISECONDS);
+                .scheduleWithFixedDelay(
+                        TaskGuard.guardTask(this::runTick), 0, Timing.TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     /** A host that connected earlier would miss the bundles that are on disk. */
@@ -272,10 +274,14 @@ public final class Relay implements AutoCloseable {
                             channel -> new Connection(channel, relayIndex, relay.address()).attach(clientTls))
                     .addListener(attempt -> {
                         if (!attempt.isSuccess()) {
-                            forwarder.getPeer(relayIndex).endConnect(ticker.nanoTime());
+                            endConnect(forwarder.getPeer(relayIndex));
                         }
                     });
         }
+    }
+
+    private void endConnect(PeerRelay peer) {
+        peer.endConnect(ticker.nanoTime(), directorySupplier.get().getRelayCount());
     }
 
     /** A link with a host or with another relay. */
@@ -447,7 +453,7 @@ public final class Relay implements AutoCloseable {
 
         private void endHandshake() {
             if (connectingPeer != null) {
-                connectingPeer.endConnect(ticker.nanoTime());
+                endConnect(connectingPeer);
                 connectingPeer = null;
             }
             synchronized (handshakes) {

@@ -36,6 +36,11 @@ final class BundleOffers implements BundlePublisher {
     /** Of one link, for a bundle that is being built. A relay's window has fewer chunks. */
     private static final int MAX_WAITING_READ_COUNT = 64;
 
+    private static final int REPEAT_INTERVAL_MILLIS = 4_000;
+
+    /** Limited, because a full relay charges each offer that it refuses to the network's quota. */
+    private static final int MAX_REPEAT_COUNT = 5;
+
     private record Read(RelayLink link, Chunk chunk) {}
 
     private final EndpointLoop loop;
@@ -51,6 +56,7 @@ final class BundleOffers implements BundlePublisher {
     /** The offers that have their bundle, the least recently used first. */
     private final ObjectLinkedOpenHashSet<BundleOffer> cache = new ObjectLinkedOpenHashSet<>(0);
 
+    private int lastRepeatMillis;
     private long cachedBytes;
     private int buildCount;
     private boolean isReadTurn;
@@ -78,6 +84,7 @@ final class BundleOffers implements BundlePublisher {
         Bundle bundle;
 
         int useMillis;
+        int repeatCount;
         boolean isBuilding;
         boolean isWithdrawn;
 
@@ -159,6 +166,7 @@ final class BundleOffers implements BundlePublisher {
 
     void addLink(RelayLink link) {
         links.add(link);
+        listOffers().forEach(offer -> offer.repeatCount = 0);
         sendOffers(link, listOffers());
         startBuilds();
     }
@@ -186,6 +194,23 @@ final class BundleOffers implements BundlePublisher {
             }
         }
         BundleFrames.writeHeaders(BundleFrames.OFFER, headers, frame -> sendFrame(link, frame));
+    }
+
+    /** A relay drops an offer without a reply while its directory lacks this host, and when its inbox is full. */
+    private void repeatUnconfirmedOffers() {
+        List<BundleOffer> unconfirmed = listOffers().stream()
+                .filter(offer -> offer.header != null
+                        && offer.storingLinks.size() < links.size()
+                        && offer.repeatCount < MAX_REPEAT_COUNT)
+                .toList();
+        unconfirmed.forEach(offer -> offer.repeatCount++);
+        for (RelayLink link : links) {
+            sendOffers(
+                    link,
+                    unconfirmed.stream()
+                            .filter(offer -> !offer.storingLinks.contains(link))
+                            .toList());
+        }
     }
 
     private void sendFrame(RelayLink link, ByteBuf frame) {
@@ -277,7 +302,7 @@ final class BundleOffers implements BundlePublisher {
                 throw new IOException(bundle.getHeader() + " is for another network or root than its offer");
             }
             return bundle;
-        } catch (IOException | RuntimeException e) {
+        } catch (IOException | RuntimeException | OutOfMemoryError e) {
             LOGGER.error("cannot build the bundle of AS{}", Integer.toUnsignedString(offer.asn), e);
             return null;
         }
@@ -320,6 +345,10 @@ final class BundleOffers implements BundlePublisher {
     void runTick(int nowMillis) {
         while (!cache.isEmpty() && nowMillis - cache.first().useMillis > Timing.REPLY_TIMEOUT_MILLIS) {
             evictBundle(cache.first());
+        }
+        if (Integer.compareUnsigned(nowMillis - lastRepeatMillis, REPEAT_INTERVAL_MILLIS) >= 0) {
+            lastRepeatMillis = nowMillis;
+            repeatUnconfirmedOffers();
         }
         isNewOfferDue = true;
         startBuilds();

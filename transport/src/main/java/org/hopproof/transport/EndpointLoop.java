@@ -14,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.hopproof.net.TaskGuard;
 import org.hopproof.net.Transport;
 import org.hopproof.relay.link.FairQueue;
 import org.hopproof.relay.link.Frames;
@@ -97,7 +98,8 @@ final class EndpointLoop implements RelayLinks.LinkListener {
                 buffers.lookupResults);
         offers = new BundleOffers(this, context.slotCount());
         links = new RelayLinks(context, eventLoop, slot, this);
-        ticks = eventLoop.scheduleWithFixedDelay(this::runTick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+        ticks = eventLoop.scheduleWithFixedDelay(
+                TaskGuard.guardTask(this::runTick), TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     /** Returns the time of the event loop's ticker in milliseconds. It wraps, so only differences have a meaning. */
@@ -151,16 +153,12 @@ final class EndpointLoop implements RelayLinks.LinkListener {
 
     void runTick() {
         isFailureLogged = false;
-        try {
-            links.runTick(readMillis());
-            lookups.runTick();
-            offers.runTick(readMillis());
-            HealthMonitor current = monitor;
-            if (current != null) {
-                current.runTick(readMillis());
-            }
-        } catch (RuntimeException e) {
-            LOGGER.error("the check of the relay links failed", e);
+        links.runTick(readMillis());
+        lookups.runTick();
+        offers.runTick(readMillis());
+        HealthMonitor current = monitor;
+        if (current != null) {
+            current.runTick(readMillis());
         }
     }
 

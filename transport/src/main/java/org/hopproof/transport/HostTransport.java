@@ -1,6 +1,5 @@
 package org.hopproof.transport;
 
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +14,7 @@ import org.hopproof.log.client.LogView;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.net.Identity;
+import org.hopproof.net.TaskGuard;
 import org.hopproof.net.Transport;
 import org.hopproof.relay.link.Frames;
 import org.hopproof.relay.link.QueueBudget;
@@ -35,7 +35,7 @@ public final class HostTransport implements AutoCloseable {
     private final Semaphore wakeups = new Semaphore(0);
     private final Consumer<LogView> syncListener = this::handleSync;
     private final List<Waiter> waiters = new CopyOnWriteArrayList<>();
-    private final Thread thread = new DefaultThreadFactory("host-transport", true).newThread(this::runSteps);
+    private final Thread thread = TaskGuard.createThread("host-transport", this::runSteps);
 
     private static final class Waiter {
         final CompletableFuture<Void> future = new CompletableFuture<>();
@@ -177,9 +177,17 @@ public final class HostTransport implements AutoCloseable {
 
     /** Has other hosts ask the standbys, and blocks until the questions that were in flight have had their time. */
     public void drainLinks() {
+        drainLinks(Frames::waitForDrain);
+    }
+
+    /** {@code pause} lasts the longest round trip. */
+    void drainLinks(Runnable pause) {
+        // A bounce costs a distant querier a round trip, so the replies first tell it to prefer a standby.
+        endpoint.setWarmingUp(true);
+        pause.run();
         endpoint.startDrain();
         publisher.startDrain();
-        Frames.waitForDrain();
+        pause.run();
     }
 
     /** Call it before the event loops are shut down. */

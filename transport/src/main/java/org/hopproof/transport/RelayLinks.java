@@ -16,6 +16,7 @@ import org.hopproof.log.directory.HostRoute;
 import org.hopproof.log.directory.RelayRecord;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.net.Transport;
+import org.hopproof.relay.link.ConnectBackoff;
 import org.hopproof.relay.link.Frames;
 import org.hopproof.relay.link.Link;
 import org.hopproof.relay.link.QueueBudget;
@@ -61,6 +62,7 @@ final class RelayLinks {
     private int[] relayIndexes = new int[0];
     private final @Nullable RelayLink[] links = new RelayLink[HostRoute.MAX_RELAY_COUNT];
     private final boolean[] isConnecting = new boolean[HostRoute.MAX_RELAY_COUNT];
+    private final ConnectBackoff[] backoffs = new ConnectBackoff[HostRoute.MAX_RELAY_COUNT];
     private volatile List<TransportStatus.RelayStatus> statuses = List.of();
     private boolean isDraining;
     private boolean isClosed;
@@ -184,7 +186,12 @@ final class RelayLinks {
             if (relay == null) {
                 continue;
             }
-            if (links[position] == null && !isConnecting[position] && !isDraining) {
+            long nowNanos = eventLoop.ticker().nanoTime();
+            if (links[position] == null
+                    && !isConnecting[position]
+                    && !isDraining
+                    && backoffs[position].isDue(nowNanos)) {
+                backoffs[position].recordAttempt(nowNanos, directory.getHostCount() / directory.getRelayCount());
                 openLink(position, relay);
             }
             boolean isConnected = link != null && link.checkResponsive();
@@ -217,6 +224,7 @@ final class RelayLinks {
     private void adoptRelays(int[] expected) {
         @Nullable RelayLink[] previous = links.clone();
         Arrays.fill(links, null);
+        Arrays.setAll(backoffs, position -> new ConnectBackoff());
         relayIndexes = expected;
         for (RelayLink link : previous) {
             if (link != null && !storeLink(link)) {

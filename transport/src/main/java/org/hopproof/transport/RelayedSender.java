@@ -48,8 +48,7 @@ final class RelayedSender implements QuestionSender {
     /** The slot, among the prover's hosts, of the last result of {@link #chooseDestination}. */
     private int chosenSlot;
 
-    /** A running median, so that one slow host does not move it. */
-    private float queueDelayMillis;
+    private final QueueDelayEstimator queueDelay = new QueueDelayEstimator();
 
     RelayedSender(EndpointLoop loop, PeerTable peers) {
         this.loop = loop;
@@ -81,7 +80,7 @@ final class RelayedSender implements QuestionSender {
 
     @Override
     public int getQueueDelayMillis() {
-        return pending.getIncompleteCount() == 0 ? 0 : (int) queueDelayMillis;
+        return pending.getIncompleteCount() == 0 ? 0 : queueDelay.getMillis();
     }
 
     /** Returns the healthiest, then a ready one, then the nearest, of the prover's hosts outside the mask {@code askedSlots}. */
@@ -337,8 +336,7 @@ final class RelayedSender implements QuestionSender {
         if (elapsedMillis + NEAR_MILLIS < peer.getRelayRoundTrip().getMillis()) {
             peer.getRelayRoundTrip().requestSample();
         }
-        float step = 0.25f + queueDelayMillis / 32;
-        queueDelayMillis = Math.max(0, queueDelayMillis + (delayMillis > queueDelayMillis ? step : -step));
+        queueDelay.addSample(destination.hostIndex, delayMillis, nowMillis);
     }
 
     /** Ends an attempt. The question fails with it unless another of the prover's hosts can still answer. */
@@ -435,7 +433,7 @@ final class RelayedSender implements QuestionSender {
             return !destination.isActive;
         });
         if (active.isEmpty()) {
-            queueDelayMillis /= 2;
+            queueDelay.halveDelay();
         }
         return !active.isEmpty();
     }
@@ -455,7 +453,7 @@ final class RelayedSender implements QuestionSender {
         int roundTripMillis = destination.peer.getRoundTripMillis();
         int expectedMillis = roundTripMillis
                 + roundTripMillis / 4
-                + Math.max(loop.links.getBatchingMillis(), 2 * (int) queueDelayMillis);
+                + Math.max(loop.links.getBatchingMillis(), 2 * queueDelay.getMillis());
         int retryMillis = RETRY_MILLIS + expectedMillis;
         if (destination.silenceMillis > SILENCE_TIMEOUT_MILLIS + 2 * expectedMillis) {
             destination.peer.degradeHealth(Health.DOWN);

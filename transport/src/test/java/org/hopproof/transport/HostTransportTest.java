@@ -131,6 +131,19 @@ class HostTransportTest {
     }
 
     @Test
+    void stoppingHostAsksForItsStandbyWhileItStillReplies() throws Exception {
+        addRelay();
+        HostTransport first = startHost(admitMember(1));
+        HostTransport second = startHost(admitMember(2));
+        second.getEndpoint().setWarmingUp(false);
+        Polling.waitUntil(() -> first.countReachableHosts() == 2);
+        Peer peer = first.getEndpoint().peers.findPeer(1);
+        Polling.waitUntil(() -> peer.getHealth() == Peer.Health.HEALTHY && !peer.isWarmingUp());
+
+        second.drainLinks(() -> Polling.waitUntil(peer::isWarmingUp));
+    }
+
+    @Test
     void startingHostDerivesSessionsWithOnlyASampleOfTheHosts() throws Exception {
         addRelay();
         int otherCount = 10 * HealthMonitor.SAMPLE_SIZE;

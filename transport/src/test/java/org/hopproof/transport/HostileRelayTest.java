@@ -12,8 +12,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.hopproof.core.verdict.Reason;
+import org.hopproof.net.KnownIssue;
 import org.hopproof.net.Polling;
 import org.hopproof.relay.link.Frames;
+import org.hopproof.relay.link.Timing;
 import org.hopproof.transport.TransportFixture.Outcome;
 import org.hopproof.transport.TransportFixture.TestHost;
 import org.junit.jupiter.api.AfterEach;
@@ -107,6 +109,17 @@ class HostileRelayTest {
         restartedProver.injectFrames(0, List.of(message));
         assertThat(restartedProver.receivedSubjects).doesNotContain(8);
         assertThat(querier.fetchOutcome(PROVER, 9)).isEqualTo(answered(9));
+    }
+
+    @Test
+    @KnownIssue
+    void questionThatARelayDeliversAfterItsTimeoutReachesNoProver() throws InterruptedException {
+        byte[] message = interceptQuestion(7);
+        Thread.sleep(2L * Timing.REPLY_TIMEOUT_MILLIS);
+
+        prover.injectFrames(0, List.of(message));
+
+        assertThat(prover.receivedSubjects).doesNotContain(7);
     }
 
     @Test

@@ -3,6 +3,7 @@ package org.hopproof.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import org.hopproof.net.KnownIssue;
 import org.hopproof.transport.LookupSimulation.Statistics;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -114,6 +115,21 @@ class LookupWindowTest {
         });
 
         assertThat(30 * loss).isLessThan(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {35, 40, 50})
+    @KnownIssue
+    void callerThatExceedsTheWindowHasRecoveredThreeSecondsAfterTheRouteGrew(int roundTripMillis) throws IOException {
+        double loss = measureLoss(2, 2, simulation -> {
+            simulation.lookupsPerPath = 3;
+            simulation.roundTripMillis = roundTripMillis;
+            simulation.maxJitterMillis = 30;
+            simulation.runLoad(10_000, 3_000);
+            return simulation.runLoad(10_000, 1_000);
+        });
+
+        assertThat(loss).isLessThan(0.01);
     }
 
     @ParameterizedTest

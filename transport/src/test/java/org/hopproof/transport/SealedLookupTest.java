@@ -16,6 +16,7 @@ import org.hopproof.log.directory.Commands;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.relay.bundle.Bundle;
+import org.hopproof.relay.bundle.BundleFrames;
 import org.hopproof.relay.bundle.BundleWriter;
 import org.hopproof.relay.link.Frames;
 import org.hopproof.transport.TransportFixture.TestHost;
@@ -76,6 +77,21 @@ class SealedLookupTest implements SealedAnswerSource.Listener {
     void closeFixture() {
         fixture.close();
         assertThat(surplusOutcomeCount).hasValue(0);
+    }
+
+    @Test
+    void offerIsRepeatedUntilItsRelayConfirmsIt() {
+        AtomicInteger confirmationCount = new AtomicInteger();
+        prover.filter = (relay, frame) -> frame[Frames.TYPE] == Frames.BUNDLES
+                        && frame[Frames.CODE] == BundleFrames.STORED
+                        && confirmationCount.getAndIncrement() == 0
+                ? List.of()
+                : List.of(frame);
+        offer.withdraw();
+
+        offer = prover.endpoint.getBundlePublisher().offerBundle(PROVER, createRoot(1), bundle::toBytes);
+
+        waitUntil(() -> offer.getStoredRelayCount() == 1);
     }
 
     private static byte[] createRoot(int epoch) {

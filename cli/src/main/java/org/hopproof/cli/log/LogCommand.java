@@ -14,6 +14,7 @@ import org.hopproof.log.replica.ReplicaConfig;
 import org.hopproof.net.Address;
 import org.hopproof.net.Environment;
 import org.hopproof.net.Identity;
+import org.hopproof.net.TaskGuard;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,6 +51,7 @@ public final class LogCommand implements Callable<Integer> {
             throw new BadInputException("give --config FILE to run a replica, or a subcommand; see 'log --help'");
         }
         ReplicaConfig config = ReplicaConfig.load(configFile);
+        TaskGuard.enableHalt();
         try (LogReplica replica = LogReplica.start(config, Environment.SYSTEM)) {
             // Every acknowledged entry is on disk, so a stop needs no cleanup; it only sets the exit status.
             Runtime.getRuntime().addShutdownHook(new Thread(() -> haltUnlessStopped(replica), "shutdown"));

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletionException;
 import org.hopproof.daemon.NodeConfig;
 import org.hopproof.daemon.NodeDaemon;
 import org.hopproof.net.Environment;
+import org.hopproof.net.TaskGuard;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -24,6 +25,7 @@ public final class NodeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        TaskGuard.enableHalt();
         NodeDaemon daemon = NodeDaemon.start(NodeConfig.load(configFile), Environment.SYSTEM);
         Thread shutdownHook = new Thread(() -> stopDaemon(daemon), "shutdown");
         Runtime.getRuntime().addShutdownHook(shutdownHook);

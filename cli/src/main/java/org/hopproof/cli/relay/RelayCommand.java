@@ -12,6 +12,7 @@ import org.hopproof.log.directory.HostRecord;
 import org.hopproof.net.Address;
 import org.hopproof.net.Environment;
 import org.hopproof.net.Identity;
+import org.hopproof.net.TaskGuard;
 import org.hopproof.relay.RelayConfig;
 import org.hopproof.relay.RelayDaemon;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,7 @@ public final class RelayCommand implements Callable<Integer> {
         if (configFile == null) {
             throw new BadInputException("give --config FILE to run a relay, or a subcommand; see 'relay --help'");
         }
+        TaskGuard.enableHalt();
         RelayDaemon daemon = RelayDaemon.start(RelayConfig.load(configFile), Environment.SYSTEM);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stopDaemon(daemon), "shutdown"));
         LOGGER.info("listening on {}", daemon.getRelay().getAddress());

@@ -26,6 +26,7 @@ import org.hopproof.core.verdict.Result;
 import org.hopproof.net.Address;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.net.PinnedTls;
+import org.hopproof.net.TaskGuard;
 import org.hopproof.net.Transport;
 import org.jspecify.annotations.Nullable;
 
@@ -85,7 +86,8 @@ public final class StreamClient {
             created.pipeline().addLast(tls.newHandler(created.alloc()), new ReplyDecoder());
         });
         channel = connected.channel();
-        ticker = eventLoop.scheduleWithFixedDelay(this::advanceTick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+        ticker = eventLoop.scheduleWithFixedDelay(
+                TaskGuard.guardTask(this::advanceTick), TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
         Frames.writeGreeting(getOutput(), Frames.HELLO, Frames.VERSION);
         connected.addListener(future -> {
             if (!future.isSuccess()) {

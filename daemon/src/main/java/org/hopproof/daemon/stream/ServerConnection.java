@@ -24,6 +24,7 @@ import org.hopproof.gateway.client.FrameDecoder;
 import org.hopproof.gateway.client.Frames;
 import org.hopproof.gateway.client.ResultCodec;
 import org.hopproof.net.Address;
+import org.hopproof.net.TaskGuard;
 import org.hopproof.verifier.Verifier;
 import org.hopproof.verifier.VerifierClient;
 import org.slf4j.Logger;
@@ -90,7 +91,8 @@ final class ServerConnection extends FrameDecoder {
         replies = new FrameBuffer(channel.alloc(), flow::sendFrames);
         credentialVersion = authenticator.getCredentialVersion();
         ticker = channel.eventLoop()
-                .scheduleWithFixedDelay(this::advanceTick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+                .scheduleWithFixedDelay(
+                        TaskGuard.guardTask(this::advanceTick), TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     @Override

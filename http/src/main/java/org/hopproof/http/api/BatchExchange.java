@@ -11,6 +11,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.hopproof.http.api.LineSplitter.LineGroup;
+import org.hopproof.net.TaskGuard;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -76,7 +77,8 @@ final class BatchExchange implements Exchange {
         this.releasePermit = releasePermit;
         channel = connection.getChannel();
         ticker = channel.eventLoop()
-                .scheduleWithFixedDelay(this::onTick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+                .scheduleWithFixedDelay(
+                        TaskGuard.guardTask(this::onTick), TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
         connection.startStream();
     }
 

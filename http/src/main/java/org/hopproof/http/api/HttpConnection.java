@@ -28,6 +28,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.hopproof.core.BadInputException;
+import org.hopproof.net.TaskGuard;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -144,7 +145,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                 channel.close();
             }
         };
-        credentialCheck = channel.eventLoop().scheduleWithFixedDelay(check, 1, 1, TimeUnit.SECONDS);
+        credentialCheck =
+                channel.eventLoop().scheduleWithFixedDelay(TaskGuard.guardTask(check), 1, 1, TimeUnit.SECONDS);
     }
 
     /** Returns an empty reservation from the quota of the admitted request. */

@@ -25,6 +25,7 @@ import org.hopproof.formats.input.TextLines;
 import org.hopproof.formats.text.AspaJson;
 import org.hopproof.net.Clock;
 import org.hopproof.net.HttpUrls;
+import org.hopproof.net.TaskGuard;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -91,7 +92,7 @@ public final class AspaSource implements AutoCloseable {
         } else {
             refreshSource();
         }
-        executor.scheduleWithFixedDelay(this::expireRecords, 1, 1, TimeUnit.SECONDS);
+        executor.scheduleWithFixedDelay(TaskGuard.guardTask(this::expireRecords), 1, 1, TimeUnit.SECONDS);
     }
 
     private void refreshSource() {
@@ -106,7 +107,7 @@ public final class AspaSource implements AutoCloseable {
         } catch (NoSuchFileException e) {
             fileVersion = List.of();
             setSnapshot(null, "no such file: " + file);
-        } catch (IOException | RuntimeException e) {
+        } catch (IOException | RuntimeException | OutOfMemoryError | StackOverflowError e) {
             setError(e instanceof BadInputException ? String.valueOf(e.getMessage()) : e.toString());
             delaySeconds = computeRetrySeconds(settings.refreshSeconds(), file == null ? ++failureCount : 1);
         }

@@ -16,6 +16,7 @@ import org.hopproof.log.directory.Directory;
 import org.hopproof.log.replica.LogReplica;
 import org.hopproof.log.replica.ReplicaConfig;
 import org.hopproof.net.Environment;
+import org.hopproof.net.TaskGuard;
 import org.hopproof.relay.RelayConfig;
 import org.hopproof.relay.RelayDaemon;
 import org.hopproof.transport.TransportStatus.RelayStatus;
@@ -60,6 +61,7 @@ public final class LabProcess {
 
     /** Takes the lab's directory and the name of the process. It never returns. */
     public static void main(String[] arguments) throws InterruptedException {
+        TaskGuard.enableHalt();
         try {
             new LabProcess(new LabFiles(Path.of(arguments[0])), arguments[1]).run();
         } catch (IOException | RuntimeException e) {

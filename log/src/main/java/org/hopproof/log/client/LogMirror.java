@@ -1,6 +1,5 @@
 package org.hopproof.log.client;
 
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +13,7 @@ import java.util.function.Consumer;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.wire.RpcException;
 import org.hopproof.net.Clock;
+import org.hopproof.net.TaskGuard;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,7 +42,7 @@ public final class LogMirror implements AutoCloseable {
         this.client = client;
         this.clock = clock;
         view = LogView.createUnsynced(Directory.createEmpty(client.getFederation()));
-        thread = new DefaultThreadFactory("log-mirror", true).newThread(this::runSyncLoop);
+        thread = TaskGuard.createThread("log-mirror", this::runSyncLoop);
     }
 
     /** Starts syncing. Closing the mirror leaves {@code client} open. */

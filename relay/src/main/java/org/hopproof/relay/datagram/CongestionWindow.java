@@ -8,7 +8,8 @@ import org.hopproof.relay.link.Timing;
 /**
  * Limits the unacknowledged datagrams of one path, and numbers them. Unlike TCP's window it starts large and ignores
  * the few losses that the parity repairs. It halves, once in a round trip, when over 2% are lost, and admits nothing
- * while the other end does not acknowledge. Not thread-safe.
+ * while the other end does not acknowledge. Loss that persists at the minimum size is no congestion of its own making, and
+ * suspends the path. Not thread-safe.
  */
 final class CongestionWindow {
     static final int MIN_SIZE = 4;
@@ -39,6 +40,8 @@ final class CongestionWindow {
     private long sampleStartSequence;
     private long sampleStartLostCount;
     private long waitStartNanos;
+    private long suspensionEndNanos;
+    private boolean isSuspended;
     private boolean wasUsed;
 
     int getSize() {
@@ -57,7 +60,8 @@ final class CongestionWindow {
         long usedCount = sentSequence - acknowledgedSequence + (pendingBytes + length) / Datagrams.MAX_FRAGMENT_LENGTH;
         int bucket = HashCommon.mix(flowId) & (flowBytes.length - 1);
         boolean exceedsShare = flowBytes[bucket] > size * Datagrams.MAX_FRAGMENT_LENGTH / FLOW_SHARE_DIVISOR;
-        if (usedCount >= (exceedsShare ? size / 2 : size) || !isReachable(nowNanos)) {
+        isSuspended &= nowNanos - suspensionEndNanos < 0;
+        if (isSuspended || usedCount >= (exceedsShare ? size / 2 : size) || !isReachable(nowNanos)) {
             return false;
         }
         flowBytes[bucket] += length;
@@ -99,6 +103,10 @@ final class CongestionWindow {
         if (isOutdated) {
             sampleStartLostCount = lostCount;
         } else if (sampleLostCount * SAMPLE_SIZE >= CONGESTED_LOSS_COUNT * Math.max(SAMPLE_SIZE, sampleSize)) {
+            if (size < 2 * MIN_SIZE && !isSuspended) {
+                isSuspended = true;
+                suspensionEndNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(Timing.AVOID_MILLIS);
+            }
             size = Math.max(MIN_SIZE, size / 2);
             growth = GROWTH_AFTER_LOSS;
             beginSample(sentSequence);

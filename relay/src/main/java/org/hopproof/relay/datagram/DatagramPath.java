@@ -17,6 +17,7 @@ import io.netty.channel.socket.DatagramPacket;
 import java.io.IOException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import org.hopproof.net.TaskGuard;
 import org.hopproof.relay.link.Timing;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -94,7 +95,8 @@ final class DatagramPath extends SimpleChannelInboundHandler<DatagramPacket> {
         socket.config().setOption(ChannelOption.SO_RCVBUF, SOCKET_BUFFER_BYTES);
         socket.pipeline().addLast(this);
         Future<?> ticks = socket.eventLoop()
-                .scheduleWithFixedDelay(this::runTick, 0, Timing.REPLY_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+                .scheduleWithFixedDelay(
+                        TaskGuard.guardTask(this::runTick), 0, Timing.REPLY_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
         socket.closeFuture().addListener(closed -> ticks.cancel(false));
     }
 

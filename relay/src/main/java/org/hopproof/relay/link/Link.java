@@ -15,6 +15,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.net.PinnedTls;
+import org.hopproof.net.TaskGuard;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,7 +55,10 @@ public abstract class Link extends ChannelInboundHandlerAdapter {
         channel.pipeline().addLast(tlsHandler, decoder, this);
         Future<?> ticks = channel.eventLoop()
                 .scheduleWithFixedDelay(
-                        this::runTick, Timing.REPLY_TIMEOUT_MILLIS, Timing.REPLY_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+                        TaskGuard.guardTask(this::runTick),
+                        Timing.REPLY_TIMEOUT_MILLIS,
+                        Timing.REPLY_TIMEOUT_MILLIS,
+                        TimeUnit.MILLISECONDS);
         channel.closeFuture().addListener(closed -> {
             ticks.cancel(false);
             outbox.close();

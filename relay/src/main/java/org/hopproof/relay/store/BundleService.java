@@ -16,6 +16,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.hopproof.log.directory.Directory;
+import org.hopproof.net.TaskGuard;
 import org.hopproof.relay.bundle.Bundle;
 import org.hopproof.relay.bundle.BundleFrames;
 import org.hopproof.relay.bundle.LookupFrames;
@@ -23,16 +24,12 @@ import org.hopproof.relay.link.FairQueue;
 import org.hopproof.relay.link.Frames;
 import org.hopproof.relay.link.QueueBudget;
 import org.hopproof.relay.link.Timing;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A relay's part in sealed answers. The event loops of its links answer lookups and reads themselves. All else, with its
  * hashes and signature checks, runs on one further event loop, which takes the peers' frames in turns. Thread-safe.
  */
 public final class BundleService implements AutoCloseable {
-
-    private static final Logger LOGGER = LoggerFactory.getLogger(BundleService.class);
 
     /** About the chunks of the {@link Downloader}'s whole window. Past it, a flood of replies would starve the offers. */
     private static final int REPLIES_PER_TASK = 64;
@@ -168,13 +165,9 @@ public final class BundleService implements AutoCloseable {
     }
 
     private void runStep(Runnable step) {
-        try {
-            if (!isClosed) {
-                step.run();
-                replicator.flushHeaders();
-            }
-        } catch (RuntimeException e) {
-            LOGGER.error("a step of the exchange of bundles failed", e);
+        if (!isClosed) {
+            TaskGuard.guardTask(step).run();
+            TaskGuard.guardTask(replicator::flushHeaders).run();
         }
     }
 

@@ -6,6 +6,8 @@ import java.util.ArrayDeque;
 import java.util.Random;
 import org.hopproof.relay.link.Timing;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CongestionWindowTest {
     private static final int LENGTH = Datagrams.MAX_FRAGMENT_LENGTH;
@@ -91,6 +93,20 @@ class CongestionWindowTest {
         exchangeProbe();
         simulatePath(5_000, 2, 100, 0.2);
         assertThat(window.getSize()).isLessThan(2 * CongestionWindow.MIN_SIZE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0.15, 0.3})
+    void lossThatNoWindowEndsSuspendsThePathUntilItsNextTrial(double lossProbability) {
+        exchangeProbe();
+        simulatePath(10_000, 2, 100, lossProbability);
+        exchangeProbe();
+        assertThat(simulatePath(10_000, 2, 100, lossProbability)).isZero();
+
+        nowMillis += Timing.AVOID_MILLIS;
+        exchangeProbe();
+        simulatePath(10_000, 1, 100, 0);
+        assertThat(simulatePath(1_000, 1, 100, 0)).isEqualTo(1_000);
     }
 
     @Test

@@ -1,0 +1,11 @@
+# A UDP path between relays stayed in use however many datagrams it lost
+
+The journal listed it at 72a28ff1. In a simulated path with 15% loss, the window still admitted about 50 messages a second, none of which is retransmitted.
+
+**Cause.** Loss only halved the window, down to 4 datagrams, and any acknowledgement kept the path reachable.
+
+**Fix.** Congestion with a window below 8 suspends the path for 30 s, and messages use TCP. The next trial ends after about four losses.
+
+**Cost.** If TCP loses as much, its retransmissions make those messages late, where the parity would have repaired some. Not measured.
+
+**Test.** `CongestionWindowTest.lossThatNoWindowEndsSuspendsThePathUntilItsNextTrial`.
