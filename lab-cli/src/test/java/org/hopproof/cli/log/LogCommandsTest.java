@@ -139,6 +139,11 @@ class LogCommandsTest {
         Path hostCopy = Files.copy(federation, root.resolve("host-federation.toml"));
         startReplica(3);
         runCommand(new LogCommand(), replace);
+        // An interrupted command leaves both lists in the file, and completes when it is repeated.
+        Federation replaced = Federation.load(federation);
+        replaced.addReplicas(Federation.load(hostCopy).replicas()).save(federation);
+        runCommand(new LogCommand(), replace);
+        assertThat(Federation.load(federation).replicas()).isEqualTo(replaced.replicas());
         try (RemoteLogClient host = RemoteLogClient.createForHost(
                         Federation.load(hostCopy), Identity.generate(), Map.of(64500, keys), Environment.SYSTEM)
                 .updateFederationFile(hostCopy)) {

@@ -48,6 +48,12 @@ public final class InMemoryLog implements LogClient {
         isAvailable = available;
     }
 
+    /** Drops the blocks after {@code earlier}, as a forced recovery does. */
+    public synchronized void rollBack(Directory earlier) {
+        blocks.subList((int) earlier.getHeight(), blocks.size()).clear();
+        directory = earlier;
+    }
+
     public void listAsns(int... asns) {
         appendAll(Commands.listAsns(directory, federationKey, asns)).join();
     }

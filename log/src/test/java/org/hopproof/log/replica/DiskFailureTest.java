@@ -189,7 +189,7 @@ class DiskFailureTest {
                 CompletableFuture<?> append = session.handleRequest(
                         Method.PROPOSE, DirectoryStateMachine.encodeEntry(group.createListing(2)));
                 hang.get(90, TimeUnit.SECONDS);
-                CompletableFuture<?> status = group.getOperator().readStatus(group.records.get(0));
+                CompletableFuture<?> status = session.handleRequest(Method.STATUS, new byte[0]);
 
                 assertThatThrownBy(() -> append.get(90, TimeUnit.SECONDS)).hasMessageContaining("blocked");
                 assertThatThrownBy(() -> status.get(90, TimeUnit.SECONDS)).hasMessageContaining("blocked");

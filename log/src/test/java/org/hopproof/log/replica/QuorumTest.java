@@ -96,7 +96,7 @@ class QuorumTest {
             group.editImage(
                     0,
                     image -> RaftImages.appendChange(
-                            image.withTerm(image.term() + 1),
+                            image.withTerm(image.term() + 10),
                             MembershipChangeMode.REMOVE_MEMBER,
                             group.records.get(0),
                             group.getRecords(1, 2, 3)));

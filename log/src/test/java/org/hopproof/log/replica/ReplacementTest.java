@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import org.hopproof.log.client.RemoteLogClient;
 import org.hopproof.log.directory.Federation;
 import org.hopproof.log.storage.RaftImage;
+import org.hopproof.net.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -21,20 +22,40 @@ class ReplacementTest {
     @TempDir
     Path root;
 
+    /** Grows from one replica to three, and leaves replica 0 stopped and cut off, with its disk from before that. */
+    private static void growAndRestoreFirstDisk(TestGroup group) throws IOException {
+        group.listAsns(1, 3);
+        group.saveDisk(0);
+        group.start(group.createReplica(), group.createReplica());
+        group.publishReplicas(0, 1, 2);
+        group.waitForVoters(1, 0, 1, 2);
+        group.waitForVoters(2, 0, 1, 2);
+        group.listAsns(4, 6);
+        group.stop(0);
+        group.restoreDisk(0);
+        group.cutLinks(0, 1, 2);
+    }
+
+    @Test
+    @KnownIssue // The replica cannot distinguish this start from a reboot of the only replica.
+    void oldDiskWithAnEquallyOldFederationFileDoesNotLeadAlone() throws IOException {
+        try (TestGroup group = new TestGroup(root, 1)) {
+            growAndRestoreFirstDisk(group);
+            group.start(0);
+            LogReplica restored = group.getReplica(0);
+            TestGroup.waitUntil(
+                    "replica 0 has decided",
+                    () -> restored.isLeader() || restored.getStatus().detail().contains("waiting"));
+
+            assertThat(restored.isLeader()).isFalse();
+        }
+    }
+
     @Test
     void oldDiskFromTheTimeOfOneVoterWaitsForTheListedReplicas() throws Exception {
         try (TestGroup group = new TestGroup(root, 1)) {
-            group.listAsns(1, 3);
-            group.saveDisk(0);
-            group.start(group.createReplica(), group.createReplica());
-            group.publishReplicas(0, 1, 2);
-            group.waitForVoters(1, 0, 1, 2);
-            group.waitForVoters(2, 0, 1, 2);
+            growAndRestoreFirstDisk(group);
             group.saveFederation(0, 1, 2);
-            group.listAsns(4, 6);
-            group.stop(0);
-            group.restoreDisk(0);
-            group.cutLinks(0, 1, 2);
             group.start(0);
             group.assertKeepsRecovering(0, "federation file");
 
