@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.hopproof.core.BadInputException;
+import org.hopproof.formats.bgp.Rejections;
 import org.hopproof.formats.text.SkippedInput;
 
 /** Parses text that a user typed or pasted, in any form that a route file may have. Thread-safe. */
@@ -44,13 +45,17 @@ public final class PastedText {
         return records;
     }
 
-    /** @throws BadInputException unless {@code text} holds exactly one route and no bad line */
+    /** @throws BadInputException unless {@code text} holds exactly one route, besides a node's rejections, and no bad line */
     public static InputRecord parseRecord(String text) {
         List<InputRecord> records = parseRoutes(text, MAX_RECORD_COUNT);
         for (InputRecord record : records) {
             if (record.error != null) {
                 throw new BadInputException((records.size() == 1 ? "" : "line " + record.number + ": ") + record.error);
             }
+        }
+        records.removeIf(record -> Rejections.isRejection(record.update));
+        if (records.isEmpty()) {
+            throw new BadInputException("the text holds only a node's rejection; give the route as it was received");
         }
         if (records.size() > 1) {
             throw new BadInputException(

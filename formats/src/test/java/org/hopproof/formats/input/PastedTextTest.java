@@ -162,6 +162,37 @@ class PastedTextTest {
                 .hasMessageContaining(expectedMessage);
     }
 
+    /** The listing is from BIRD 2.0. */
+    @Test
+    void ignoresANodesRejectionBesideTheOneRoute() {
+        String listing = """
+                BIRD 2.0.12 ready.
+                Table master4:
+                192.0.2.0/24         unreachable [hopproof 16:56:42.270 from 127.0.0.2] * (101/-) [i]
+                \tType: BGP univ
+                \tBGP.origin: IGP
+                \tBGP.as_path:
+                \tBGP.next_hop: 198.51.100.2
+                \tBGP.local_pref: 0
+                \tBGP.community: (65535,65282)
+                \tBGP.large_community: (64510, 7908, 2) (64510, 7910, 12345)
+                \thopproof_code: 2
+                                     unicast [provider 16:56:45.273 from 127.0.0.4] (100/?) [AS64500i]
+                \tdev lo
+                \tType: BGP univ
+                \tBGP.origin: IGP
+                \tBGP.as_path: 64502 64505 64501 64500
+                \tBGP.next_hop: 198.51.100.2
+                \tBGP.local_pref: 100
+                """;
+        String expected = "192.0.2.0/24 64502 64505 64501 64500";
+        assertThat(describeRoute(PastedText.parseRecord(listing).update)).isEqualTo(expected);
+        assertThat(describeRoute(PastedText.parseRecord(listing + "\tBGP.large_community: (64510, 7910, 1)").update))
+                .isEqualTo(expected);
+        assertThatThrownBy(() -> PastedText.parseRecord(listing.substring(0, listing.indexOf("unicast"))))
+                .hasMessageContaining("only a node's rejection");
+    }
+
     @Test
     void readsARowWithThousandsOfPrepends() {
         String row = "*> 192.0.2.0/24     198.51.100.1             0             0 " + "7 ".repeat(4000) + "9 i";
