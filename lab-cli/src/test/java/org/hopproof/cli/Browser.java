@@ -74,7 +74,60 @@ final class Browser implements AutoCloseable {
 
     /** Sets the value of an input at once, as pasting does. */
     void pasteText(String selector, String text) {
-        driver.executeScript("document.querySelector(arguments[0]).value = arguments[1]", selector, text);
+        driver.executeScript(
+                "const input = document.querySelector(arguments[0]); input.value = arguments[1];"
+                        + "input.dispatchEvent(new Event('input', {bubbles: true}))",
+                selector,
+                text);
+    }
+
+    /** From now on, the page gets a response whose method and path match {@code pattern} only when it is released. */
+    void holdResponses(String pattern) {
+        driver.executeScript("""
+                const pattern = new RegExp(arguments[0]);
+                const send = fetch;
+                window.heldResponses = [];
+                window.fetch = async (path, options) => {
+                  const response = await send(path, options);
+                  if (!pattern.test(`${options.method} ${path}`)) return response;
+                  const content = await response.json();
+                  await new Promise((release) => heldResponses.push(release));
+                  return { ok: response.ok, status: response.status, json: async () => content };
+                };
+                """, pattern);
+    }
+
+    void awaitHeldResponses(long count) {
+        waitUntil(() -> (Long) driver.executeScript("return heldResponses.length"), heldCount -> heldCount >= count);
+    }
+
+    /** Returns after the page has handled them. Later responses are held again. */
+    void releaseResponses() {
+        driver.executeAsyncScript("heldResponses.splice(0).forEach((release) => release()); setTimeout(arguments[0])");
+    }
+
+    /** Sends click number {@code clickCount} of a series, such as 2 for the second click of a double-click. */
+    void clickInSeries(String selector, int clickCount) {
+        List<?> center = (List<?>) driver.executeScript(
+                "const element = document.querySelector(arguments[0]); element.scrollIntoView({block: 'center'});"
+                        + "const box = element.getBoundingClientRect();"
+                        + "return [box.x + box.width / 2, box.y + box.height / 2]",
+                selector);
+        for (String type : List.of("mousePressed", "mouseReleased")) {
+            driver.executeCdpCommand(
+                    "Input.dispatchMouseEvent",
+                    Map.of(
+                            "type",
+                            type,
+                            "x",
+                            center.get(0),
+                            "y",
+                            center.get(1),
+                            "button",
+                            "left",
+                            "clickCount",
+                            clickCount));
+        }
     }
 
     String readValue(String selector) {

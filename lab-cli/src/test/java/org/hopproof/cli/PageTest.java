@@ -19,7 +19,6 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -29,135 +28,17 @@ import org.hopproof.core.path.Role;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.gateway.client.ClientProfile;
 import org.hopproof.http.api.ApiClient;
-import org.hopproof.http.aspa.AspaSettings;
 import org.hopproof.lab.cluster.Lab;
 import org.hopproof.lab.cluster.LabOptions;
 import org.hopproof.lab.topology.Topology;
-import org.hopproof.net.Address;
 import org.hopproof.net.Json;
-import org.hopproof.net.TestAddresses;
-import org.hopproof.router.bmp.BmpSettings;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestMethodOrder;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
-import org.openqa.selenium.WindowType;
 import org.openqa.selenium.logging.LogType;
 
-/**
- * Drives the page of a real lab, and leaves screenshots in {@code target}. AS64505 leaks from AS64501 to AS64502, and
- * AS64506 from AS64502 to AS64503; the last two are the verifier's providers. The tests that stop processes run last.
- */
-@Timeout(300)
-@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
-class PageTest {
-    private static final int VERIFIER = 64510;
-    private static final int[] LEAKED_PATH = {64502, 64505, 64501, 64500};
-    private static final int[] TWICE_LEAKED_PATH = {64503, 64506, 64502, 64505, 64501, 64500};
-    private static final int[] STUBS = IntStream.range(64520, 64532).toArray();
-    private static final int[] NON_MEMBERS = IntStream.range(65000, 65200).toArray();
-    private static final int[] NONE = {};
-    private static final int LATE = Order.DEFAULT + 1;
-    private static final String ROUTE_ROWS = "#routes tbody tr";
-
-    @TempDir
-    private static Path directory;
-
-    private static Browser browser;
-    private static Lab lab;
-    private static Address bmpAddress;
-
-    @BeforeAll
-    static void startLab() throws IOException {
-        browser = new Browser();
-        List<Policy> members = new ArrayList<>(List.of(
-                new Policy(64500, new int[] {64501}, NONE, NONE),
-                new Policy(64501, NONE, NONE, new int[] {64500, 64505}),
-                new Policy(64502, NONE, NONE, new int[] {64505, 64506, VERIFIER}),
-                new Policy(
-                        64503,
-                        NONE,
-                        NONE,
-                        IntStream.concat(IntStream.of(64506, VERIFIER), IntStream.of(STUBS))
-                                .toArray()),
-                new Policy(64505, new int[] {64501, 64502}, NONE, NONE),
-                new Policy(64506, new int[] {64502, 64503}, NONE, NONE),
-                new Policy(VERIFIER, new int[] {64502, 64503}, NONE, NONE)));
-        IntStream.of(STUBS).forEach(asn -> members.add(new Policy(asn, new int[] {64503}, NONE, NONE)));
-        List<Policy> nonMembers = IntStream.of(NON_MEMBERS)
-                .mapToObj(asn -> new Policy(asn, NONE, NONE, NONE))
-                .toList();
-        bmpAddress = TestAddresses.reserveAddress();
-        writeAspaFile();
-        LabOptions options = LabOptions.createLightweight();
-        options.replicaCount = 1;
-        options.hostConfigurer = (host, config) -> {
-            config.aspa = AspaSettings.of(directory.resolve("rpki.json").toString());
-            if (IntStream.of(host.asns()).anyMatch(asn -> asn == VERIFIER)) {
-                config.bmp = List.of(BmpSettings.of(VERIFIER, List.of(bmpAddress), List.of("127.0.0.1")));
-            }
-        };
-        lab = Lab.createTemporary(new Topology(members, nonMembers), options);
-    }
-
-    private static void writeAspaFile() throws IOException {
-        Files.writeString(
-                directory.resolve("rpki.json"),
-                "{\"aspas\": [{\"customer\": 70001, \"providers\": [0]}, {\"customer\": 70003, \"providers\": [0]}]}");
-    }
-
-    @AfterAll
-    static void stopLab() throws IOException {
-        if (browser != null) {
-            browser.close();
-        }
-        if (lab != null) {
-            lab.close();
-        }
-    }
-
-    /** A new tab has no credential. */
-    @BeforeEach
-    void replaceTab() {
-        String oldTab = browser.driver.getWindowHandle();
-        String newTab = browser.driver.switchTo().newWindow(WindowType.TAB).getWindowHandle();
-        browser.driver.switchTo().window(oldTab).close();
-        browser.driver.switchTo().window(newTab);
-        browser.setViewport(1200, 1195);
-    }
-
-    private static String getUrl(int asn) {
-        return "http://" + lab.getProfile(asn).httpAddress() + "/";
-    }
-
-    private static void submitSignIn(String network, String credential) throws Exception {
-        browser.awaitText("#sign-in", "Sign in");
-        browser.pasteText("#network", network);
-        browser.pasteText("#credential", credential);
-        browser.clickElement("#sign-in");
-    }
-
-    private static void signIn(ClientProfile profile) throws Exception {
-        browser.driver.get(getUrl(profile.asn()));
-        submitSignIn("AS" + profile.asn(), profile.credential());
-        browser.awaitText("#log-status", "State");
-    }
-
-    private static void submitPath(String text) {
-        browser.pasteText("#path", text);
-        browser.clickElement("#verify");
-    }
-
-    private static StreamRouter connectRouter() {
-        return new StreamRouter(lab.getRouterProfile(VERIFIER));
-    }
-
-    private static Socket announceOverBmp(int... path) throws IOException {
+/** Drives the page, and leaves screenshots in {@code target}. */
+class PageTest extends PageTestBase {
+    private Socket announceOverBmp(int... path) throws IOException {
         String body = "0000" + encodeInts(0, 0, 0, 0, 0, path[0], path[0], 1, 0, 0)
                 + encodeUpdate("", encodePath(path), PREFIX);
         Socket socket = new Socket(bmpAddress.host(), bmpAddress.port(), InetAddress.getLoopbackAddress(), 0);
@@ -166,7 +47,7 @@ class PageTest {
     }
 
     /** Asks {@code target} about non-neighbors until the querier, or all queriers together, reach their limit. */
-    private static void probeNetwork(int querier, int target, int firstIndex, int endIndex) throws IOException {
+    private void probeNetwork(int querier, int target, int firstIndex, int endIndex) throws IOException {
         for (int nonMember : Arrays.copyOfRange(NON_MEMBERS, firstIndex, endIndex)) {
             JsonNode result = new ApiClient(lab.getProfile(querier))
                     .get("verify?role=observer&path=" + nonMember + "," + target, JsonNode.class);
@@ -438,7 +319,7 @@ class PageTest {
                 .contains("2 results confirmed");
     }
 
-    private static String runAudit(Path evidenceFile) {
+    private String runAudit(Path evidenceFile) {
         CommandOutput output = runCommand("audit", "--log", lab.getDataDirectory("log-0"), "--evidence", evidenceFile);
         assertThat(output.status()).as(output.out() + output.err()).isZero();
         return output.out();
@@ -661,7 +542,7 @@ class PageTest {
         assertThat(browser.readTexts("#switch-mode, #add-exemption")).isEmpty();
     }
 
-    private static String readEnforcementMode() throws IOException {
+    private String readEnforcementMode() throws IOException {
         return new ApiClient(lab.getProfile(VERIFIER))
                 .get("enforcement", JsonNode.class)
                 .path("mode")

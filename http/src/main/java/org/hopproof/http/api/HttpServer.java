@@ -46,6 +46,7 @@ public final class HttpServer implements AutoCloseable {
         for (String script : List.of(
                 "api",
                 "budget",
+                "changes",
                 "dom",
                 "enforcement",
                 "evidence",

@@ -43,7 +43,14 @@ export async function requestHost(session, path, body, method = body === undefin
   return content;
 }
 
-/** Like requestHost, for a path of the session's network. @param {Session} session @param {string} path @param {string} [body] */
-export function requestNetwork(session, path, body) {
-  return requestHost(session, `v1/networks/${session.asn}/${path}`, body);
+/**
+ * Like requestHost, for a path of the session's network.
+ *
+ * @param {Session} session
+ * @param {string} path
+ * @param {string} [body]
+ * @param {string} [method]
+ */
+export function requestNetwork(session, path, body, method) {
+  return requestHost(session, `v1/networks/${session.asn}/${path}`, body, method);
 }

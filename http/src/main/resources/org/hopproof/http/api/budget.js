@@ -1,7 +1,9 @@
 // @ts-check
 
-import { RequestError, getMessage, requestNetwork } from "./api.js";
-import { appendElement, formatAsns, formatCount, formatLabel, formatSentence, getChild, getElement, renderList, renderRows, setText } from "./dom.js";
+import { getMessage, requestNetwork } from "./api.js";
+import { ChangeTracker } from "./changes.js";
+import { appendElement, formatAsns, formatCount, formatLabel, getChild, getElement, renderList, renderRows, setText } from "./dom.js";
+import { renderAlerts } from "./health.js";
 
 const MAX_SHOWN_QUERIER_COUNT = 50;
 const MAX_SHOWN_SUBJECT_COUNT = 12;
@@ -11,8 +13,11 @@ const STATUS_CLASSES = { open: "valid", tokens_only: "valid", near_limit: "unkno
 
 /** @typedef {{asn: number, is_exhausted: boolean, subjects: number[], isBlocked: boolean}} Querier */
 
-/** The last change of a block, until the budget shows it. @type {{session: Session, asn: number, isBlocked: boolean} | null} */
-let pendingChange = null;
+/** @type {ChangeTracker<Budget>} */
+const tracker = new ChangeTracker("budget");
+
+/** @type {Session | null} */
+let shownSession = null;
 
 /** Returns the queriers that were charged or are blocked, those at their limit first. @param {Budget} budget */
 function listQueriers(budget) {
@@ -29,20 +34,14 @@ async function setBlocked(session, asn, isBlocked) {
   if (isBlocked && !confirm(question)) {
     return;
   }
-  const change = { session, asn, isBlocked };
-  const action = `${isBlocked ? "Blocking" : "Unblocking"} AS${asn}`;
-  pendingChange = change;
-  setText(getElement("budget-error"), "");
-  setText(getElement("budget-pending"), `${action} is pending…`);
-  try {
-    renderBudget(session, await requestNetwork(session, `budget/${isBlocked ? "block" : "unblock"}`, JSON.stringify({ querier: asn })));
-  } catch (error) {
-    if (error instanceof RequestError && error.status >= 400 && error.status < 500) {
-      setText(getElement("budget-pending"), "");
-      setText(getElement("budget-error"), formatSentence(getMessage(error)));
-    } else if (pendingChange === change) {
-      setText(getElement("budget-pending"), `${action} is not acknowledged, and may still take effect. Check the log's state.`);
-    }
+  const change = {
+    key: String(asn),
+    action: `${isBlocked ? "Blocking" : "Unblocking"} AS${asn}`,
+    /** @param {Budget} budget */
+    describeEffect: (budget) => (budget.blocked_queriers.includes(asn) === isBlocked ? `${isBlocked ? "Blocked" : "Unblocked"} AS${asn}.` : null),
+  };
+  if (await tracker.trackChange(change, requestNetwork(session, `budget/${isBlocked ? "block" : "unblock"}`, JSON.stringify({ querier: asn })))) {
+    renderBudget(session);
   }
 }
 
@@ -75,19 +74,23 @@ function renderQueriers(session, queriers) {
   );
 }
 
-/** @param {Session} session @param {Budget} budget @returns {Alert[]} */
-function renderBudget(session, budget) {
-  if (pendingChange?.session !== session || budget.blocked_queriers.includes(pendingChange.asn) === pendingChange.isBlocked) {
-    pendingChange = null;
-    setText(getElement("budget-pending"), "");
+/** @param {Session} session */
+function renderBudget(session) {
+  const budget = tracker.report;
+  if (budget === null) {
+    return;
   }
   const queriers = listQueriers(budget);
   const probingAsns = queriers.filter((querier) => querier.is_exhausted && !querier.isBlocked).map((querier) => querier.asn);
   const isProbed = budget.status === "open" && probingAsns.length > 0;
+  const omittedCount = queriers.length - MAX_SHOWN_QUERIER_COUNT;
+  /** @type {Row[]} */
+  const omittedRows = omittedCount > 0 ? [["Queriers not listed", `${formatCount(omittedCount)}; see 'hopproof budget show'`]] : [];
   renderRows("budget-status", [
     ["State", isProbed ? "open, being probed" : formatLabel(budget.status), isProbed ? "unknown" : (STATUS_CLASSES[budget.status] ?? "invalid")],
     ["Guesses spent", `${budget.spent_guess_count} of ${budget.effective_guess_limit}`],
     ["Questions refused", formatCount(budget.refused_count)],
+    ...omittedRows,
   ]);
   renderQueriers(session, queriers);
   /** @type {Alert[]} */
@@ -98,22 +101,32 @@ function renderBudget(session, budget) {
   if (probingAsns.length > 0) {
     alerts.push({ level: "unknown", text: `${formatAsns(probingAsns.slice(0, MAX_SHOWN_SUBJECT_COUNT))} reached the limit of wrong guesses about this network's neighbors; see Privacy budget` });
   }
-  return alerts;
+  renderAlerts("budget", alerts);
 }
 
-/** Returns the function that shows the budget and returns its alerts. @param {Session} session @returns {Promise<() => Alert[]>} */
-export async function loadBudget(session) {
-  try {
-    if (session.access !== "operator") {
-      throw new Error("needs the operator credential");
-    }
-    const budget = await requestNetwork(session, "budget");
-    return () => renderBudget(session, budget);
-  } catch (error) {
-    return () => {
-      renderRows("budget-status", [["State", getMessage(error), session.access === "operator" ? "invalid" : ""]]);
-      renderQueriers(session, []);
-      return [];
-    };
+/** @param {Row[]} rows replace the report */
+function clearBudget(rows) {
+  renderRows("budget-status", rows);
+  getElement("queriers").replaceChildren();
+  renderAlerts("budget", []);
+}
+
+/** Discards all that belongs to the previous session. @param {Session | null} newSession */
+export function resetBudget(newSession) {
+  shownSession = newSession;
+  tracker.clearState();
+  clearBudget([["State", newSession?.access === "operator" ? "not loaded" : "needs the operator credential"]]);
+}
+
+/** @param {Session} session */
+export async function refreshBudget(session) {
+  if (session.access !== "operator") {
+    return;
+  }
+  const message = await tracker.pollReport(session).then(() => "", getMessage);
+  if (session === shownSession && message) {
+    clearBudget([["State", message, "invalid"]]);
+  } else if (session === shownSession) {
+    renderBudget(session);
   }
 }

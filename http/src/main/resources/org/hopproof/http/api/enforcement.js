@@ -1,63 +1,180 @@
 // @ts-check
 
-import { getMessage, requestHost, requestNetwork } from "./api.js";
-import { appendElement, formatLabel, formatSentence, getElement, renderList, renderRows, setText } from "./dom.js";
+import { getMessage, requestNetwork } from "./api.js";
+import { ChangeTracker } from "./changes.js";
+import { appendElement, createParameters, formatLabel, formatTime, getElement, renderList, renderRows, setText } from "./dom.js";
 
 /** @typedef {{address: string, mode: string, leak_count: number, exempt_count: number, unrouted_prefix_count: number}} RouterCounts */
-/** @typedef {{mode: string, exemptions: Record<string, any>[], routers: RouterCounts[]}} Enforcement */
+/** @typedef {Record<string, any>} Exemption */
+/** @typedef {{mode: string, exemptions: Exemption[], routers: RouterCounts[]}} Enforcement */
 
-/** Returns whether the change was saved. @param {Session} session @param {string} method @param {string} path @param {object} [body] */
-async function sendChange(session, method, path, body) {
-  try {
-    renderEnforcement(session, await requestHost(session, `v1/networks/${session.asn}/enforcement/${path}`, JSON.stringify(body), method));
-    setText(getElement("enforcement-error"), "");
-    return true;
-  } catch (error) {
-    setText(getElement("enforcement-error"), formatSentence(getMessage(error)));
-    return false;
+/** @type {Record<string, number>} */
+const UNIT_SECONDS = { s: 1, m: 60, h: 3600, d: 86400 };
+
+/** @type {ChangeTracker<Enforcement>} */
+const tracker = new ChangeTracker("enforcement");
+const form = /** @type {HTMLFormElement} */ (getElement("exemption-form"));
+
+/** @type {Session | null} */
+let session = null;
+
+/** @type {RouteVisibility | null} */
+let visibility = null;
+
+/** Why the last poll failed, or "". */
+let pollError = "";
+
+/**
+ * Returns whether the change was saved.
+ *
+ * @param {import("./changes.js").Change<Enforcement>} change
+ * @param {string} method
+ * @param {string} path
+ * @param {object} [body]
+ */
+async function sendChange(change, method, path, body) {
+  const isSaved = session !== null && (await tracker.trackChange(change, requestNetwork(session, `enforcement/${path}`, JSON.stringify(body), method)));
+  renderEnforcement();
+  return isSaved;
+}
+
+/** @param {string} mode */
+function switchMode(mode) {
+  const label = formatLabel(mode);
+  if (confirm(`Switch every router to ${label}?`)) {
+    /** @param {Enforcement} report */
+    const describeEffect = (report) => (report.mode === mode ? `Switched to ${label}.` : null);
+    sendChange({ key: "mode", action: `Switching to ${label}`, describeEffect }, "PUT", "mode", { mode });
   }
 }
 
-/** @param {Session} session @param {Enforcement} report */
-function renderEnforcement(session, report) {
-  const isOperator = session.access === "operator";
-  const otherMode = report.mode === "enforce" ? "report_only" : "enforce";
-  setText(getElement("enforcement-mode"), formatLabel(report.mode));
+/** @param {Exemption} exemption */
+function describeExemption(exemption) {
+  const conditions = ["prefix", "max_length", "origin", "neighbor", "leaker"]
+    .filter((field) => exemption[field])
+    .map((field) => `${formatLabel(field)} ${exemption[field]}`);
+  const expiry = exemption.expires ? [`expires ${formatTime(exemption.expires)} UTC`] : [];
+  return `${[...conditions, ...expiry].join(", ")}: ${exemption.comment}`;
+}
+
+/** @param {Exemption} exemption */
+function removeExemption(exemption) {
+  const name = `the exemption "${describeExemption(exemption)}"`;
+  /** @param {Enforcement} report */
+  const describeEffect = (report) => (report.exemptions.some(({ id }) => id === exemption.id) ? null : `Removed ${name}.`);
+  sendChange({ key: exemption.id, action: `Removing ${name}`, describeEffect }, "DELETE", `exemptions?id=${exemption.id}`);
+}
+
+/** Converts a duration, or a UTC time as this page prints it, to RFC 3339. The node checks the result. @param {string} text */
+function convertExpiry(text) {
+  const [, count, unit] = /^(\d{1,7}) ?([smhd])$/.exec(text) ?? [];
+  return unit
+    ? new Date(Date.now() + 1000 * Number(count) * UNIT_SECONDS[unit]).toISOString()
+    : text.replace(/^(\d{4}-\d\d-\d\d) (\d\d:\d\d(?::\d\d)?)(?: UTC)?$/, "$1T$2Z");
+}
+
+/** @param {Exemption} added @param {Exemption | undefined} replaced */
+function describeAddition(added, replaced) {
+  return [
+    added.expires ? `Saved the exemption until ${formatTime(added.expires)} UTC.` : "Saved the exemption. It never expires.",
+    replaced ? `It replaced "${describeExemption(replaced)}", which had the same conditions.` : "",
+    added.prefix ? `It matches exactly ${added.prefix}; for more specific prefixes use 'hopproof enforcement exempt --max-length'.` : "",
+  ].filter(Boolean).join(" ");
+}
+
+/** Extends the notice if only more specific prefixes than `prefix` leak. @param {Session} current @param {string} prefix */
+async function warnOfUnmatchedPrefix(current, prefix) {
+  const notice = getElement("enforcement-notice");
+  const text = notice.textContent;
+  // Routes are sorted by prefix, so one of exactly this prefix comes first. The notice is true without this addition.
+  const page = await requestNetwork(current, `leaks?${createParameters({ prefix, limit: 1 })}`).catch(() => null);
+  const leakedPrefix = page?.routes[0]?.prefix;
+  if (leakedPrefix && leakedPrefix !== prefix && notice.textContent === text) {
+    setText(notice, `${text} It matches no route that leaks now, so not ${leakedPrefix}.`);
+  }
+}
+
+async function addExemption() {
+  const body = Object.fromEntries([...new FormData(form)].map(([name, value]) => [name, String(value).trim()]).filter(([, value]) => value));
+  const key = JSON.stringify(body);
+  body.expires &&= convertExpiry(body.expires);
+  const previous = new Map(tracker.report?.exemptions.map((exemption) => [exemption.id, exemption]));
+  /** @param {Enforcement | null} report */
+  const findAdded = (report) =>
+    report?.exemptions.find((exemption) => exemption.comment === body.comment && JSON.stringify(previous.get(exemption.id)) !== JSON.stringify(exemption));
+  /** @param {Enforcement} report */
+  const describeEffect = (report) => {
+    const added = findAdded(report);
+    return added ? describeAddition(added, previous.get(added.id)) : null;
+  };
+  if (await sendChange({ key, action: `Adding the exemption "${body.comment ?? ""}"`, describeEffect }, "POST", "exemptions", body)) {
+    form.reset();
+    const added = findAdded(tracker.report);
+    if (added === undefined) {
+      tracker.setLine("notice", "This exemption already exists.");
+    } else if (added.prefix && session !== null) {
+      await warnOfUnmatchedPrefix(session, added.prefix);
+    }
+  }
+}
+
+/** @param {RouterCounts} router @returns {Row} */
+function createRouterRow({ address, mode, leak_count, exempt_count, unrouted_prefix_count }) {
+  if (visibility?.downBgpAddresses.includes(address)) {
+    return [address, "no BGP session: this node rejects nothing there", "invalid"];
+  }
+  const text = `${formatLabel(mode)}; leaks: ${leak_count}, exempt: ${exempt_count}, prefixes with no other route: ${unrouted_prefix_count}`;
+  return visibility?.limitation ? [address, `${text}; ${visibility.limitation}`, "unknown"] : [address, text];
+}
+
+function renderEnforcement() {
+  const report = tracker.report;
+  const isOperator = session?.access === "operator";
+  const otherMode = report?.mode === "enforce" ? "report_only" : "enforce";
+  setText(getElement("enforcement-mode"), pollError ? "unknown" : formatLabel(report?.mode ?? ""));
   setText(getElement("switch-mode"), `Switch to ${formatLabel(otherMode)}`);
-  getElement("switch-mode").onclick = () => confirm(`Switch every router to ${formatLabel(otherMode)}?`) && sendChange(session, "PUT", "mode", { mode: otherMode });
-  getElement("enforcement-controls").hidden = !isOperator;
-  renderRows(
-    "enforcement-status",
-    report.routers.map((router) => [
-      router.address,
-      `${formatLabel(router.mode)}; leaks: ${router.leak_count}, exempt: ${router.exempt_count}, prefixes with no other route: ${router.unrouted_prefix_count}`,
-    ]),
-  );
+  getElement("switch-mode").onclick = () => switchMode(otherMode);
+  getElement("enforcement-controls").hidden = !isOperator || report === null;
+  const routers = visibility === null ? [] : (report?.routers ?? []);
+  renderRows("enforcement-status", pollError ? [["Not loaded", pollError, "invalid"]] : routers.map(createRouterRow));
   const list = getElement("exemptions");
-  renderList(list, report.exemptions, (exemption) => JSON.stringify([session.asn, isOperator, exemption]), (exemption) => {
+  list.classList.toggle("muted", pollError !== "");
+  renderList(list, report?.exemptions ?? [], JSON.stringify, (exemption) => {
     const item = appendElement(list, "li");
-    const fields = ["prefix", "max_length", "origin", "neighbor", "leaker", "expires"].filter((field) => exemption[field]);
-    appendElement(item, "span", `${fields.map((field) => `${formatLabel(field)} ${exemption[field]}`).join(", ")}: ${exemption.comment} `);
+    appendElement(item, "span", `${describeExemption(exemption)} `);
     if (isOperator) {
-      appendElement(item, "button", "Remove", "secondary").onclick = () => sendChange(session, "DELETE", `exemptions?id=${exemption.id}`);
+      appendElement(item, "button", "Remove", "secondary").onclick = () => removeExemption(exemption);
     }
     return item;
   });
-  const form = /** @type {HTMLFormElement} */ (getElement("exemption-form"));
-  form.onsubmit = async (event) => {
-    event.preventDefault();
-    if (await sendChange(session, "POST", "exemptions", Object.fromEntries([...new FormData(form)].filter(([, value]) => String(value).trim())))) {
-      form.reset();
-    }
-  };
 }
 
-/** Returns the function that shows the settings. @param {Session} session */
-export async function loadEnforcement(session) {
-  try {
-    const report = await requestNetwork(session, "enforcement");
-    return () => renderEnforcement(session, report);
-  } catch (error) {
-    return () => setText(getElement("enforcement-mode"), getMessage(error));
+/** @param {RouteVisibility} newVisibility */
+export function setEnforcementVisibility(newVisibility) {
+  visibility = newVisibility;
+  renderEnforcement();
+}
+
+/** Discards all that belongs to the previous session. @param {Session | null} newSession */
+export function resetEnforcement(newSession) {
+  session = newSession;
+  visibility = null;
+  pollError = "";
+  tracker.clearState();
+  form.reset();
+  renderEnforcement();
+}
+
+/** @param {Session} current */
+export async function refreshEnforcement(current) {
+  const message = await tracker.pollReport(current).then(() => "", getMessage);
+  if (current === session) {
+    pollError = message;
+    renderEnforcement();
   }
 }
+
+form.addEventListener("submit", (event) => {
+  event.preventDefault();
+  addExemption();
+});

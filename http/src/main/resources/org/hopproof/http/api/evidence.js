@@ -1,28 +1,48 @@
 // @ts-check
 
 import { getMessage, requestNetwork } from "./api.js";
-import { createParameters, formatSentence, setText } from "./dom.js";
+import { createParameters, formatSentence } from "./dom.js";
 
 /**
- * Verifies a route again with its proofs, and saves the result.
+ * Verifies a route again with its proofs, and saves the result. Returns a sentence that states the outcome.
  *
  * @param {Session} session
  * @param {{text: string, role?: string}} route
  * @param {string} fileName
- * @param {Element} status receives the outcome
+ * @param {(result: Result) => void} checkResult throws if the result must not be saved
  */
-export async function downloadEvidence(session, { text, role }, fileName, status) {
-  setText(status, "Requesting the proofs…");
+export async function downloadEvidence(session, { text, role }, fileName, checkResult) {
   try {
     /** @type {Result} */
     const result = await requestNetwork(session, `verify?${createParameters({ text: "true", evidence: "true", role })}`, text);
+    checkResult(result);
     const link = document.createElement("a");
     link.href = `data:application/json,${encodeURIComponent(JSON.stringify(result) + "\n")}`;
     link.download = fileName;
     link.click();
     const content = `${fileName} has the verdict ${result.verdict} and proves ${result.leak_proven ? "the" : "no"} leak.`;
-    setText(status, `${content} It shows the cited relationships to any reader. Check it with: hopproof audit --log log.export --evidence ${fileName}`);
+    return `${content} It shows the cited relationships to any reader. Check it with: hopproof audit --log log.export --evidence ${fileName}`;
   } catch (error) {
-    setText(status, formatSentence(getMessage(error)));
+    return formatSentence(`no file was saved: ${getMessage(error)}`);
+  }
+}
+
+/**
+ * Throws unless `result` proves the leak of `incident`, and for an ended incident with the epochs that it cites.
+ *
+ * @param {Incident} incident
+ * @param {Result} result
+ */
+export function checkIncidentEvidence({ end, example }, { verdict, leak_proven, hops, leak_hops = [] }) {
+  const citedLeak = example.evidence.at(-1);
+  const leaks = leak_hops.length > 0 ? leak_hops.map((index) => hops[index]) : hops.slice(-1);
+  const limit = "and the node keeps no earlier proofs";
+  if (!leak_proven || !leaks.some((hop) => hop.from === citedLeak?.from && hop.to === citedLeak.to)) {
+    throw new Error(`the present answers do not prove this incident's leak (the verdict is ${verdict}), ${limit}`);
+  }
+  const epochs = new Map(hops.flatMap((hop) => hop.citations).map(({ asn, epoch }) => [asn, epoch]));
+  const superseded = example.evidence.flatMap((hop) => hop.citations).find(({ asn, epoch }) => (epochs.get(asn) ?? epoch) !== epoch);
+  if (end !== null && superseded) {
+    throw new Error(`AS${superseded.asn} has replaced epoch ${superseded.epoch}, which this incident cites, ${limit}`);
   }
 }

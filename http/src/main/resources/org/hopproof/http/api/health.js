@@ -2,10 +2,30 @@
 
 import { appendElement, formatAmount, formatCount, formatLabel, formatSentence, getElement, renderList, renderRows } from "./dom.js";
 
-/** @param {Alert[]} alerts */
-export function renderAlerts(alerts) {
+/** A host syncs with the log at least every 5 s. */
+const LATE_SYNC_MILLIS = 7000;
+
+/** @type {{health: Alert[], budget: Alert[]}} */
+const alertsBySource = { health: [], budget: [] };
+
+/** @param {"health" | "budget"} source @param {Alert[]} sourceAlerts replace the earlier ones of `source` */
+export function renderAlerts(source, sourceAlerts) {
+  alertsBySource[source] = sourceAlerts;
+  const alerts = Object.values(alertsBySource).flat();
   const list = getElement("alerts");
   renderList(list, alerts, (alert) => alert.text, (alert) => appendElement(list, "li", formatSentence(alert.text), alert.level));
+}
+
+/** @param {HostStatus["log"]} log */
+const isSyncLate = (log) => log.usable && (log.sync_age_ms ?? 0) > LATE_SYNC_MILLIS;
+
+/** @param {HostStatus} host @param {NetworkStatus} network @returns {RouteVisibility} */
+export function findRouteVisibility({ log, transport }, { routers }) {
+  const cause = !log.usable ? "the log" : transport.relays.some((relay) => relay.is_connected) ? "" : "a relay";
+  return {
+    limitation: cause && `without ${cause}, routers may use leaks that the node cannot prove`,
+    downBgpAddresses: routers.filter((router) => router.protocol === "bgp" && !router.is_established).map((router) => router.address),
+  };
 }
 
 /** @param {HostStatus} host @param {NetworkStatus} network @returns {Alert[]} */
@@ -13,9 +33,10 @@ export function findHealthAlerts(host, network) {
   const action = network.operator_action;
   const isActionListed = action === null || host.problems.some((problem) => problem.includes(action));
   const problems = isActionListed ? host.problems : [...host.problems, action];
+  const logWarnings = isSyncLate(host.log) ? ["the log does not respond, so changes wait, and verdicts will become unknown; check its replicas"] : [];
   return [
     ...problems.map((text) => /** @type {Alert} */ ({ level: "invalid", text })),
-    ...[...host.warnings, ...network.warnings].map((text) => /** @type {Alert} */ ({ level: "unknown", text })),
+    ...[...logWarnings, ...host.warnings, ...network.warnings].map((text) => /** @type {Alert} */ ({ level: "unknown", text })),
   ];
 }
 
@@ -43,7 +64,7 @@ function createNetworkRows({ state, epoch, received_questions, hosts }) {
 /** @param {HostStatus} host @returns {Row[]} */
 function createLogRows({ log }) {
   return [
-    ["State", log.usable ? "in sync" : "no sync: verdicts are unknown", log.usable ? "valid" : "invalid"],
+    isSyncLate(log) ? ["State", "not responding", "unknown"] : ["State", log.usable ? "in sync" : "no sync: verdicts are unknown", log.usable ? "valid" : "invalid"],
     ["Last sync", log.sync_age_ms === null ? "never" : `${(log.sync_age_ms / 1000).toFixed(1)} s ago`],
     ["Height", formatCount(log.height)],
     ["Members", formatCount(log.member_count)],
@@ -85,6 +106,11 @@ function createAspaRows({ aspa }) {
     ["Records in use", formatCount(aspa.record_count)],
     ["Age", aspa.age_seconds === null ? "no document" : formatAge(aspa.age_seconds)],
   ];
+}
+
+export function resetHealth() {
+  ["network", "log", "relay", "router", "aspa"].forEach((name) => renderRows(`${name}-status`, []));
+  renderAlerts("health", []);
 }
 
 /** @param {HostStatus} host @param {NetworkStatus} network */

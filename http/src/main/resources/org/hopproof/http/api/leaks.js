@@ -2,7 +2,7 @@
 
 import { RequestError, getMessage, requestNetwork } from "./api.js";
 import { appendElement, createParameters, formatAmount, formatAsns, formatCount, formatSentence, formatTime, getChild, getElement, getInput, renderList, setText } from "./dom.js";
-import { downloadEvidence } from "./evidence.js";
+import { checkIncidentEvidence, downloadEvidence } from "./evidence.js";
 import { listCitations } from "./ramps.js";
 import { startLookup } from "./verify.js";
 import { createRouteFields, pushView, readView, replaceView } from "./view.js";
@@ -60,6 +60,15 @@ const routePager = new Pager("route-pages", "route_cursors");
 let session = null;
 let requestCount = 0;
 
+/** The filter that the view last wrote to the form. @type {string | null} */
+let filterKey = null;
+
+/** The last lists for that filter. @type {{incidents: Incident[], routes: LeakedRoute[], isCurrent: boolean} | null} */
+let lists = null;
+
+/** Why the node may miss leaks, "" if it can verify routes, or null before its first status. @type {string | null} */
+let limitation = null;
+
 /** @param {Element} parent @param {Route} route */
 function appendPathLink(parent, route) {
   const fields = createRouteFields(route);
@@ -89,17 +98,28 @@ function createIncident(incident) {
   return item;
 }
 
+/** @param {Incident} incident @param {Element} status receives the outcome */
+async function downloadIncident(incident, status) {
+  if (session !== null) {
+    setText(status, "Requesting the proofs…");
+    const route = { text: JSON.stringify(incident.example.route) };
+    setText(status, await downloadEvidence(session, route, `incident-${incident.id}.jsonl`, (result) => checkIncidentEvidence(incident, result)));
+  }
+}
+
 /** @param {HTMLElement} item @param {Incident} incident */
-function updateIncident(item, { id, start, end, prefix_count, peak_prefix_count, neighbors, example }) {
+function updateIncident(item, incident) {
+  const { start, end, prefix_count, peak_prefix_count, neighbors, example } = incident;
   const state = getChild(item, ".state");
-  setText(state, end === null ? "leaking" : "ended");
-  state.className = end === null ? "state invalid" : "state muted";
+  // An incident also ends when its proof lapses.
+  const [label, className] = end === null ? ["leaking", "invalid"] : limitation === "" ? ["ended", "muted"] : ["unproven now, may still leak", "unknown"];
+  setText(state, label);
+  state.className = `state ${className}`;
   const peak = prefix_count < peak_prefix_count ? `, at most ${formatCount(peak_prefix_count)}` : "";
   setText(getChild(item, ".prefixes"), end === null ? formatAmount(prefix_count, "prefix", "prefixes") + peak : formatAmount(peak_prefix_count, "prefix", "prefixes"));
   setText(getChild(item, ".neighbors"), `received from ${formatAsns(neighbors)}`);
-  setText(getChild(item, ".period"), end === null ? `since ${formatTime(start)}` : `${formatTime(start)} to ${formatTime(end)}`);
-  getChild(item, "button").onclick = () =>
-    session && downloadEvidence(session, { text: JSON.stringify(example.route) }, `incident-${id}.jsonl`, getChild(item, ".hint"));
+  setText(getChild(item, ".period"), end === null ? `since ${formatTime(start)} UTC` : `${formatTime(start)} to ${formatTime(end)} UTC`);
+  getChild(item, "button").onclick = () => downloadIncident(incident, getChild(item, ".hint"));
   const evidence = getChild(item, ".evidence");
   renderList(evidence, [example], JSON.stringify, () => {
     const block = appendElement(evidence, "div");
@@ -125,11 +145,17 @@ function createRouteRow(route) {
   return row;
 }
 
-/** @param {Incident[]} incidents @param {LeakedRoute[]} routes */
-function renderLeaks(incidents, routes) {
-  getElement("no-incidents").hidden = incidents.length > 0;
+/** @param {string} id @param {number} itemCount @param {string} emptyText */
+function renderPlaceholder(id, itemCount, emptyText) {
+  getElement(id).hidden = itemCount > 0;
+  setText(getElement(id), !lists?.isCurrent || limitation === null ? "Not loaded." : limitation ? `Unknown: ${limitation}.` : emptyText);
+}
+
+function renderLeaks() {
+  const { incidents = [], routes = [] } = (limitation !== null && lists) || {};
+  renderPlaceholder("no-incidents", incidents.length, "No incident.");
   renderList(getElement("incidents"), incidents, (incident) => `${incident.id} ${incident.start}`, createIncident, updateIncident);
-  getElement("no-routes").hidden = routes.length > 0;
+  renderPlaceholder("no-routes", routes.length, "None.");
   getElement("routes").hidden = routes.length === 0;
   /** @param {LeakedRoute} route */
   const getKey = (route) => [route.incident, route.prefix, route.session, route.as_path, route.since].join(" ");
@@ -162,33 +188,50 @@ export async function refreshLeaks() {
       await refreshLeaks();
     } else {
       renderError("");
-      renderLeaks(incidentPage.incidents, routePage.routes);
+      lists = { incidents: incidentPage.incidents, routes: routePage.routes, isCurrent: true };
+      renderLeaks();
       incidentPager.renderButtons(incidentPage.next_cursor);
       routePager.renderButtons(routePage.next_cursor);
     }
   } catch (error) {
     if (requestNumber === requestCount) {
       const isBadInput = error instanceof RequestError && error.status === 400;
-      renderError((isBadInput ? "" : "this list is not current: ") + getMessage(error));
+      renderError((isBadInput || lists === null ? "" : "this list is not current: ") + getMessage(error));
+      lists &&= { ...lists, isCurrent: false };
+      renderLeaks();
     }
   }
 }
 
-/** @param {NetworkStatus} network */
-export function renderLeakCounts(network) {
+/** @param {NetworkStatus} network @param {RouteVisibility} visibility */
+export function renderLeakStatus(network, visibility) {
+  limitation = visibility.limitation;
   const counts = `${formatCount(network.open_incident_count)} open, ${formatAmount(network.leak_count, "route")}`;
-  setText(getElement("leak-counts"), counts);
+  setText(getElement("leak-counts"), limitation ? `${counts} proven; ${limitation}` : counts);
+  renderLeaks();
 }
 
-/** Shows the lists with the filter and the pages of the view. @param {Session | null} newSession */
-export function showLeaks(newSession) {
-  if (newSession !== session) {
-    session = newSession;
-    renderLeaks([], []);
-  }
+/** Discards all that belongs to the previous session. @param {Session | null} newSession */
+export function resetLeaks(newSession) {
+  session = newSession;
+  filterKey = null;
+  limitation = null;
+  setText(getElement("leak-counts"), "");
+}
+
+/** Shows the lists with the filter and the pages of the view. An unchanged filter leaves its form as it is. */
+export function showLeaks() {
   const view = readView();
-  FILTER_NAMES.forEach((name) => (getInput(`filter-${name}`).value = view[name] ?? ""));
-  getElement("clear-filter").hidden = !FILTER_NAMES.some((name) => view[name]);
+  const values = FILTER_NAMES.map((name) => view[name] ?? "");
+  if (JSON.stringify(values) !== filterKey) {
+    filterKey = JSON.stringify(values);
+    FILTER_NAMES.forEach((name, index) => (getInput(`filter-${name}`).value = values[index]));
+    getElement("clear-filter").hidden = !values.some(Boolean);
+    lists = null;
+    renderError("");
+    renderLeaks();
+    [incidentPager, routePager].forEach((pager) => pager.renderButtons(null));
+  }
   refreshLeaks();
 }
 
@@ -196,6 +239,7 @@ export function showLeaks(newSession) {
 function applyFilter(event, getValue) {
   event.preventDefault();
   const filter = Object.fromEntries(FILTER_NAMES.map((name) => [name, getValue(name)]));
+  filterKey = null;
   pushView({ ...filter, [incidentPager.fieldName]: null, [routePager.fieldName]: null });
 }
 

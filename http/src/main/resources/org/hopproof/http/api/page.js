@@ -1,14 +1,14 @@
 // @ts-check
 
 import { RequestError, getMessage, requestHost, requestNetwork } from "./api.js";
-import { loadBudget } from "./budget.js";
+import { refreshBudget, resetBudget } from "./budget.js";
 import { formatSentence, getElement, getInput, setText } from "./dom.js";
-import { loadEnforcement } from "./enforcement.js";
-import { findHealthAlerts, renderAlerts, renderHealth } from "./health.js";
-import { refreshLeaks, renderLeakCounts, showLeaks } from "./leaks.js";
+import { refreshEnforcement, resetEnforcement, setEnforcementVisibility } from "./enforcement.js";
+import { findHealthAlerts, findRouteVisibility, renderAlerts, renderHealth, resetHealth } from "./health.js";
+import { refreshLeaks, renderLeakStatus, resetLeaks, showLeaks } from "./leaks.js";
 import { clearSession, createSession, loadSession, parseAsn } from "./session.js";
-import { refreshLookup, showLookup } from "./verify.js";
-import { readView, replaceView } from "./view.js";
+import { refreshLookup, resetLookup, showLookup } from "./verify.js";
+import { clearView, readView, replaceView } from "./view.js";
 
 const REFRESH_MILLIS = 2000;
 
@@ -18,18 +18,14 @@ let session = null;
 /** @param {Session} current */
 async function refreshHealth(current) {
   try {
-    const [host, network, renderBudget, renderEnforcement] = await Promise.all([
-      requestHost(current, "status"),
-      requestNetwork(current, "status"),
-      loadBudget(current),
-      loadEnforcement(current),
-    ]);
+    const [host, network] = await Promise.all([requestHost(current, "status"), requestNetwork(current, "status")]);
     if (current === session) {
       getElement("dashboard").classList.remove("outdated");
       renderHealth(host, network);
-      renderLeakCounts(network);
-      renderEnforcement();
-      renderAlerts([...findHealthAlerts(host, network), ...renderBudget()]);
+      const visibility = findRouteVisibility(host, network);
+      renderLeakStatus(network, visibility);
+      setEnforcementVisibility(visibility);
+      renderAlerts("health", findHealthAlerts(host, network));
     }
   } catch (error) {
     if (current === session && error instanceof RequestError && error.status === 401) {
@@ -38,16 +34,26 @@ async function refreshHealth(current) {
       setText(getElement("sign-in-error"), "The credential is no longer valid. It may have been rotated; sign in with the new one.");
     } else if (current === session) {
       getElement("dashboard").classList.add("outdated");
-      renderAlerts([{ level: "invalid", text: `${getMessage(error)}; this page shows what it reported last` }]);
+      renderAlerts("health", [{ level: "invalid", text: `${getMessage(error)}; this page shows what it reported last` }]);
     }
   }
 }
 
-async function pollNode() {
+/** Each part has its own loop, so that a request that waits for the log delays no other. @param {(current: Session) => Promise<void>} refresh */
+async function pollNode(refresh) {
   if (session !== null && !document.hidden) {
-    await Promise.all([refreshHealth(session), refreshLeaks(), refreshLookup()]);
+    await refresh(session);
   }
-  setTimeout(pollNode, REFRESH_MILLIS);
+  setTimeout(pollNode, REFRESH_MILLIS, refresh);
+}
+
+/** @param {Session | null} selected */
+function switchSession(selected) {
+  session = selected;
+  [resetHealth, resetLookup, resetLeaks, resetEnforcement, resetBudget].forEach((reset) => reset(selected));
+  if (selected !== null) {
+    [refreshHealth, refreshEnforcement, refreshBudget].forEach((refresh) => refresh(selected));
+  }
 }
 
 /** Shows what the URL fragment names, or the sign-in form if this tab has no credential for its network. */
@@ -56,17 +62,14 @@ function showFragment() {
   const stored = loadSession();
   const selected = network === undefined || parseAsn(network) === stored?.asn ? stored : null;
   if (selected?.credential !== session?.credential) {
-    session = selected;
-    if (session !== null) {
-      refreshHealth(session);
-    }
+    switchSession(selected);
   }
   getElement("sign-in-panel").hidden = session !== null;
   getElement("session").hidden = session === null;
   getElement("dashboard").hidden = session === null;
   setText(getElement("session-name"), session ? `AS${session.asn}, ${session.access}` : "");
   getInput("network").value = network ?? "";
-  showLeaks(session);
+  showLeaks();
   showLookup(session);
 }
 
@@ -77,6 +80,10 @@ getElement("sign-in-form").addEventListener("submit", async (event) => {
   try {
     const asn = await createSession(getInput("network").value, getInput("credential").value);
     getInput("credential").value = "";
+    // The roles and the incident ids in another network's view do not apply to this one.
+    if (parseAsn(readView().as ?? String(asn)) !== asn) {
+      clearView();
+    }
     replaceView({ as: asn });
     showFragment();
   } catch (error) {
@@ -87,9 +94,22 @@ getElement("sign-in-form").addEventListener("submit", async (event) => {
 
 getElement("sign-out").addEventListener("click", () => {
   clearSession();
-  location.reload();
+  clearView();
+  showFragment();
 });
+
+// After the first click of a double-click, another row's button may be under the pointer.
+addEventListener(
+  "click",
+  (event) => {
+    if (event.detail > 1 && event.target instanceof Element && event.target.matches("button:not(.previous, .next)")) {
+      event.preventDefault();
+      event.stopPropagation();
+    }
+  },
+  { capture: true },
+);
 
 addEventListener("popstate", showFragment);
 showFragment();
-setTimeout(pollNode, REFRESH_MILLIS);
+[refreshHealth, refreshEnforcement, refreshBudget, refreshLeaks, refreshLookup].forEach((refresh) => setTimeout(pollNode, REFRESH_MILLIS, refresh));

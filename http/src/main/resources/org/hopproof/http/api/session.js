@@ -1,9 +1,16 @@
 // @ts-check
-// The credential is kept in sessionStorage only.
+// The credential and the submitted routes are kept in sessionStorage only.
 
 import { requestNetwork } from "./api.js";
 
 const STORAGE_KEY = "session";
+const SUBMISSIONS_KEY = "submissions";
+
+/** The node refuses a text of this length, so it also refuses one that is truncated to it. */
+const MAX_TEXT_LENGTH = 256 * 1024 + 1;
+
+/** Well below the 5 MiB quota of sessionStorage. */
+const MAX_SUBMISSIONS_LENGTH = 2_000_000;
 
 /** Returns the number in a form such as 64500, AS64500 or 1.10, or NaN. @param {string} text */
 export function parseAsn(text) {
@@ -29,7 +36,24 @@ export function loadSession() {
 }
 
 export function clearSession() {
-  sessionStorage.removeItem(STORAGE_KEY);
+  sessionStorage.clear();
+}
+
+/** @returns {Submission[]} */
+const loadSubmissions = () => JSON.parse(sessionStorage.getItem(SUBMISSIONS_KEY) ?? "[]");
+
+/** @param {string | null} id */
+export const loadSubmission = (id) => loadSubmissions().find((submission) => submission.id === id);
+
+/** Stores the values of the verify form until the session ends, and returns their id. @param {string} text @param {string} role */
+export function saveSubmission(text, role) {
+  const id = crypto.getRandomValues(new Uint32Array(2)).join("-");
+  const submissions = [...loadSubmissions(), { id, text: text.slice(0, MAX_TEXT_LENGTH), role }];
+  while (JSON.stringify(submissions).length > MAX_SUBMISSIONS_LENGTH) {
+    submissions.shift();
+  }
+  sessionStorage.setItem(SUBMISSIONS_KEY, JSON.stringify(submissions));
+  return id;
 }
 
 /** Checks the credential with the node, and stores it. @param {string} networkText @param {string} credentialText */
@@ -41,6 +65,7 @@ export async function createSession(networkText, credentialText) {
   const credential = parseCredential(credentialText);
   /** @type {NetworkStatus} */
   const { access } = await requestNetwork({ asn, credential }, "status");
+  clearSession();
   sessionStorage.setItem(STORAGE_KEY, JSON.stringify({ asn, access, credential }));
   return asn;
 }

@@ -2,6 +2,12 @@
 
 interface Session { asn: number; access?: string; credential: string }
 
+/** The values of the verify form. */
+interface Submission { id: string; text: string; role: string }
+
+/** What keeps the node from seeing leaks. `limitation` is a clause, or "" if it can verify routes. */
+interface RouteVisibility { limitation: string; downBgpAddresses: string[] }
+
 /** A line of a card: its name, its value, and the class that colors the value. */
 type Row = [string, string, string?];
 

@@ -4,12 +4,16 @@ import { getMessage, requestNetwork } from "./api.js";
 import { createParameters, formatAsns, formatLabel, formatSentence, formatTime, getElement, getInput, setText } from "./dom.js";
 import { downloadEvidence } from "./evidence.js";
 import { drawRamps } from "./ramps.js";
-import { createRouteFields, pushView, readPastedText, readView, replaceView } from "./view.js";
+import { saveSubmission } from "./session.js";
+import { createRouteFields, pushView, readSubmission, readView, replaceView } from "./view.js";
 
-/** @typedef {{session: Session, text: string, role?: string, shownResult?: string, isPending?: boolean}} Lookup */
+/** @typedef {{session: Session, text: string, role: string, shownResult?: string, isPending?: boolean}} Lookup */
 
-/** @type {Lookup | null} */
+/** The lookup of the form's present values; an edit ends it. @type {Lookup | null} */
 let lookup = null;
+
+/** Identifies the route that the view last wrote to the form. @type {string | null} */
+let formKey = null;
 
 /** The links of this tab's lookups that no answer confirms. @type {Set<string>} */
 const unconfirmedLinks = new Set();
@@ -21,6 +25,11 @@ function describeMissingAnswers({ unanswered, non_members, advice }) {
     non_members.length > 0 ? `Not a member, or without a commitment: ${formatAsns(non_members)}.` : "",
     advice ?? "",
   ].join(" ").trim();
+}
+
+/** @param {Lookup} current @param {Result} result */
+function describeIgnoredRole({ role }, { neighbor_role }) {
+  return role && neighbor_role && role !== neighbor_role ? `The text states the role ${formatLabel(neighbor_role)}, so the selected role is ignored. ` : "";
 }
 
 /** A question about such a link is a wrong guess if the link does not exist. @param {Result} result @param {number} ownAsn */
@@ -54,15 +63,13 @@ function renderResult(current, result) {
   setText(getElement("verdict"), isUnknownLeak ? `leak proven (${result.verdict}${reason})` : result.verdict + reason);
   getElement("verdict").className = result.leak_proven ? "invalid" : result.verdict;
   setText(getElement("explanation"), formatSentence(result.explanation));
-  setText(getElement("advice"), describeMissingAnswers(result));
+  setText(getElement("advice"), describeIgnoredRole(current, result) + describeMissingAnswers(result));
   setText(getElement("budget-warning"), describeBudgetUse(result, current.session.asn));
   const fields = createRouteFields(result);
   const isShareable = result.as_path.every(Number.isInteger);
   getElement("share-link").hidden = !isShareable;
   getElement("share-link").setAttribute("href", `#${createParameters({ as: current.session.asn, ...fields })}`);
-  if (isShareable && readPastedText() !== null) {
-    current.role = fields.role;
-    getInput("role").value = fields.role ?? "";
+  if (isShareable && readSubmission()) {
     replaceView(fields);
   }
   drawRamps(getElement("ramps"), result, current.session.asn);
@@ -93,21 +100,41 @@ function setBusy(isBusy) {
   setText(getElement("verify-busy"), isBusy ? "Verifying…" : "");
 }
 
-/** Verifies the route of the view, unless it is shown already, and scrolls to the result. @param {Session | null} session */
-export async function showLookup(session) {
+/** Replaces the lookup, and removes all that the previous one showed. @param {Lookup | null} current */
+function setLookup(current) {
+  lookup = current;
+  getElement("result").hidden = true;
+  ["verdict", "explanation", "advice", "ramps", "budget-warning", "evidence-status", "verify-error"].forEach((id) => getElement(id).replaceChildren());
+  setBusy(current !== null);
+}
+
+/**
+ * Returns the form's values for the route of the address. Its role and neighbor go into the text, so that they end with
+ * it: the select holds only what the user chose.
+ */
+function formatLinkedRoute() {
   const { path = "", role, neighbor_asn } = readView();
-  const text = readPastedText() ?? (neighbor_asn ? JSON.stringify({ as_path: path, neighbor_asn }) : path);
-  if (lookup !== null && lookup.session === session && lookup.text === text && lookup.role === role) {
+  return { text: path && (role || neighbor_asn) ? JSON.stringify({ as_path: path, neighbor_role: role, neighbor_asn }) : path, role: "" };
+}
+
+/** Discards all that belongs to the previous session. */
+export function resetLookup() {
+  formKey = null;
+  unconfirmedLinks.clear();
+}
+
+/** Verifies the route of the view if it has changed, and scrolls to the result. @param {Session | null} session */
+export async function showLookup(session) {
+  const values = session === null ? { text: "", role: "" } : (readSubmission() ?? formatLinkedRoute());
+  if (JSON.stringify(values) === formKey) {
     return;
   }
+  formKey = JSON.stringify(values);
+  const { text, role } = values;
   const current = session !== null && text !== "" ? { session, text, role } : null;
-  lookup = current;
   getInput("path").value = text;
-  getInput("role").value = role ?? "";
-  setText(getElement("evidence-status"), "");
-  getElement("result").hidden = true;
-  setText(getElement("verify-error"), "");
-  setBusy(current !== null);
+  getInput("role").value = role;
+  setLookup(current);
   if (current !== null) {
     getElement("verify-busy").scrollIntoView({ block: "nearest" });
     await sendLookup(current);
@@ -124,15 +151,15 @@ export async function refreshLookup() {
   }
 }
 
-/** Verifies a route even if it is shown already. @param {import("./view.js").Fields} fields @param {string | null} pastedText */
-export function startLookup(fields, pastedText) {
-  lookup = null;
-  pushView(fields, pastedText);
+/** Verifies a route even if it is shown already. @param {import("./view.js").Fields} fields @param {string | null} submissionId */
+export function startLookup(fields, submissionId) {
+  formKey = null;
+  pushView(fields, submissionId);
 }
 
 function submitPath() {
   const text = getInput("path").value.trim();
-  startLookup({ path: null, neighbor_asn: null, role: getInput("role").value }, text);
+  startLookup({ path: null, neighbor_asn: null, role: null }, saveSubmission(text, getInput("role").value));
   if (text === "") {
     setText(getElement("verify-error"), "Enter an AS path, such as 64502 64501 64500.");
   }
@@ -150,4 +177,19 @@ getElement("path").addEventListener("keydown", (event) => {
   }
 });
 
-getElement("download-evidence").onclick = () => lookup && downloadEvidence(lookup.session, lookup, "evidence.jsonl", getElement("evidence-status"));
+["path", "role"].forEach((id) => getElement(id).addEventListener("input", () => setLookup(null)));
+
+getElement("download-evidence").addEventListener("click", async () => {
+  const current = lookup;
+  if (current !== null) {
+    setText(getElement("evidence-status"), "Requesting the proofs…");
+    const outcome = await downloadEvidence(current.session, current, "evidence.jsonl", () => {
+      if (current !== lookup) {
+        throw new Error("the route has changed");
+      }
+    });
+    if (current === lookup) {
+      setText(getElement("evidence-status"), outcome);
+    }
+  }
+});
