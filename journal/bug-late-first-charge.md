@@ -6,6 +6,8 @@ CI found it: `CollusionBenchTest` failed with "the same route spent 12% of a bud
 
 **Fix.** `RouteCost.compareRounds` compares the charged subjects of both rounds. A subject in both is a repeated charge. One in the second only counts toward the route's first cost, which keeps its limit of two charges.
 
+A second model reviewed it and found a gap: two charges of one subject after the reset counted as first ones. A late subject now accounts for exactly one charge.
+
 **Cost.** A subject that is charged between the first reading and the reset, and again afterwards, counts once. The control still fails both checks.
 
 **Test.** `RouteCostTest`.

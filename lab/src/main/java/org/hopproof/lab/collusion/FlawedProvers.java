@@ -91,6 +91,6 @@ final class FlawedProvers implements Provers {
                     .forEach(subject -> answerQuestion(new LinkQuery(verifier, target, subject)));
         }
         Set<Integer> subjects = Set.copyOf(getAccount(target).queriersBySubject.keySet());
-        return new RouteCost(subjects, subjects.size(), GUESS_LIMIT);
+        return new RouteCost(subjects, subjects.size(), 1, GUESS_LIMIT);
     }
 }

@@ -23,6 +23,7 @@ import org.hopproof.lab.collusion.Provers.Observation;
 import org.hopproof.lab.collusion.QuestionClient.Reply;
 import org.hopproof.lab.topology.UpdatePlan;
 import org.hopproof.prover.budget.BudgetReport;
+import org.hopproof.prover.budget.BudgetSettings;
 import org.hopproof.transport.Question;
 
 /**
@@ -152,6 +153,10 @@ final class LabProvers implements Provers {
             IntStream.of(path).forEach(update::addAsn);
         }));
         BudgetReport report = testbed.readBudget(target);
-        return new RouteCost(findChargedSubjects(report), report.spentGuessCount(), report.effectiveGuessLimit());
+        return new RouteCost(
+                findChargedSubjects(report),
+                report.spentGuessCount(),
+                BudgetSettings.GUESSES_PER_CHARGE,
+                report.effectiveGuessLimit());
     }
 }

@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 
 class RouteCostTest {
     private static RouteCost createCost(Integer... subjects) {
-        return new RouteCost(Set.of(subjects), 4 * subjects.length, 32);
+        return new RouteCost(Set.of(subjects), 4 * subjects.length, 4, 32);
     }
 
     @Test
@@ -24,8 +24,14 @@ class RouteCostTest {
     }
 
     @Test
+    void reportsASubjectThatIsChargedTwiceAfterTheReset() {
+        assertThat(RouteCost.compareRounds(createCost(), new RouteCost(Set.of(7), 8, 4, 32)))
+                .isEqualTo(new LoopedRoute(12, 12));
+    }
+
+    @Test
     void reportsSpendingWithoutAChargedSubject() {
-        assertThat(RouteCost.compareRounds(createCost(), new RouteCost(Set.of(), 4, 32)))
+        assertThat(RouteCost.compareRounds(createCost(), new RouteCost(Set.of(), 4, 4, 32)))
                 .isEqualTo(new LoopedRoute(0, 12));
     }
 }
