@@ -346,6 +346,8 @@ Promised, but not checked by this client: G2, G3's expectation, G5, a failover i
 | `UpdateParserTest` | One test was removed with its class |
 | All others | As strict or stricter |
 
+[What became of the eased tests](bug-eased-tests.md).
+
 ## More promises, and 16 times the load
 
 A sixth model, which wrote no product code, extended the client and the checker. Each new condition has a test with a planted violation.

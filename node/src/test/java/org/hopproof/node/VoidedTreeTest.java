@@ -99,10 +99,15 @@ class VoidedTreeTest {
                 .save(getRejoinFile(second));
         RejoinFile.restoreIfEmpty(
                 getRejoinFile(second), dataDirectory, dataDirectory.resolve("host.pem"), Transport.Interceptor.NONE);
-        Host standby = Host.start(second, log, Environment.SYSTEM);
+        // Verifiers prefer the first host to a standby that is warming up, whatever the round trips.
+        CompletableFuture<Void> warmUpStart = new CompletableFuture<>();
+        Host standby = Host.start(second, log, Environment.SYSTEM, host -> {
+            warmUpStart.complete(null);
+            return new CompletableFuture<>();
+        });
         federation.hosts.add(standby);
         startReplication(standby, second);
-        standby.whenReady().get(60, TimeUnit.SECONDS);
+        warmUpStart.get(60, TimeUnit.SECONDS);
         federation.syncHosts();
         waitUntil(() ->
                 federation.hosts.stream().allMatch(host -> host.getConnectedHostCount() == federation.hosts.size()));
@@ -172,7 +177,15 @@ class VoidedTreeTest {
             assertValidInSecondEpoch(federation);
             assertThat(committer.findCommitted(2).policy()).isEqualTo(withProviders(ORIGIN, OTHER_PROVIDER));
 
-            // Verifiers prefer the host with the shorter round trip, so only now must they ask the former committer.
+            // A request for evidence asks again, and is valid although its question reached the former committer.
+            TestRouter router = new TestRouter(federation, FIRST_VERIFIER);
+            waitUntil(() -> {
+                long startCount = committer.getReceivedQuestionCount();
+                Result result = router.verifyOnce(Update.of(Role.PROVIDER, PROVIDER, ORIGIN), true);
+                assertThat(result.reason).isIn(Reason.NONE, Reason.TIMEOUT, Reason.UNREACHABLE, Reason.OVERLOADED);
+                return result.verdict == Verdict.VALID && committer.getReceivedQuestionCount() > startCount;
+            });
+
             federation.stopHost(2);
             long previousQuestionCount = committer.getReceivedQuestionCount();
             TestRouter coldRouter = new TestRouter(federation, OTHER_PROVIDER);

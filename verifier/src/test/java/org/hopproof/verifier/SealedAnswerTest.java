@@ -38,19 +38,22 @@ class SealedAnswerTest extends SimulationTestBase {
         assertThat(router.verifyUpdate(createSealedPath(PEERING_PATH)).verdict).isEqualTo(Verdict.VALID);
     }
 
-    /** Each verifier is cold and starts 3 lookups. A lookup that stayed counted would close the window for good. */
+    /**
+     * Each verifier is cold and starts 3 lookups. A lookup that stayed counted would close the window for good. A
+     * session's guarantee admits its first path until the lookups fill 1.5 windows, which 1,024 verifiers do.
+     */
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void lookupsPastTheWindowWaitUntilOthersHaveEnded(boolean hasAnswers) {
+    @CsvSource({"true, 800, 3", "false, 800, 3", "true, 1023, 3", "true, 1024, 0", "true, 1500, 0", "false, 1500, 0"})
+    void lookupsPastTheWindowWaitUntilOthersHaveEnded(boolean hasAnswers, int verifierCount, int burstLookupCount) {
         federation.relay.answerFilter = answer -> hasAnswers ? answer : null;
-        for (int index = 0; index < 800; index++) {
+        for (int index = 0; index < verifierCount; index++) {
             federation
                     .createVerifier(1_000 + index)
                     .createClient("router")
                     .openSession(verifier.getEventLoop(), (requestId, result) -> {})
                     .verify(1, createSealedPath(PEERING_PATH), false);
         }
-        assertThat(countLookupsOfBurst(router)).as("lookups of the first path").isEqualTo(3);
+        assertThat(countLookupsOfBurst(router)).as("lookups of the first path").isEqualTo(burstLookupCount);
         assertThat(router.waitForResult(99).verdict).isEqualTo(Verdict.INVALID);
 
         assertThat(countLookupsOfBurst(new Router(federation.createVerifier(98).createClient("router"), 0)))
@@ -67,10 +70,12 @@ class SealedAnswerTest extends SimulationTestBase {
                         new Router(federation.createVerifier(1_000 + index).createClient("router"), 0))
                 .toList();
         routers.forEach(source -> source.session.announce(1, createSealedPath(PEERING_PATH)));
+        assertThat(federation.relay.lookupCount).isEqualTo(3 * SealedAnswerSource.MAX_WINDOW_SIZE / 2);
         federation.advanceTime(federation.relay.delayMillis - 1);
 
-        // 1.5 windows are admitted, and those paths look up their other ends once they are overdue.
-        assertThat(federation.relay.lookupCount).isLessThan(4 * SealedAnswerSource.MAX_WINDOW_SIZE);
+        // The admitted paths look up their other ends once they are overdue. Four rounds retry 16 paths with 6 ends.
+        assertThat(federation.relay.lookupCount)
+                .isLessThanOrEqualTo(3 * SealedAnswerSource.MAX_WINDOW_SIZE + 4 * 16 * 6);
         waitUntil(20_000, () -> routers.stream().allMatch(source -> source.results.get(1L).verdict == Verdict.VALID));
         assertThat(federation.questions).isEmpty();
     }

@@ -10,8 +10,10 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.hopproof.core.path.NormalizedPath;
@@ -24,6 +26,9 @@ import org.hopproof.router.session.ConfiguredRouter;
 import org.hopproof.router.session.ManualVerifier;
 import org.hopproof.router.session.RouterMemory;
 import org.junit.jupiter.api.Test;
+import org.slf4j.event.Level;
+import org.slf4j.event.SubstituteLoggingEvent;
+import org.slf4j.helpers.SubstituteLogger;
 
 class BmpSessionTest {
     private static final int ASN = 64510;
@@ -240,19 +245,31 @@ class BmpSessionTest {
                 decodeHex(encodePeerUp(64501, Role.PEER, Role.PEER, Family.IPV6.getMask())),
                 decodeHex(encodePeerMessage(0, 0, 64501, ROUTE)),
                 decodeHex(encodePeerMessage(2, 0, 64501, "04")));
+        Queue<SubstituteLoggingEvent> events = new ArrayDeque<>();
+        verifier.log = new SubstituteLogger("router", events, false);
+        EmbeddedChannel target = new EmbeddedChannel(createSession().getChannelHandler());
         Random random = new Random(1);
         for (int iteration = 0; iteration < 20_000; iteration++) {
             byte[] mutant = mutateBytes(messages.get(iteration % messages.size()), random);
-            if (mutant.length >= BmpFormat.HEADER_LENGTH
-                    && mutant[BmpFormat.HEADER_LENGTH - 1] != BmpFormat.TERMINATION) {
-                channel.writeInbound(Unpooled.wrappedBuffer(mutant)
+            if (mutant.length < BmpFormat.HEADER_LENGTH) {
+                target.writeInbound(Unpooled.wrappedBuffer(mutant));
+                target.close();
+            } else {
+                target.writeInbound(Unpooled.wrappedBuffer(mutant)
                         .setByte(0, BmpFormat.VERSION)
                         .setInt(1, mutant.length));
-                assertThat(channel.isOpen())
-                        .as("an unexpected exception ends the session")
-                        .isTrue();
+                assertThat(target.isOpen()).isEqualTo(mutant[BmpFormat.HEADER_LENGTH - 1] != BmpFormat.TERMINATION);
             }
+            target.checkException();
+            target = target.isOpen()
+                    ? target
+                    : new EmbeddedChannel(createSession().getChannelHandler());
         }
+        assertThat(events)
+                .isNotEmpty()
+                .filteredOn(event -> event.getLevel() == Level.ERROR)
+                .extracting(SubstituteLoggingEvent::getThrowable)
+                .isEmpty();
         assertThat(verifier.announcements).hasSizeGreaterThan(1000);
     }
 

@@ -22,6 +22,7 @@ import org.hopproof.verifier.VerdictListener;
 import org.hopproof.verifier.Verifier;
 import org.hopproof.verifier.VerifierSession;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
 import org.slf4j.helpers.NOPLogger;
 
 /** Records watched routes, and reports verdicts only when a test calls {@link #reportVerdicts}. */
@@ -34,6 +35,9 @@ public final class ManualVerifier implements Verifier {
 
     private final EventLoop routerLoop = new InlineEventLoop();
     private boolean isReporting;
+
+    /** The logger of the routers that are created later. */
+    public Logger log = NOPLogger.NOP_LOGGER;
 
     /** While set, the routes for the verifier and its verdicts for the router are collected here and not run. */
     public @Nullable List<Runnable> deferredTasks;
@@ -58,7 +62,7 @@ public final class ManualVerifier implements Verifier {
                 "BGP",
                 InetAddress.getLoopbackAddress(),
                 settings,
-                new RouterContext(this, routerLoop, routerLoop, this::executeCodecTask, memory, NOPLogger.NOP_LOGGER));
+                new RouterContext(this, routerLoop, routerLoop, this::executeCodecTask, memory, log));
     }
 
     private void executeCodecTask(Runnable task) {

@@ -15,7 +15,7 @@ import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.junit.jupiter.api.Test;
 
-class PathStoreTest {
+public class PathStoreTest {
     private final PathStore store = new PathStore();
     private final PathEncoder encoder = new PathEncoder();
     private final NormalizedPath path = new NormalizedPath();
@@ -61,7 +61,7 @@ class PathStoreTest {
     @Test
     void recordsOfEverySizeKeepTheirIdsAndContentsAcrossPages() {
         List<Integer> ids = new ArrayList<>();
-        for (int seed = 0; seed < 1_000; seed++) {
+        for (int seed = 0; seed < 2_000; seed++) {
             ids.add(appendUpdate(createUpdate(seed), seed));
         }
 
@@ -126,9 +126,9 @@ class PathStoreTest {
     }
 
     /** Long paths have loops. */
-    private static Update createUpdate(int seed) {
+    public static Update createUpdate(int seed) {
         SplittableRandom random = new SplittableRandom(seed);
-        boolean isLong = random.nextInt(25) == 0;
+        boolean isLong = random.nextInt(10) == 0;
         int[] asns = random.ints(1 + random.nextInt(isLong ? NormalizedPath.MAX_LENGTH : 8), 1, 300)
                 .toArray();
         Update update = Update.of(Role.values()[random.nextInt(Role.values().length)], asns);
