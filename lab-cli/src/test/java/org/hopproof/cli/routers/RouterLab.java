@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -18,6 +19,7 @@ import java.util.stream.Stream;
 import org.hopproof.cli.Main;
 import org.hopproof.daemon.NodeConfig;
 import org.hopproof.lab.cluster.JvmOptions;
+import org.hopproof.lab.cluster.Lab;
 import org.hopproof.net.Address;
 import org.hopproof.net.Json;
 import org.hopproof.prover.budget.LinkTokenList;
@@ -95,6 +97,13 @@ final class RouterLab implements AutoCloseable {
             output.append(e.getMessage());
         }
         return output + namespace.runDiagnosticScripts("node", List.of("tail -n 40 lab/control/host-*.log"));
+    }
+
+    /** Advances the wall clock of each host of AS64510, which reads the change within moments. */
+    void advanceHostClocks(Duration step) throws IOException {
+        for (String name : findHostNames(64510)) {
+            Lab.open(directory.resolve("lab")).stepClock(name, step.toMillis());
+        }
     }
 
     void revokeMember(int asn) throws IOException {
