@@ -68,6 +68,14 @@
     <finalName>hopproof-lab-cli</finalName>
     <plugins>
       <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <systemPropertyVariables>
+            <hopproof.lab.outputDirectory>${project.build.directory}/lab-output</hopproof.lab.outputDirectory>
+          </systemPropertyVariables>
+        </configuration>
+      </plugin>
+      <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <executions>
           <execution>

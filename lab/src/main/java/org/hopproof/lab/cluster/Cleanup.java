@@ -3,15 +3,24 @@ package org.hopproof.lab.cluster;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.hopproof.net.FileTrees;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Ends a lab when it is closed or when this JVM shuts down. If this JVM is killed instead, the lab's processes notice
  * that their owner is gone and end the lab themselves. Thread-safe.
  */
 final class Cleanup implements AutoCloseable {
+    /** Names a directory that receives the output of each temporary lab's processes. The build sets it for the tests. */
+    private static final String OUTPUT_DIRECTORY_PROPERTY = "hopproof.lab.outputDirectory";
+
+    private static final Logger LOG = LoggerFactory.getLogger(Cleanup.class);
     private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(60);
 
     private final LabFiles files;
@@ -76,8 +85,23 @@ final class Cleanup implements AutoCloseable {
             killProcesses(files);
             files.deleteOwner();
             if (isTemporary) {
+                keepOutputFiles();
                 FileTrees.delete(files.directory());
             }
+        }
+    }
+
+    private void keepOutputFiles() throws IOException {
+        String parent = System.getProperty(OUTPUT_DIRECTORY_PROPERTY);
+        if (parent != null) {
+            Path target = Files.createDirectories(
+                    Path.of(parent).resolve(files.directory().getFileName()));
+            try (DirectoryStream<Path> outputFiles = Files.newDirectoryStream(files.getControlDirectory(), "*.log")) {
+                for (Path outputFile : outputFiles) {
+                    Files.copy(outputFile, target.resolve(outputFile.getFileName()));
+                }
+            }
+            LOG.info("the output of the lab's processes is kept in {}", target);
         }
     }
 

@@ -64,6 +64,21 @@ class LabLifecycleTest {
     }
 
     @Test
+    void temporaryLabKeepsTheOutputOfItsProcesses() throws IOException {
+        Path labDirectory;
+        String output;
+        try (Lab lab = Lab.createTemporary(ExampleTopology.create(), createOptions())) {
+            labDirectory = lab.getDirectory();
+            output = Files.readString(lab.getOutputFile("host-0"));
+        }
+
+        Path keptDirectory = Path.of("target", "lab-output").resolve(labDirectory.getFileName());
+        assertThat(labDirectory).doesNotExist();
+        assertThat(keptDirectory.resolve("host-0.log")).content().isNotEmpty().startsWith(output);
+        assertThat(keptDirectory.resolve("log-0.log")).exists();
+    }
+
+    @Test
     void terminatedOwnerStopsItsProcessesBeforeItExits() throws Exception {
         startOwner();
         owner.destroy();
