@@ -111,6 +111,15 @@ class RelayBundlesTest {
     }
 
     @Test
+    void probeIsAnsweredAndNotCountedAsAMiss() throws Exception {
+        assertThat(host.lookUpId(LookupFrames.PROBE_PROVER, 0, 0, 0)).isEqualTo(RawHost.MISS);
+        assertThat(relay.getBundleStatistics().misses()).isZero();
+
+        assertThat(host.lookUpId(99, 1, 5, 5)).isEqualTo(RawHost.MISS);
+        assertThat(relay.getBundleStatistics().misses()).isEqualTo(1);
+    }
+
+    @Test
     void bundleReachesRunningAndNewRelaysAndTheHostSendsItOnce() throws Exception {
         Relay running = network.addRelay(transport, QueueBudget.createDefault());
         Bundle bundle = publishEpoch(member, 1, 1024);

@@ -24,6 +24,9 @@ public final class LookupFrames {
     /** The most unanswered lookups of one link. A relay closes a link that has more. */
     public static final int MAX_PENDING_COUNT = 1 << 16;
 
+    /** The prover of a lookup that only tests whether the relay replies. AS 0 is never a member. */
+    public static final int PROBE_PROVER = 0;
+
     public static final int RESULT_HEADER_LENGTH = 6;
 
     /** The relay has no such answer and expects none soon. */

@@ -133,7 +133,12 @@ public final class LookupHandler {
                 hitCount++;
             } else {
                 results.putShort((short) entryIndexes[index]);
-                (entryIndexes[index] == LookupFrames.AWAITED ? counters.awaitedLookups : counters.misses).increment();
+                if (entryIndexes[index] == LookupFrames.AWAITED) {
+                    counters.awaitedLookups.increment();
+                } else if (batch.getInt(index * LookupFrames.LOOKUP_LENGTH + LookupFrames.PROVER)
+                        != LookupFrames.PROBE_PROVER) {
+                    counters.misses.increment();
+                }
             }
         }
         lookups.skipBytes(index * LookupFrames.LOOKUP_LENGTH);

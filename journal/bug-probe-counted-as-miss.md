@@ -1,0 +1,14 @@
+# A relay counted a host's probes as lookup misses, so a stall failed `SealedAnswersTest`
+
+A model found it on 72a28ff1 by pausing the test's processes for 300 ms: one run of two had 2 misses where it expected none.
+
+**Cause.** A host probes a relay whose lookups have timed out with a lookup for AS 0, which no bundle has. The relay counted each probe as a miss, also in its metrics.
+
+**Fix.** The relay replies as before, and does not count a lookup for AS 0. Hosts of 0.3.0 send the same probe. The test still expects no miss.
+
+The test also allowed no refusal, but a host must refuse a request that has waited too long for its stalled event loop. It now accepts `overloaded` for a request that took at least 30 ms, the least
+wait at which a host refuses one. Any other refusal fails it, and every route must still get the oracle's verdict.
+
+**Cost.** One comparison for each miss; not measured.
+
+**Test.** `RelayBundlesTest.probeIsAnsweredAndNotCountedAsAMiss`.
