@@ -10,7 +10,8 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
+import org.hopproof.core.path.Role;
+import org.hopproof.core.path.Update;
 import org.hopproof.gateway.client.ClientProfile;
 import org.hopproof.gateway.client.VerifyClient;
 import org.hopproof.http.api.ApiClient;
@@ -18,26 +19,37 @@ import org.hopproof.http.api.ApiException;
 import org.hopproof.net.Address;
 
 /**
- * Selects the first of a network's hosts that responds, and probes each address once. If none responds it selects the
- * first, whose failure the command then reports. Not thread-safe.
+ * Selects the first of a network's hosts that responds and has the log, and probes each address once. Failing that it selects
+ * the first that responds, or else the first, whose failure the command then reports. Not thread-safe.
  */
 final class HostSelector {
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
 
+    private enum State {
+        CURRENT,
+        BEHIND,
+        SILENT
+    }
+
     private final Consumer<String> warnings;
-    private final Map<Address, Boolean> isResponsiveByAddress = new HashMap<>();
+    private final Map<Address, State> statesByAddress = new HashMap<>();
 
     HostSelector(Consumer<String> warnings) {
         this.warnings = warnings;
     }
 
     ClientProfile selectHttpHost(List<ClientProfile> profiles) {
-        return selectHost(profiles, ClientProfile::httpAddress, HostSelector::probeHttp);
+        return selectHost(profiles, ClientProfile::httpAddress, HostSelector::probeHttp, false);
+    }
+
+    /** Also selects a host that is behind, for a request to which that host gives its cause. */
+    ClientProfile selectRespondingHttpHost(List<ClientProfile> profiles) {
+        return selectHost(profiles, ClientProfile::httpAddress, HostSelector::probeHttp, true);
     }
 
     /** Sends a GET to the selected host, and to the next one after status 503, with which a host that is behind refuses. */
     <T> T readResource(List<ClientProfile> profiles, String path, Class<T> responseType) throws IOException {
-        ClientProfile profile = selectHttpHost(profiles);
+        ClientProfile profile = selectRespondingHttpHost(profiles);
         try {
             return new ApiClient(profile).get(path, responseType);
         } catch (ApiException e) {
@@ -52,42 +64,58 @@ final class HostSelector {
     }
 
     ClientProfile selectStreamHost(List<ClientProfile> profiles) {
-        return selectHost(profiles, ClientProfile::streamAddress, HostSelector::probeStream);
+        return selectHost(profiles, ClientProfile::streamAddress, HostSelector::probeStream, false);
     }
 
     private ClientProfile selectHost(
-            List<ClientProfile> profiles, Function<ClientProfile, Address> addresses, Predicate<ClientProfile> probe) {
+            List<ClientProfile> profiles,
+            Function<ClientProfile, Address> addresses,
+            Function<ClientProfile, State> probe,
+            boolean acceptsBehind) {
+        ClientProfile firstBehind = null;
         for (int index = 0; profiles.size() > 1 && index < profiles.size(); index++) {
             ClientProfile profile = profiles.get(index);
-            boolean isResponsive = isResponsiveByAddress.computeIfAbsent(addresses.apply(profile), address -> {
-                boolean hasResponded = probe.test(profile);
-                if (!hasResponded) {
-                    warnings.accept(
-                            "warning: the host at " + address + " is unavailable; trying the network's other hosts");
+            State state = statesByAddress.computeIfAbsent(addresses.apply(profile), address -> {
+                State probed = probe.apply(profile);
+                if (probed == State.SILENT || (probed == State.BEHIND && !acceptsBehind)) {
+                    warnings.accept("warning: the host at " + address
+                            + (probed == State.SILENT ? " is unavailable" : " is behind the log")
+                            + "; trying the network's other hosts");
                 }
-                return hasResponded;
+                return probed;
             });
-            if (isResponsive) {
+            if (state == State.CURRENT || (state == State.BEHIND && acceptsBehind)) {
                 return profile;
             }
+            if (state == State.BEHIND && firstBehind == null) {
+                firstBehind = profile;
+            }
         }
-        return profiles.get(0);
+        return firstBehind != null ? firstBehind : profiles.get(0);
     }
 
-    private static boolean probeHttp(ClientProfile profile) {
+    /** Requests the cheapest resource that needs the log. {@code /health} also fails for other networks and for relays. */
+    private static State probeHttp(ClientProfile profile) {
         try {
-            new ApiClient(profile, PROBE_TIMEOUT).get("/health", JsonNode.class);
-            return true;
+            new ApiClient(profile, PROBE_TIMEOUT).get("metrics-credential", JsonNode.class);
+            return State.CURRENT;
+        } catch (ApiException e) {
+            return e.getStatusCode() == HttpResponseStatus.SERVICE_UNAVAILABLE.code() ? State.BEHIND : State.CURRENT;
         } catch (IOException e) {
-            return e instanceof ApiException;
+            return State.SILENT;
         }
     }
 
-    private static boolean probeStream(ClientProfile profile) {
+    /** Verifies a path without a hop, which asks no other network. */
+    private static State probeStream(ClientProfile profile) {
         try (VerifyClient client = new VerifyClient()) {
-            return client.openSession(profile)
-                    .handle((ignored, failure) -> failure == null)
-                    .completeOnTimeout(false, PROBE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+            return client.verify(profile, Update.of(Role.OBSERVER, profile.asn()), false)
+                    .thenApply(result -> switch (result.reason) {
+                        case UNREACHABLE -> State.SILENT;
+                        case STALE_LOG -> State.BEHIND;
+                        default -> State.CURRENT;
+                    })
+                    .completeOnTimeout(State.SILENT, PROBE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                     .join();
         }
     }

@@ -77,7 +77,7 @@ public final class TargetOptions {
         return asn;
     }
 
-    /** Returns the profile of the first host of {@code asn} that accepts a stream session. */
+    /** Returns the profile of the first host of {@code asn} that accepts a stream session and has the log. */
     public ClientProfile selectStreamProfile(int asn) throws IOException {
         return selector.selectStreamHost(loadProfiles(asn));
     }
@@ -87,7 +87,12 @@ public final class TargetOptions {
         return new ApiClient(loadProfile());
     }
 
-    /** Returns a client of the first host that responds, for requests that change nothing. */
+    /** Returns a client of the first host that responds, even if it is behind the log. */
+    public ApiClient createStatusClient() throws IOException {
+        return new ApiClient(selector.selectRespondingHttpHost(loadProfiles(requireAsn())));
+    }
+
+    /** Returns a client of the first host that responds and has the log, for requests that change nothing. */
     public ApiClient createReadClient() throws IOException {
         return new ApiClient(selector.selectHttpHost(loadProfiles(requireAsn())));
     }

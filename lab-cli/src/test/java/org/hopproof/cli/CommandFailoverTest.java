@@ -34,15 +34,35 @@ class CommandFailoverTest {
         });
     }
 
-    @Test
-    void readingCommandsUseTheStandbyAndChangesDoNot(@TempDir Path directory) throws IOException {
+    private static Lab createLab() throws IOException {
         LabOptions options = LabOptions.createLightweight();
         options.replicaCount = 1;
         options.hostCount = 2;
         options.standbyCount = 1;
         Topology topology = new Topology(
                 List.of(new Policy(1, NONE, NONE, new int[] {2}), new Policy(2, new int[] {1}, NONE, NONE)));
-        try (Lab lab = Lab.createTemporary(topology, options)) {
+        return Lab.createTemporary(topology, options);
+    }
+
+    @Test
+    void readingCommandsUseTheStandbyWhileTheFirstHostLacksTheLog() throws IOException {
+        try (Lab lab = createLab()) {
+            String target = " --as 1 --lab " + lab.getDirectory();
+            lab.isolateFromLog(lab.getHostName(1));
+            Polling.waitUntil(
+                    "the first host's status says that its log is stale",
+                    Duration.ofMinutes(2),
+                    () -> runCommand("status" + target).out().contains("stale_log"));
+            awaitOutput("verify --json 2" + target, 0, "\"verdict\":\"valid\"");
+            for (String command : List.of("routes --leaks", "incidents", "events", "enforcement show")) {
+                awaitOutput(command + target, 0, "");
+            }
+        }
+    }
+
+    @Test
+    void readingCommandsUseTheStandbyAndChangesDoNot(@TempDir Path directory) throws IOException {
+        try (Lab lab = createLab()) {
             String labTarget = " --as 1 --lab " + lab.getDirectory();
             StringBuilder profileTarget = new StringBuilder();
             for (ClientProfile profile : lab.getHost(1).createOperatorProfiles(1)) {

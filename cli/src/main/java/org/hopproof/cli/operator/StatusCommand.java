@@ -50,7 +50,7 @@ public final class StatusCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        ApiClient client = waitSeconds > 0 ? target.createClient() : target.createReadClient();
+        ApiClient client = waitSeconds > 0 ? target.createClient() : target.createStatusClient();
         HostStatus host = waitUntilReady(client);
         if (printsMetricsCredential) {
             spec.commandLine()
