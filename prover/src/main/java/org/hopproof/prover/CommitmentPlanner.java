@@ -11,6 +11,7 @@ import org.hopproof.log.directory.Directory;
 import org.hopproof.prover.budget.BudgetState;
 import org.hopproof.prover.store.BundleSpec;
 import org.hopproof.prover.store.CommitmentMetadata;
+import org.hopproof.prover.store.CustomerEdits;
 import org.hopproof.prover.store.ProviderClaim;
 import org.hopproof.prover.store.StoredCommitment;
 import org.hopproof.prover.store.StoredNetwork;
@@ -25,7 +26,12 @@ record CommitmentPlanner(Prover prover) {
     static final long MAX_REFRESH_MILLIS = TimeUnit.DAYS.toMillis(7);
 
     /** All that a tree is built from, besides the directory and the keys. */
-    record Plan(Policy policy, int epoch, int leafCount, byte[] seed, CommitmentMetadata metadata) {}
+    record Plan(Policy policy, int epoch, int leafCount, byte[] seed, CommitmentMetadata metadata) {
+        /** {@code edits} must give the same policy. */
+        Plan withCustomerEdits(CustomerEdits edits) {
+            return new Plan(policy, epoch, leafCount, seed, metadata.withCustomerEdits(edits));
+        }
+    }
 
     /**
      * Returns what the next commitment inherits, also from the last one before a revocation. If that commitment is lost,

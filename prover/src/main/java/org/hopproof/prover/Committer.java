@@ -20,6 +20,7 @@ import org.hopproof.log.client.LogMirror;
 import org.hopproof.log.client.LogView;
 import org.hopproof.log.directory.Command;
 import org.hopproof.log.directory.Directory;
+import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.log.directory.Outcome;
 import org.hopproof.net.Clock;
 import org.hopproof.net.Fingerprint;
@@ -84,6 +85,15 @@ final class Committer {
         appliedView = roundView;
         keyDirectory = new KeyDirectory(directory, provers.size());
         nextScanNanos = clock.getMonotonicNanos();
+        updateLogKeys();
+    }
+
+    /** An unbound host, as after a move or a second admission, must sign with the key that the log holds now. */
+    private void updateLogKeys() {
+        List<Map.Entry<Integer, NetworkKeys>> keys = new ArrayList<>(networks.size());
+        networks.forEach((asn, network) ->
+                network.getProver().getNetwork().listKeys().forEach(candidate -> keys.add(Map.entry(asn, candidate))));
+        mirror.getClient().setHostedKeys(keys);
     }
 
     void addRequest(ChangeRequest request) {
@@ -215,6 +225,7 @@ final class Committer {
         if (nowNanos - nextScanNanos >= 0) {
             nextScanNanos = nowNanos + SCAN_INTERVAL_NANOS;
             active.addAll(networks.values());
+            updateLogKeys();
         }
         roundView = view;
         return new Round(

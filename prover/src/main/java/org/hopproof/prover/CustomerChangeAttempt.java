@@ -7,8 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The progress of one request that keeps the epoch, until it is saved. The log neither orders nor voids such a change,
- * and a host that has saved it cannot tell after a crash whether it was acknowledged. So the wait for an unreachable
- * host comes before the write, and the committer is sent the change at most once unless it reports a conflict.
+ * and a host that has saved it cannot tell after a crash whether it was acknowledged. A host that misses it would go
+ * on deciding routes from the old list. So it needs every host, which is probed before the write, and the committer is
+ * sent the change at most once unless it reports a conflict.
  */
 final class CustomerChangeAttempt {
     enum Decision {
@@ -23,6 +24,7 @@ final class CustomerChangeAttempt {
     private @Nullable Long probeNanos;
     private @Nullable Forwarding forwarding;
     private boolean hasForwardingFailed;
+    private boolean needsAllHosts;
 
     CustomerChangeAttempt(Prover prover) {
         this.prover = prover;
@@ -37,7 +39,20 @@ final class CustomerChangeAttempt {
         if (forwarding != null) {
             return !forwarding.isSaved().isDone();
         }
-        return probeNanos != null && prover.isWaitingForCopies(round.nowNanos() - probeNanos);
+        if (probeNanos == null) {
+            return false;
+        }
+        long elapsedNanos = round.nowNanos() - probeNanos;
+        // After a start, a reachable host's copy may hold a later change than this disk.
+        boolean isAwaitingMerge = needsAllHosts
+                && !prover.hasMergedAllPartners()
+                && prover.getPartners().stream().allMatch(partner -> partner.isAwaited(elapsedNanos));
+        return isAwaitingMerge || prover.isWaitingForCopies(elapsedNanos);
+    }
+
+    /** Returns whether the change may be acknowledged only once every host has it. */
+    boolean needsAllHosts() {
+        return needsAllHosts;
     }
 
     /**
@@ -62,12 +77,13 @@ final class CustomerChangeAttempt {
     }
 
     /**
-     * Takes the next step for {@code change}. Raises {@link ProverUnavailableException} if only a takeover could order
-     * it and it concerns customers.
+     * Takes the next step for {@code change}. Raises {@link ProverUnavailableException} if it concerns customers
+     * and a host is unreachable.
      *
      * @param isRepeat whether the request neither changes nor names a customer
      */
     Decision advance(CustomerChange change, boolean isRepeat, boolean isCommitter, Round round) {
+        needsAllHosts = !isRepeat;
         Partner committer = isCommitter ? null : prover.findCommitterPartner();
         if (!isCommitter
                 && (committer == null || hasForwardingFailed || committer.isDown() || !committer.isUpgraded(true))) {
@@ -81,12 +97,26 @@ final class CustomerChangeAttempt {
             prover.copyToPartners();
             return Decision.WAIT;
         }
+        if (needsAllHosts && !(prover.hasAllCopies() && prover.hasMergedAllPartners())) {
+            throw createUnconfirmedRefusal();
+        }
         if (committer == null) {
             return Decision.SAVE;
         }
         forwarding = new Forwarding(change, isRepeat, committer.forwardChange(change));
         forwarding.isSaved().whenComplete((isSaved, failure) -> round.wakeUp().run());
         return Decision.WAIT;
+    }
+
+    private ProverUnavailableException createUnconfirmedRefusal() {
+        String host = prover.getPartners().stream()
+                .filter(partner -> !partner.hasCopy(prover.getAsn()))
+                .map(partner -> "the host at " + partner.getHost().address() + " is unreachable")
+                .findFirst()
+                .orElse("another host has not sent its copy");
+        return prover.createFailure(host
+                + ", and could not learn of a change of customers from the log. Nothing has changed; try again,"
+                + " or remove that host with 'hopproof standby remove'");
     }
 
     private ProverUnavailableException createRefusal(@Nullable Partner committer) {

@@ -156,6 +156,11 @@ record LoggedNetwork(Directory directory, int index) {
                 : network;
     }
 
+    /** Voids a change from under a fence that a forced recovery has lost, because a later takeover reaches it again. */
+    StoredNetwork voidLostFence(StoredNetwork network) {
+        return network.pendingFence() > getFence() ? network.withPendingFence(StoredNetwork.VOID_FENCE) : network;
+    }
+
     /** Puts the customer edits of the commitment that the log holds into effect. */
     StoredNetwork promoteCustomers(StoredNetwork network) {
         StoredCommitment row = findCurrentRow(network);
@@ -212,10 +217,11 @@ record LoggedNetwork(Directory directory, int index) {
         if (!isCommitter && hasPendingChange(remote) && !hasSamePending(merged, remote)) {
             merged = replacePending(merged, findPendingRow(remote), findPendingSecrets(remote));
         }
-        return merged.withCustomerEdits(
-                local.isUpgraded() || remote.isUpgraded()
-                        ? merged.customerEdits().merge(remote.customerEdits())
-                        : merged.customerEdits().mergeLegacy(remote.customerEdits()));
+        return merged.withUpgraded(local.isUpgraded() || remote.isUpgraded())
+                .withCustomerEdits(
+                        local.isUpgraded() || remote.isUpgraded()
+                                ? merged.customerEdits().merge(remote.customerEdits())
+                                : merged.customerEdits().mergeLegacy(remote.customerEdits()));
     }
 
     private boolean isNewer(NetworkSecrets secrets, StoredNetwork local) {

@@ -72,6 +72,12 @@ final class NetworkState {
             @Nullable CommittedPolicy tree,
             @Nullable ChangeRequest request) {}
 
+    private record LogPosition(int epoch, int fence) {
+        LogPosition(LoggedNetwork logged) {
+            this(logged.getLastEpoch(), logged.getFence());
+        }
+    }
+
     private final Prover prover;
     private final CommitmentPlanner planner;
     private final NetworkBundles bundles = new NetworkBundles();
@@ -87,6 +93,12 @@ final class NetworkState {
     private int epochAtRotation;
     private @Nullable Long repairSinceNanos;
     private boolean isPendingUnknownToCommitter;
+
+    /** Whether this host has saved a change of customers that another has not confirmed. */
+    private boolean hasUnconfirmedCustomers;
+
+    /** The first state of the log that this process saw, which an append of an earlier process may cite. */
+    private @Nullable LogPosition startPosition;
 
     NetworkState(Prover prover) {
         this.prover = prover;
@@ -159,7 +171,7 @@ final class NetworkState {
 
     private void promoteChanges(LoggedNetwork logged) {
         StoredNetwork promoted = logged.recordMissedSequence(
-                        logged.promoteCustomers(logged.promoteSecrets(prover.getNetwork())))
+                        logged.promoteCustomers(logged.promoteSecrets(logged.voidLostFence(prover.getNetwork()))))
                 .withUpgraded(prover.areHostsUpgraded());
         if (!promoted.equals(prover.getNetwork())) {
             prover.setNetwork(promoted);
@@ -178,6 +190,8 @@ final class NetworkState {
             return stopAnswering(State.NOT_ADMITTED);
         }
         promoteChanges(logged);
+        startPosition = startPosition == null ? new LogPosition(logged) : startPosition;
+        hasUnconfirmedCustomers = hasUnconfirmedCustomers && !prover.hasAllCopies();
         StoredNetwork network = prover.getNetwork();
         NetworkKeys keys = logged.findKeys(network);
         boolean isOutdated = logged.isOutdated(network);
@@ -225,12 +239,34 @@ final class NetworkState {
                 && !logged.admitsStandby(prover.getNetwork(), round.host(), committer)) {
             return stopAnswering(State.MOVED);
         }
+        if (isMoveRequested && lacksCommitment(logged) && !hasReplacementRequest(logged)) {
+            // The hosts that the move would stop may have the only copies of the commitment.
+            return stopAnswering(State.COMMITMENT_LOST);
+        }
         prover.publish(ProverStatus.of(State.STARTING, 0), null, List.of());
         if (isMoveRequested) {
             return Step.MOVE_NETWORK;
         }
         // The first host to bind becomes the committer, so the standbys wait for it.
         return (committer != null ? logged.hasEmptySlot() : position <= 0) ? Step.ADD_HOST : Step.NONE;
+    }
+
+    /** Returns whether the operator has asked to replace a lost commitment: with a whole policy, or by revoking all. */
+    private boolean hasReplacementRequest(LoggedNetwork logged) {
+        SecretsRequest.Queued queued = storeRequests.findNext(logged);
+        if (queued != null && queued.request().kind() == SecretsRequest.Kind.REVOKE_ALL) {
+            return true;
+        }
+        RequestQueue.Waiting next = requests.peek();
+        if (next == null || !(next.request instanceof ChangeRequest.OfPolicy change)) {
+            return false;
+        }
+        try {
+            return change.policy().get().asn() == prover.getAsn();
+        } catch (RuntimeException e) {
+            change.result().completeExceptionally(e);
+            return false;
+        }
     }
 
     private Step selectStep(LoggedNetwork logged, Round round, NetworkKeys keys) {
@@ -389,7 +425,7 @@ final class NetworkState {
         NetworkSecrets secrets = prover.getNetwork().secrets();
         return switch (step) {
             case SERVE_REQUEST -> prepareRequest(logged, round);
-            case COMMIT_POLICY -> prepareRecommit(logged, round);
+            case COMMIT_POLICY -> prepareTree(planRecommit(logged, round), round, null);
             case APPLY_QUEUED_REQUEST -> prepareSecrets(storeRequests.applyNext(logged), logged, null);
             case DROP_HOSTS -> prepareSecrets(secrets.withHosts(List.of()), logged, null);
             case FINISH_ROTATION ->
@@ -398,15 +434,15 @@ final class NetworkState {
         };
     }
 
-    private Change prepareRecommit(LoggedNetwork logged, Round round) {
+    /** Plans the current policy again, or the initial one if the network has no commitment. */
+    private Plan planRecommit(LoggedNetwork logged, Round round) {
         StoredNetwork network = prover.getNetwork();
         StoredCommitment row = logged.findCurrentRow(network);
-        Plan plan = row == null
+        return row == null
                 ? planner.planChange(
                         planner.inheritMetadata(logged), Objects.requireNonNull(network.initialPolicy()), logged, round)
                 : planner.planRecommit(
                         row, logged.getLastEpoch() + 1, round.directory().getSize(), round);
-        return prepareTree(plan, round, null);
     }
 
     private @Nullable Change prepareRequest(LoggedNetwork logged, Round round) {
@@ -500,30 +536,62 @@ final class NetworkState {
         CustomerEdits base = network.customerEdits();
         Policy before = base.applyTo(current == null ? policy : current.policy());
         int[] namedCustomers = request.namedCustomers();
+        boolean keepsLists = current != null && current.policy().hasSameCommittedLists(policy);
+        boolean isRepeat = keepsLists
+                && before.equals(policy)
+                && (namedCustomers == null ? !hasUnconfirmedCustomers : namedCustomers.length == 0);
+        boolean needsFence = isRepeat && mayHaveLateAppend(logged, round);
         int fence = logged.getFence();
-        CustomerEdits edits = namedCustomers == null
-                ? base.recordReplacement(before, policy, network.isUpgraded(), fence, round.wallMillis())
-                : base.recordChange(before, policy, IntStream.of(namedCustomers), fence, round.wallMillis());
-        if (current == null || !current.policy().hasSameCommittedLists(policy)) {
+        int epoch = logged.getLastEpoch() + (keepsLists && !needsFence ? 0 : 1);
+        CustomerEdits edits = namedCustomers == null || hasAllAcknowledgedCustomers()
+                ? base.recordReplacement(before, policy, network.isUpgraded(), fence, epoch)
+                : base.recordChange(before, policy, IntStream.of(namedCustomers), fence, epoch);
+        if (!keepsLists) {
             next.needsTakeover = !isCommitter(logged, round);
+            CommitmentMetadata inherited = planner.inheritMetadata(logged).withCustomerEdits(edits);
             return next.needsTakeover
                     ? null
-                    : prepareTree(
-                            planner.planChange(
-                                    planner.inheritMetadata(logged).withCustomerEdits(edits), policy, logged, round),
-                            round,
-                            request);
+                    : prepareTree(planner.planChange(inherited, policy, logged, round), round, request);
         }
-        CustomerChange change =
-                new CustomerChange(policy.asn(), fence, current.getEpoch(), base.getLatestTime(), edits);
-        boolean isRepeat = before.equals(policy) && (namedCustomers == null || namedCustomers.length == 0);
+        if (needsFence) {
+            return prepareTree(planRecommit(logged, round).withCustomerEdits(edits), round, request);
+        }
+        CustomerChange change = new CustomerChange(policy.asn(), fence, epoch, base.getLatestTime(), edits);
         Decision decision = next.attempt.advance(change, isRepeat, isCommitter(logged, round), round);
         next.needsTakeover = decision == Decision.TAKE_OVER;
         return decision == Decision.SAVE ? prepareCustomers(change, request) : null;
     }
 
+    /**
+     * Returns whether the log may still accept an epoch that this committer sent before it restarted on an older disk.
+     * Only another epoch or a takeover voids that append.
+     */
+    private boolean mayHaveLateAppend(LoggedNetwork logged, Round round) {
+        return isCommitter(logged, round) && new LogPosition(logged).equals(startPosition);
+    }
+
+    /**
+     * Returns whether no other host holds an acknowledged change of customers that this one lacks. A change then records
+     * the whole list, which voids the failed ones.
+     */
+    private boolean hasAllAcknowledgedCustomers() {
+        return prover.hasPartners()
+                && prover.hasMergedAllPartners()
+                && prover.getPartners().stream().allMatch(Partner::hasCurrentFormat);
+    }
+
+    private boolean changesCustomers(CustomerEdits edits) {
+        CommittedPolicy current = trees.getCurrent();
+        return current != null && !edits.applyTo(current.policy()).equals(current.policy());
+    }
+
     private @Nullable Change prepareForwarded(ChangeRequest.Forwarded request, LoggedNetwork logged, Round round) {
         CustomerChange change = request.change();
+        if (mayHaveLateAppend(logged, round) && trees.getCurrent() != null && !changesCustomers(change.edits())) {
+            // The standby repeats its request in the new epoch.
+            request.result().complete(0);
+            return prepareTree(planRecommit(logged, round), round, null);
+        }
         if (isCommitter(logged, round)
                 && change.fence() == logged.getFence()
                 && change.epoch() == prover.getCurrent().getEpoch()
@@ -568,6 +636,7 @@ final class NetworkState {
     void applyChange(Change change, Round round) {
         NetworkSecrets pending = change.network().pendingSecrets();
         boolean hasNewPending = !Objects.equals(pending, prover.getNetwork().pendingSecrets());
+        hasUnconfirmedCustomers |= changesCustomers(change.network().customerEdits());
         setSaved(change.network());
         prover.copyToPartners();
         pendingSinceNanos = null;

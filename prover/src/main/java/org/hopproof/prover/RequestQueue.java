@@ -35,7 +35,8 @@ final class RequestQueue {
             @Nullable CommittedPolicy tree,
             @Nullable NetworkSecrets secrets,
             int epoch,
-            long startNanos) {}
+            long startNanos,
+            boolean needsAllHosts) {}
 
     private final Prover prover;
     private final ArrayDeque<Waiting> waiting = new ArrayDeque<>(0);
@@ -75,16 +76,18 @@ final class RequestQueue {
             @Nullable NetworkSecrets secrets,
             Round round) {
         long startNanos = round.nowNanos();
+        boolean needsAllHosts = false;
         if (!waiting.isEmpty() && waiting.getFirst().request.equals(request)) {
             Waiting saved = waiting.removeFirst();
             startNanos = tree == null ? saved.attempt.getStartNanos(startNanos) : startNanos;
+            needsAllHosts = tree == null && saved.attempt.needsAllHosts();
         }
         if (request instanceof ChangeRequest.Forwarded) {
             // The standby waits for the copies.
             request.result().complete(epoch);
             return;
         }
-        active = new Active(request, tree, secrets, epoch, startNanos);
+        active = new Active(request, tree, secrets, epoch, startNanos, needsAllHosts);
         isInEffect = tree == null && secrets == null;
     }
 
@@ -121,12 +124,17 @@ final class RequestQueue {
                         null,
                         active.secrets(),
                         prover.getStatus().epoch(),
-                        active.startNanos());
+                        active.startNanos(),
+                        false);
                 prover.copyToPartners();
             }
         }
         if (prover.isWaitingForCopies(round.nowNanos() - active.startNanos())) {
             return true;
+        }
+        if (active.needsAllHosts() && !prover.hasAllCopies()) {
+            failActive("another host of the network did not confirm the change of customers");
+            return false;
         }
         prover.recordReplication();
         active.request().result().complete(active.epoch());

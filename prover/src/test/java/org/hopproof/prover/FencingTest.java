@@ -12,9 +12,10 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.hopproof.core.policy.Policy;
+import org.hopproof.net.KnownIssue;
 import org.hopproof.prover.ProverFixture.TestHost;
 import org.hopproof.prover.replication.CustomerChange;
 import org.hopproof.prover.store.CustomerEdits;
@@ -40,8 +41,24 @@ class FencingTest extends StandbyTestBase {
                         asns(customer));
     }
 
+    /** Saves a change of customers on the committer, whose link to the standby fails after the probe. */
+    private CompletableFuture<Integer> saveUnconfirmed(Policy policy) {
+        AtomicInteger evaluationCount = new AtomicInteger();
+        CompletableFuture<Integer> result = first.getProver(1)
+                .computePolicy(
+                        () -> {
+                            setPartitioned(evaluationCount.incrementAndGet() > 1);
+                            return policy;
+                        },
+                        null);
+        waitUntil(() -> policy.equals(first.getProver(1).getNetwork().findLatestPolicy()));
+        return result;
+    }
+
     @Test
     void keepsCustomerChangesAndRepeatedPoliciesOfBothHostsOutOfTheLog() {
+        // The committer has restarted, so its first repeated policy would commit an epoch.
+        int epoch = first.getProver(1).setSealing(false).join();
         long height = fixture.log.getDirectory().getHeight();
         for (int step = 0; step < 8; step++) {
             Policy policy = new Policy(1, asns(2), NONE, asns(5 + step / 3));
@@ -49,7 +66,7 @@ class FencingTest extends StandbyTestBase {
                             .getProver(1)
                             .setPolicy(policy)
                             .join())
-                    .isEqualTo(1);
+                    .isEqualTo(epoch);
             assertThat(List.of(
                             first.getProver(1).getPolicy(), second.getProver(1).getPolicy()))
                     .containsOnly(policy);
@@ -59,47 +76,62 @@ class FencingTest extends StandbyTestBase {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void keepsTheCustomerChangesOfBothSidesOfAPartitionOutOfTheLog(boolean isReplacement) {
+    void refusesTheCustomerChangesOfBothSidesOfAPartitionAndKeepsThemOutOfTheLog(boolean isReplacement) {
         first.getProver(1).setPolicy(withCustomers(5, 6)).join();
         long height = fixture.log.getDirectory().getHeight();
         setPartitioned(true);
-        first.getProver(1).setPolicy(withCustomers(6, 7)).join();
-        Supplier<CompletableFuture<Integer>> change =
-                () -> isReplacement ? second.getProver(1).setPolicy(withCustomers(5, 6, 8)) : addCustomer(second, 8);
-        assertThatThrownBy(change.get()::join)
-                .hasCauseInstanceOf(ProverUnavailableException.class)
-                .hasMessageContaining("is unreachable")
-                .hasMessageContaining("Nothing has changed; try again");
-        assertThat(second.getProver(1).getPolicy()).isEqualTo(withCustomers(5, 6));
+        Function<TestHost, CompletableFuture<Integer>> change =
+                host -> isReplacement ? host.getProver(1).setPolicy(withCustomers(5, 8)) : addCustomer(host, 8);
+        for (TestHost host : List.of(first, second)) {
+            assertThatThrownBy(change.apply(host)::join)
+                    .hasCauseInstanceOf(ProverUnavailableException.class)
+                    .hasMessageContaining("is unreachable")
+                    .hasMessageContaining("Nothing has changed; try again");
+            assertThat(host.getProver(1).getPolicy()).isEqualTo(withCustomers(5, 6));
+        }
 
         setPartitioned(false);
         waitUntilReplicated();
-        List.of(first, second).forEach(host -> waitUntilProves(host, withCustomers(6, 7)));
-        assertThat(change.get().join()).isEqualTo(1);
+        assertThat(change.apply(second).join()).isEqualTo(1);
         for (TestHost host : List.of(first, second)) {
-            waitUntilProves(host, isReplacement ? withCustomers(5, 6, 8) : withCustomers(6, 7, 8));
+            waitUntilProves(host, isReplacement ? withCustomers(5, 8) : withCustomers(5, 6, 8));
         }
         assertThat(fixture.log.getDirectory().getHeight()).isEqualTo(height);
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void takeoverOrdersTheCustomerChangesOfBothSidesOfAPartition(boolean isReplacement) {
+    void takeoverVoidsTheCustomerChangeThatTheStandbyDidNotConfirm(boolean isReplacement) {
         first.getProver(1).setPolicy(withCustomers(5, 6)).join();
-        setPartitioned(true);
-        first.getProver(1).setPolicy(withCustomers(6, 7)).join();
+        assertThatThrownBy(saveUnconfirmed(withCustomers(6, 7))::join).hasMessageContaining("may still take effect");
+        assertThatThrownBy(first.getProver(1).setPolicy(withCustomers(6, 7))::join)
+                .hasMessageContaining("is unreachable");
         // The new provider makes the standby take over, without having seen that AS7 replaced AS5.
+        Policy expected = new Policy(1, asns(3), NONE, asns(5, 6, 8));
         assertThat(second.getProver(1)
-                        .updatePolicy(
-                                policy -> new Policy(1, asns(3), NONE, asns(5, 6, 8)), isReplacement ? null : asns(8))
+                        .updatePolicy(policy -> expected, isReplacement ? null : asns(8))
                         .join())
                 .isEqualTo(2);
         setPartitioned(false);
         waitUntilReplicated();
-        for (TestHost host : List.of(first, second)) {
-            waitUntilProves(host, new Policy(1, asns(3), NONE, isReplacement ? asns(5, 6, 8) : asns(6, 7, 8)));
-        }
+        List.of(first, second).forEach(host -> waitUntilProves(host, expected));
         assertThat(fixture.getLoggedEpoch(1)).isEqualTo(2);
+    }
+
+    @Test
+    void listOfALaterEpochReplacesOneFromAClockThatWasAhead() throws IOException {
+        Path oldDisk = copyDisk(first);
+        waitUntilReplicated();
+        fixture.wallOffsetMillis = 600_000;
+        second.getProver(1).setPolicy(withCustomers(5)).join();
+        fixture.wallOffsetMillis = 0;
+        setPartitioned(true);
+        restartOn(first, oldDisk);
+        Policy expected = new Policy(1, asns(3), NONE, asns(6));
+        first.getProver(1).setPolicy(expected).join();
+        setPartitioned(false);
+        waitUntilReplicated();
+        List.of(first, second).forEach(host -> waitUntilProves(host, expected));
     }
 
     @Test
@@ -130,12 +162,14 @@ class FencingTest extends StandbyTestBase {
     @Test
     void editThatChangesNothingFencesADelayedForwardedChange() {
         Prover committer = first.getProver(1);
+        int epoch = committer.setSealing(false).join();
         CustomerEdits base = committer.getNetwork().customerEdits();
         CustomerEdits edits =
-                base.recordChange(withCustomers(), withCustomers(8), IntStream.of(8), getLoggedFence(), 1);
+                base.recordChange(withCustomers(), withCustomers(8), IntStream.of(8), getLoggedFence(), epoch);
         committer.updatePolicy(policy -> policy).join();
         assertThat(committer
-                        .applyForwardedChange(new CustomerChange(1, getLoggedFence(), 1, base.getLatestTime(), edits))
+                        .applyForwardedChange(
+                                new CustomerChange(1, getLoggedFence(), epoch, base.getLatestTime(), edits))
                         .join())
                 .isFalse();
         assertThat(committer.getPolicy()).isEqualTo(withCustomers());
@@ -180,12 +214,34 @@ class FencingTest extends StandbyTestBase {
 
     @Test
     void committerOnAnOldDiskFencesThePendingChangeThatItsStandbyHolds() throws IOException {
-        forgetPendingChange(withProviders(1, 3));
-        assertThat(first.getProver(1).setPolicy(withCustomers()).join()).isEqualTo(1);
+        Runnable lateAppend = forgetPendingChange(withProviders(1, 3));
+        assertThat(first.getProver(1).setPolicy(withCustomers()).join()).isEqualTo(2);
+        lateAppend.run();
         setPartitioned(false);
         waitUntilReplicated();
-        assertThat(first.getProver(1).updatePolicy(policy -> policy).join()).isEqualTo(1);
+        assertThat(first.getProver(1).updatePolicy(policy -> policy).join()).isEqualTo(2);
         List.of(first, second).forEach(host -> waitUntilProves(host, withCustomers()));
+    }
+
+    @Test
+    void repeatedPolicyAtTheStandbyFencesTheDelayedAppendOfARestartedCommitter() throws IOException {
+        first.getProver(1).setSealing(false).join();
+        copyDisk(first);
+        waitUntilReplicated();
+        assertThat(second.getProver(1).setPolicy(withCustomers()).join()).isEqualTo(3);
+        assertThat(second.getProver(1).setPolicy(withCustomers()).join()).isEqualTo(3);
+    }
+
+    /** Only the log can void the append, and a change of customers must not show there. */
+    @Test
+    @KnownIssue
+    void customerChangeFencesTheDelayedAppendOfARestartedCommitter() throws IOException {
+        Runnable lateAppend = forgetPendingChange(withProviders(1, 3));
+        setPartitioned(false);
+        waitUntilReplicated();
+        int epoch = first.getProver(1).setPolicy(withCustomers(8)).join();
+        lateAppend.run();
+        assertThat(fixture.getLoggedEpoch(1)).isEqualTo(epoch);
     }
 
     @Test
@@ -210,10 +266,11 @@ class FencingTest extends StandbyTestBase {
     void acknowledgementFencesTheSavedChangeOfADeadCommitter(boolean changesTree, int provider) throws IOException {
         Policy original = new Policy(1, asns(2), NONE, asns(11));
         first.getProver(1).setPolicy(original).join();
-        saveWithoutCommit(
-                changesTree ? new Policy(1, asns(4), asns(11), NONE) : new Policy(1, asns(2), NONE, asns(12)));
         if (changesTree) {
+            saveWithoutCommit(new Policy(1, asns(4), asns(11), NONE));
             assertThat(first.getProver(1).getPolicy()).isEqualTo(original);
+        } else {
+            saveUnconfirmed(withCustomers(12));
         }
         first.stop();
         Policy expected = new Policy(1, asns(provider), NONE, asns(11));

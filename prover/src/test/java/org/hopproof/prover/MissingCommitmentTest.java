@@ -8,10 +8,12 @@ import static org.hopproof.prover.ProverFixture.withProviders;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.hopproof.prover.ProverStatus.State;
 import org.hopproof.prover.replication.RejoinFile;
+import org.hopproof.prover.store.NodeStore;
 import org.hopproof.prover.store.SecretsRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -88,6 +90,27 @@ class MissingCommitmentTest extends StandbyTestBase {
         // A pending change would be appended before this one.
         first.getProver(1).getBudget().setBlocked(599, true).join();
         assertThat(first.getProver(1).getPolicy()).isEqualTo(withProviders(1, 2));
+    }
+
+    @Test
+    void moveFromAnOutdatedBackupStopsNoHostUntilThePolicyIsSet() throws IOException {
+        waitUntilReplicated();
+        ProverFixture.TestHost target = fixture.createHost();
+        target.restartFrom(second.readStoreFile());
+        target.stop();
+        first.getProver(1).setPolicy(withProviders(1, 3)).join();
+        try (NodeStore store = NodeStore.open(target.dataDirectory)) {
+            store.setMoveRequested(List.of(1), true);
+        }
+        target.start();
+        assertThat(target.getProver(1).getStatus().state()).isEqualTo(State.COMMITMENT_LOST);
+        assertThatThrownBy(target.getProver(1).updatePolicy(policy -> policy)::join)
+                .hasMessageContaining("policy set");
+        assertThat(LoggedNetwork.find(fixture.log.getDirectory(), 1).findCommitter())
+                .isEqualTo(first.fingerprint);
+
+        assertThat(target.getProver(1).setPolicy(withProviders(1, 4)).join()).isEqualTo(3);
+        first.waitForState(1, State.MOVED);
     }
 
     /** Version 0.3.0 counted the host's networks without a standby too. */

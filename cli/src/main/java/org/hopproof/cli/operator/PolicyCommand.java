@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Map;
 import org.hopproof.cli.TargetOptions;
+import org.hopproof.cli.member.StoredPolicyCommand;
 import org.hopproof.core.BadInputException;
 import org.hopproof.formats.input.PolicyReader;
 import org.hopproof.formats.text.PolicyChange;
@@ -21,7 +22,10 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** The {@code policy} commands. */
-@Command(name = "policy", description = "Shows or changes a network's providers, peers and customers.")
+@Command(
+        name = "policy",
+        description = "Shows or changes a network's providers, peers and customers.",
+        subcommands = StoredPolicyCommand.class)
 public final class PolicyCommand {
     @Spec
     private CommandSpec spec;

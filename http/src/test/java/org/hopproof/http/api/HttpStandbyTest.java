@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.policy.Policy;
@@ -39,6 +40,8 @@ import org.hopproof.net.Transport;
 import org.hopproof.net.WallClock;
 import org.hopproof.node.Host;
 import org.hopproof.node.HostSettings;
+import org.hopproof.prover.NetworkHost;
+import org.hopproof.prover.Prover;
 import org.hopproof.prover.budget.BudgetSettings;
 import org.hopproof.prover.replication.RejoinFile;
 import org.hopproof.prover.replication.Replicator;
@@ -100,9 +103,9 @@ class HttpStandbyTest {
     void fetchesEachKindOfMissedChangeBeforeItResponds() throws Exception {
         committer.changePolicy("add_peers = [64502]");
         assertSameResponse("policy");
-        committer.changePolicy("add_customers = [64503]");
+        saveUnconfirmedCustomers(64503);
         assertSameResponse("policy");
-        committer.changePolicy("remove_customers = [64503]");
+        saveUnconfirmedCustomers();
         assertSameResponse("policy/suggestion");
         committer.changePolicy("add_providers = [64503]");
         assertSameResponse("tokens");
@@ -172,7 +175,7 @@ class HttpStandbyTest {
     @Test
     void marksAPolicyThatMayLackCustomersAndRefusesToWriteItBack() throws Exception {
         standby.blockOutgoingCalls();
-        committer.changePolicy("add_customers = [64503]");
+        saveUnconfirmedCustomers(64503);
         ObjectNode policy = standby.client.get("policy", ObjectNode.class);
 
         assertThatThrownBy(() -> committer.client.send(HttpMethod.PUT, "policy", policy, JsonNode.class))
@@ -187,6 +190,21 @@ class HttpStandbyTest {
                 .isFalse();
         committer.client.send(HttpMethod.PATCH, "policy", policy.without("customers"), JsonNode.class);
         assertThat(committer.client.getPolicy().customers()).containsExactly(64503);
+    }
+
+    /** Leaves {@code customers} on the committer alone, whose link to the standby fails after the probe. */
+    private void saveUnconfirmedCustomers(int... customers) {
+        Prover prover = committer.host.findNode(ASN).getProver();
+        committer.isBlocked = false;
+        waitUntil(() -> prover.getHosts().stream().allMatch(NetworkHost::isReachable));
+        AtomicInteger evaluationCount = new AtomicInteger();
+        CompletableFuture<Integer> result = prover.updatePolicy(policy -> {
+            if (evaluationCount.incrementAndGet() > 1) {
+                committer.blockOutgoingCalls();
+            }
+            return new Policy(ASN, policy.providers(), policy.peers(), customers);
+        });
+        assertThatThrownBy(result::join).hasMessageContaining("did not confirm the change of customers");
     }
 
     private void assertSameResponse(String path) throws IOException {

@@ -2,10 +2,12 @@ package org.hopproof.log.client;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.hopproof.log.directory.Command;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.Federation;
+import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.log.directory.Outcome;
 
 /** Access to the log. Thread-safe. Futures may complete on an I/O thread, so their callbacks must not block. */
@@ -25,6 +27,9 @@ public interface LogClient extends AutoCloseable {
      * future fails with an {@link IOException} if the log is unavailable or does not extend {@code known}.
      */
     CompletableFuture<Directory> sync(Directory known);
+
+    /** Replaces the keys with which an unbound host asks for access. An ASN has several during a key rotation. */
+    default void setHostedKeys(List<Map.Entry<Integer, NetworkKeys>> hostedKeys) {}
 
     /** Reads the whole directory linearizably. */
     default CompletableFuture<Directory> sync() {

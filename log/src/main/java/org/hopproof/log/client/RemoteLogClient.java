@@ -53,7 +53,6 @@ public final class RemoteLogClient implements LogClient {
     private static final long MAX_RETRY_DELAY_MILLIS = 250;
 
     private final Identity identity;
-    private final List<Map.Entry<Integer, SigningKey>> signers;
     private final Transport transport;
     private final EventLoop eventLoop;
     private final Map<HostRecord, RpcClient> connections = new HashMap<>();
@@ -61,6 +60,7 @@ public final class RemoteLogClient implements LogClient {
     private final SnapshotCheck snapshotCheck = new SnapshotCheck(this::createConnection);
     private final KnownReplicas knownReplicas;
     private int replicaCursor = ThreadLocalRandom.current().nextInt(1 << 20);
+    private volatile List<Map.Entry<Integer, SigningKey>> signers;
     private int signerCursor;
     private int concurrentCount;
 
@@ -108,6 +108,15 @@ public final class RemoteLogClient implements LogClient {
     public RemoteLogClient updateFederationFile(Path file) {
         knownReplicas.setFederationFile(file);
         return this;
+    }
+
+    @Override
+    public void setHostedKeys(List<Map.Entry<Integer, NetworkKeys>> hostedKeys) {
+        if (!hostedKeys.isEmpty()) {
+            signers = hostedKeys.stream()
+                    .map(entry -> Map.entry(entry.getKey(), entry.getValue().getSigner()))
+                    .toList();
+        }
     }
 
     @Override
@@ -200,7 +209,8 @@ public final class RemoteLogClient implements LogClient {
     }
 
     private SessionGrant signGrant() {
-        Map.Entry<Integer, SigningKey> signer = signers.get(signerCursor);
+        List<Map.Entry<Integer, SigningKey>> known = signers;
+        Map.Entry<Integer, SigningKey> signer = known.get(signerCursor % known.size());
         return SessionGrant.sign(getFederation(), signer.getKey(), signer.getValue(), identity.getFingerprint());
     }
 

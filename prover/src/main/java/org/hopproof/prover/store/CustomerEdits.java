@@ -13,8 +13,7 @@ import org.hopproof.log.directory.Binary;
  * out of the log, where their time would pair them with the customer's new epoch. Hosts that were cut off from each
  * other merge their maps, and so keep each other's changes. Immutable.
  *
- * <p>The time of a change is the committer's fence followed by its wall time, so the log's order of takeovers decides
- * between hosts, and their clocks do not.
+ * <p>The time of a change is logical: the committer's fence, then the epoch, then a count. No clock orders changes.
  *
  * @param versions for each changed ASN, twice the time of its latest change, plus 1 if it is a customer. The version of AS0
  *     marks the latest replacement of the whole list, which voids all earlier versions. That of the network's own ASN,
@@ -26,7 +25,13 @@ public record CustomerEdits(Map<Integer, Long> versions) {
     /** The key whose version marks a replacement of the whole list. */
     public static final int WHOLE_LIST = 0;
 
-    private static final int WALL_TIME_BITS = 42;
+    private static final int FENCE_SHIFT = 42;
+
+    /** Above the wall time in milliseconds that version 0.3.0 puts below the fence. */
+    private static final long LOGICAL_TIME_FLAG = 1L << 41;
+
+    private static final int EPOCH_SHIFT = 17;
+    private static final long MAX_EPOCH = (1 << 24) - 2;
     private static final long MAX_FENCE = (1 << 20) - 1;
 
     private static boolean isCustomer(long version) {
@@ -65,9 +70,14 @@ public record CustomerEdits(Map<Integer, Long> versions) {
      * Returns these edits with the change from the customers of {@code before} to those of {@code after}.
      *
      * @param namedAsns recorded even if they do not differ, since another host may have changed them; may include {@link #WHOLE_LIST}
+     * @param epoch the epoch in which the change takes effect
      */
-    public CustomerEdits recordChange(Policy before, Policy after, IntStream namedAsns, int fence, long wallMillis) {
-        long time = Math.max(Math.min(fence, MAX_FENCE) << WALL_TIME_BITS | wallMillis, getLatestTime() + 1);
+    public CustomerEdits recordChange(Policy before, Policy after, IntStream namedAsns, int fence, int epoch) {
+        long time = Math.max(
+                Math.min(fence, MAX_FENCE) << FENCE_SHIFT
+                        | LOGICAL_TIME_FLAG
+                        | Math.min(epoch, MAX_EPOCH) << EPOCH_SHIFT,
+                getLatestTime() + 1);
         IntStream differing = IntStream.concat(IntStream.of(before.customers()), IntStream.of(after.customers()))
                 .filter(asn -> hasCustomer(before, asn) != hasCustomer(after, asn));
         Map<Integer, Long> changed = new HashMap<>(versions);
@@ -81,11 +91,10 @@ public record CustomerEdits(Map<Integer, Long> versions) {
      *
      * @param isUpgraded whether all hosts understand {@link #WHOLE_LIST}
      */
-    public CustomerEdits recordReplacement(
-            Policy before, Policy after, boolean isUpgraded, int fence, long wallMillis) {
+    public CustomerEdits recordReplacement(Policy before, Policy after, boolean isUpgraded, int fence, int epoch) {
         IntStream namedAsns = IntStream.concat(
                 IntStream.of(after.customers()), isUpgraded ? IntStream.of(WHOLE_LIST) : IntStream.empty());
-        return recordChange(before, after, namedAsns, fence, wallMillis);
+        return recordChange(before, after, namedAsns, fence, epoch);
     }
 
     private static boolean hasCustomer(Policy policy, int asn) {

@@ -1,6 +1,7 @@
 package org.hopproof.prover.store;
 
 import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
 import java.util.List;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.log.directory.Binary;
@@ -79,6 +80,17 @@ public record StoredNetwork(
 
     public NetworkKeys keys() {
         return secrets.keys();
+    }
+
+    /** Returns all keys that the log may hold, which are several during a rotation. */
+    public List<NetworkKeys> listKeys() {
+        List<NetworkKeys> keys = new ArrayList<>(List.of(keys()));
+        for (NetworkSecrets candidate : pendingSecrets == null ? List.of(secrets) : List.of(secrets, pendingSecrets)) {
+            if (candidate.nextKeys() != null) {
+                keys.add(candidate.nextKeys());
+            }
+        }
+        return keys;
     }
 
     public byte[] budgetState() {
