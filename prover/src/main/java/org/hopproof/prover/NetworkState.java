@@ -154,6 +154,19 @@ final class NetworkState {
                 isUnsaved = true;
             }
             trees.buildMissing(logged, round);
+            dropUnprovableRow(logged);
+        }
+    }
+
+    /**
+     * Drops a pending commitment whose tree does not rebuild, as after a forced recovery that lost a listing. The log
+     * would reject it without end, or accept a root that no host can open.
+     */
+    private void dropUnprovableRow(LoggedNetwork logged) {
+        StoredNetwork network = prover.getNetwork();
+        if (trees.getPending() == null && logged.findPendingRow(network) != null && logged.findKeys(network) != null) {
+            prover.setNetwork(logged.replacePending(network, null, logged.findPendingSecrets(network)));
+            isUnsaved = true;
         }
     }
 
