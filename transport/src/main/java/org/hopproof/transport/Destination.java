@@ -1,7 +1,10 @@
 package org.hopproof.transport;
 
 import static org.hopproof.relay.link.Timing.AVOID_MILLIS;
+import static org.hopproof.relay.link.Timing.RETRY_MILLIS;
 
+import org.hopproof.log.directory.HostRoute;
+import org.hopproof.relay.link.RoundTripEstimator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +16,10 @@ final class Destination {
     private static final int DRAINING_PENALTY = 128;
     private static final int SUSPECT_PENALTY = 32;
     private static final int AVOIDED_PENALTY = 8;
+
+    /** For each of the two relays, so a slow route is still better than one that has failed. */
+    private static final int SLOW_PENALTY = 2;
+
     private static final int SECOND_RELAY_PENALTY = 1;
 
     final int hostIndex;
@@ -60,6 +67,11 @@ final class Destination {
     private int avoidedRemoteRelay = -1;
     private int avoidStartMillis;
 
+    /** By position in the host's route, its last reported round trip to that relay, or 0, and when that was reported. */
+    private final int[] accessMillis = new int[HostRoute.MAX_RELAY_COUNT];
+
+    private final int[] accessReportMillis = new int[HostRoute.MAX_RELAY_COUNT];
+
     /** One bit for each route that has bounced since the last reply. */
     private int bouncedRoutes;
 
@@ -83,6 +95,7 @@ final class Destination {
         RelayLinks.RelayLink best = null;
         int lowestPenalty = Integer.MAX_VALUE;
         for (int remote = 0; remote < remoteRelays.length; remote++) {
+            int remotePenalty = isSlowRemote(remote, nowMillis) ? SLOW_PENALTY : 0;
             for (int local = 0; local < links.getRelayCount(); local++) {
                 RelayLinks.RelayLink link = links.findReadyLink(local);
                 if (link == null) {
@@ -95,6 +108,8 @@ final class Destination {
                         + (links.isSuspect(remoteRelays[remote]) ? SUSPECT_PENALTY : 0)
                         + (link.relayIndex == avoidedLocalRelay ? AVOIDED_PENALTY : 0)
                         + (remoteRelays[remote] == avoidedRemoteRelay ? AVOIDED_PENALTY : 0)
+                        + (links.isSlow(local) ? SLOW_PENALTY : 0)
+                        + remotePenalty
                         + (isOneRelay ? 0 : SECOND_RELAY_PENALTY);
                 if (penalty < lowestPenalty) {
                     lowestPenalty = penalty;
@@ -105,6 +120,33 @@ final class Destination {
             }
         }
         return best;
+    }
+
+    /** Returns whether the way to the host is much longer through its relay at {@code position} than through its other. */
+    private boolean isSlowRemote(int position, int nowMillis) {
+        RoundTripEstimator[] roundTrips = peer.relayRoundTrips;
+        int other = position ^ 1;
+        return roundTrips.length == 2
+                && roundTrips[other].isCurrent()
+                && roundTrips[position].getMillis() + getAccessMillis(position, nowMillis)
+                        > roundTrips[other].getMillis() + getAccessMillis(other, nowMillis) + RETRY_MILLIS;
+    }
+
+    /** An old report is forgotten, so that a relay that was slow is tried again. */
+    private int getAccessMillis(int position, int nowMillis) {
+        return nowMillis - accessReportMillis[position] > AVOID_MILLIS ? 0 : accessMillis[position];
+    }
+
+    /** Records the host's own round trip to {@code relayIndex}, as a reply through that relay reports it. */
+    void recordAccess(int relayIndex, int millis, int nowMillis) {
+        int[] remoteRelays = peer.route.relayIndexes();
+        for (int position = 0; position < remoteRelays.length; position++) {
+            if (remoteRelays[position] == relayIndex) {
+                accessMillis[position] = millis;
+                accessReportMillis[position] = nowMillis;
+                peer.recordAccess(position, millis);
+            }
+        }
     }
 
     /** Makes the next route share no relay with this one, where there is a choice. */
@@ -152,7 +194,7 @@ final class Destination {
         hasRetriedSilence = false;
     }
 
-    /** A reply on the avoided route shows that it was only slow. Returning to it keeps the batches on one link. */
+    /** A reply on the avoided route that comes before its repetition shows that the host was slow, and not the route. Returning to it keeps the batches on one link. */
     void confirmRoute(int replyLocalRelay, int replyRemoteRelay) {
         if (replyLocalRelay == avoidedLocalRelay && replyRemoteRelay == avoidedRemoteRelay) {
             avoidedLocalRelay = -1;

@@ -47,6 +47,10 @@ final class Peer {
     private volatile boolean hasReplied;
     private volatile boolean isProbeOutstanding;
     private volatile int accessMillis;
+
+    /** The position in {@link #route} of the relay to which {@link #accessMillis} refers. */
+    private volatile int replyPosition;
+
     private volatile boolean isWarmingUp;
     private boolean isKeyUnusable;
 
@@ -131,9 +135,13 @@ final class Peer {
         return isWarmingUp;
     }
 
-    /** Returns that of the first relay that can be reached, because messages take that one. */
+    /** Returns that of the relay of the last reply, or else of the first one that can be reached. */
     RoundTripEstimator getRelayRoundTrip() {
         RoundTripEstimator[] roundTrips = relayRoundTrips;
+        int position = replyPosition;
+        if (position < roundTrips.length && roundTrips[position].isCurrent()) {
+            return roundTrips[position];
+        }
         for (RoundTripEstimator roundTrip : roundTrips) {
             if (roundTrip.isCurrent()) {
                 return roundTrip;
@@ -147,16 +155,19 @@ final class Peer {
     }
 
     /** Writes nothing in the usual case, since every event loop calls it for every message. */
-    void recordReply(int newAccessMillis, boolean isNowWarmingUp) {
-        if (health != Health.HEALTHY
-                || !hasReplied
-                || isProbeOutstanding
-                || accessMillis != newAccessMillis
-                || isWarmingUp != isNowWarmingUp) {
+    void recordReply(boolean isNowWarmingUp) {
+        if (health != Health.HEALTHY || !hasReplied || isProbeOutstanding || isWarmingUp != isNowWarmingUp) {
             isWarmingUp = isNowWarmingUp;
             health = Health.HEALTHY;
             hasReplied = true;
             isProbeOutstanding = false;
+        }
+    }
+
+    /** Records the peer's round trip to the relay at {@code position} in its route, through which it has replied. */
+    void recordAccess(int position, int newAccessMillis) {
+        if (replyPosition != position || accessMillis != newAccessMillis) {
+            replyPosition = position;
             accessMillis = newAccessMillis;
         }
     }

@@ -85,6 +85,16 @@ final class RelayLinks {
         return link != null && link.isReady() ? link : null;
     }
 
+    /** Returns whether the link at {@code position} has a much longer round trip than the other one. */
+    boolean isSlow(int position) {
+        RelayLink link = findReadyLink(position);
+        RelayLink other = findReadyLink(position ^ 1);
+        return link != null
+                && other != null
+                && other.hasRoundTrip()
+                && link.getRoundTripMillis() > other.getRoundTripMillis() + Timing.RETRY_MILLIS;
+    }
+
     @Nullable
     RelayLink findLinkTo(int relayIndex) {
         for (RelayLink link : links) {
@@ -97,7 +107,7 @@ final class RelayLinks {
 
     /** Returns how long a question and its reply may wait for batches on their way, before any delay has been measured. */
     int getBatchingMillis() {
-        RelayLink link = links[0] != null ? links[0] : links[1];
+        RelayLink link = links[0] != null && !isSlow(0) ? links[0] : links[1];
         return link != null && link.getRoundTripMillis() > 0 ? BATCHING_MILLIS : 0;
     }
 
@@ -160,8 +170,10 @@ final class RelayLinks {
     /** Sends a message that {@code relayIndex} bounces. The target slot, which returns as the source slot, holds the time. */
     void probeRelay(int relayIndex, int nowMillis) {
         RelayLink best = findLinkTo(relayIndex);
-        for (int position = 0; position < relayIndexes.length && (best == null || best.isSuspect()); position++) {
-            RelayLink link = findReadyLink(position);
+        // A slow link would add its delay to the round trip of every relay.
+        int firstPosition = isSlow(0) ? 1 : 0;
+        for (int step = 0; step < relayIndexes.length && (best == null || best.isSuspect()); step++) {
+            RelayLink link = findReadyLink(firstPosition ^ step);
             best = link != null ? link : best;
         }
         if (best != null) {

@@ -277,9 +277,16 @@ final class RelayedSender implements QuestionSender {
             return 0;
         }
         Destination destination = getDestination(peer);
-        peer.recordReply(content[Messages.ACCESS_MILLIS] & 0xFF, content[Messages.IS_WARMING_UP] != 0);
+        peer.recordReply(content[Messages.IS_WARMING_UP] != 0);
         destination.recordReply();
-        destination.confirmRoute(header.getInt(Frames.TARGET_RELAY), header.getInt(Frames.SOURCE_RELAY));
+        // A reply that its repetition on another route has overtaken speaks against its own route.
+        if (length < Messages.REPLY_HEADER_LENGTH + replyLength
+                || destination.attempts.findHandle((int) INT.get(content, Messages.REPLY_HEADER_LENGTH))
+                        != AttemptRing.ABSENT) {
+            destination.confirmRoute(header.getInt(Frames.TARGET_RELAY), header.getInt(Frames.SOURCE_RELAY));
+            destination.recordAccess(
+                    header.getInt(Frames.SOURCE_RELAY), content[Messages.ACCESS_MILLIS] & 0xFF, nowMillis);
+        }
         int count = 0;
         for (int offset = Messages.REPLY_HEADER_LENGTH; offset + replyLength <= length; offset += replyLength) {
             int id = (int) INT.get(content, offset);

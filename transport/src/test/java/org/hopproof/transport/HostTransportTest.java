@@ -174,7 +174,7 @@ class HostTransportTest {
                 .toList();
         Polling.waitUntil(() -> others.get(0).findOutbound() != null);
 
-        others.subList(0, HealthMonitor.SAMPLE_SIZE).forEach(peer -> peer.recordReply(0, false));
+        others.subList(0, HealthMonitor.SAMPLE_SIZE).forEach(peer -> peer.recordReply(false));
 
         // The probe of one host in each round would take twice this bound.
         long startNanos = System.nanoTime();
