@@ -25,6 +25,7 @@ import org.hopproof.core.path.Asn;
 import org.hopproof.log.client.LogMirror;
 import org.hopproof.log.client.LogView;
 import org.hopproof.log.directory.Directory;
+import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.net.Clock;
 import org.hopproof.net.Fingerprint;
@@ -348,13 +349,9 @@ public final class ProverGroup implements QuestionHandler, Closeable {
                         && directory.getCommitterIndex(index) >= 0
                         && !directory.isHostedBy(index, hostIndex))
                 .toArray();
-        // A host with a new key continues the files of the host that it replaces, so an old copy of those must not
-        // pass.
         HostCheckpoint logged = hostIndex >= 0
                 ? HostCheckpoint.read(directory, hostIndex)
-                : IntStream.of(movingIndexes)
-                        .mapToObj(index -> HostCheckpoint.read(directory, directory.getCommitterIndex(index)))
-                        .reduce(HostCheckpoint.NONE, HostCheckpoint::mergeLatest);
+                : findMovedCheckpoint(directory, movingIndexes);
         hasLoggedLedger = logged.ledgerCheckpoint() > 0;
         BudgetGroup group = BudgetGroup.open(
                 dataDirectory.resolve(LEDGER_DIRECTORY),
@@ -373,6 +370,33 @@ public final class ProverGroup implements QuestionHandler, Closeable {
         settingsCoordinator.setBudgets(group, logged.settingsGeneration());
         budgets = group;
         group.startCheckpoints(mirror, host, this::findSigner, settingsCoordinator::getGeneration);
+    }
+
+    /**
+     * A host with a new key continues the files of the host that it replaces, so an old copy of those must not pass. The
+     * settings must be as new as any host's. So must the ledger, unless it names its host.
+     */
+    private HostCheckpoint findMovedCheckpoint(Directory directory, int[] movingIndexes) throws IOException {
+        Map<Integer, Integer> ledgerSlots = movingIndexes.length == 0
+                ? Map.of()
+                : BudgetGroup.readHostSlots(dataDirectory.resolve(LEDGER_DIRECTORY));
+        HostCheckpoint latest = HostCheckpoint.NONE;
+        for (int index : movingIndexes) {
+            int asn = directory.getAsn(index);
+            List<HostRecord> hosts = proverByAsn.get(asn).getNetwork().secrets().hosts();
+            int ledgerSlot = ledgerSlots.getOrDefault(asn, hosts.size());
+            int ledgerHostIndex = ledgerSlot < hosts.size()
+                    ? directory.findHostIndex(hosts.get(ledgerSlot).fingerprint())
+                    : -1;
+            for (int slot = 0; slot < Directory.SLOT_COUNT; slot++) {
+                int hostIndex = directory.getHostIndex(index, slot);
+                HostCheckpoint logged = HostCheckpoint.read(directory, hostIndex);
+                boolean isOtherLedger = hostIndex != ledgerHostIndex && directory.isHostedBy(index, ledgerHostIndex);
+                latest =
+                        latest.mergeLatest(isOtherLedger ? new HostCheckpoint(logged.settingsGeneration(), 0) : logged);
+            }
+        }
+        return latest;
     }
 
     private CompletableFuture<?> updateBudgetState(int asn, UnaryOperator<BudgetState> update) {

@@ -52,7 +52,7 @@ class MovedLedgerTest extends ProverTestBase {
         return host.getProver(1).getBudget();
     }
 
-    private static void payCharge(TestHost host) {
+    static void payCharge(TestHost host) {
         int subject = IntStream.range(10, 500)
                 .filter(getBudget(host).getState()::isChargeable)
                 .findFirst()
@@ -68,7 +68,7 @@ class MovedLedgerTest extends ProverTestBase {
         return copy;
     }
 
-    private static void moveNetwork(TestHost host) throws IOException {
+    static void moveNetwork(TestHost host) throws IOException {
         try (NodeStore store = NodeStore.open(host.dataDirectory)) {
             store.setMoveRequested(List.of(1), true);
         }

@@ -1,6 +1,7 @@
 package org.hopproof.http.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
 import java.time.Duration;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.hopproof.core.BadInputException;
 import org.hopproof.formats.text.JsonValues;
+import org.hopproof.net.Json;
 import org.hopproof.prover.Prover;
 import org.hopproof.prover.budget.Budget;
 import org.hopproof.prover.budget.BudgetSettings;
@@ -21,7 +23,7 @@ final class BudgetEndpoints {
 
     record RotationBody(@Nullable Long overlapSeconds) {}
 
-    record RotationResult(long asn, @Nullable String overlapEnd) {}
+    record RotationResult(long asn, @Nullable String overlapEnd, boolean replicated) {}
 
     @FunctionalInterface
     private interface BudgetChange {
@@ -63,7 +65,10 @@ final class BudgetEndpoints {
     private static Endpoint createChange(HttpMethod method, String path, BudgetChange change) {
         return new Endpoint(method, path, Access.OPERATOR, request -> {
             Budget budget = getBudget(request);
-            return change.apply(budget, request).thenApplyAsync(ignored -> budget.createReport());
+            return change.apply(budget, request)
+                    .thenApplyAsync(ignored -> Json.MAPPER
+                            .<ObjectNode>valueToTree(budget.createReport())
+                            .put("replicated", getProver(request).isReplicated()));
         });
     }
 
@@ -92,7 +97,8 @@ final class BudgetEndpoints {
         Duration overlap = overlapSeconds == null ? Budget.DEFAULT_OVERLAP : Duration.ofSeconds(overlapSeconds);
         return budget.rotateTokenKey(overlap).thenApply(ignored -> {
             LinkTokenList tokens = budget.exportLinkTokens(new int[0], false);
-            return new RotationResult(tokens.asn(), tokens.overlapEnd());
+            return new RotationResult(
+                    tokens.asn(), tokens.overlapEnd(), getProver(request).isReplicated());
         });
     }
 }

@@ -735,6 +735,7 @@ components:
         status: {type: string, enum: [open, near_limit, exhausted, tokens_only, ledger_lost, ledger_failed, checkpoint_overdue]}
         settings: {$ref: "#/components/schemas/BudgetSettings"}
         has_settings_override: {type: boolean}
+        replicated: {type: boolean, description: Whether every standby has confirmed the change; absent from a read}
         spent_guess_count: {type: integer}
         effective_guess_limit: {type: integer}
         disclosed_count: {type: integer}
@@ -754,6 +755,7 @@ components:
       properties:
         asn: {$ref: "#/components/schemas/Asn"}
         overlap_end: {type: string, format: date-time, nullable: true}
+        replicated: {type: boolean, description: Whether every standby has confirmed the rotation; absent from a read}
         links:
           type: array
           items:

@@ -114,11 +114,26 @@ public final class BudgetGroup implements Closeable {
         return content == null ? -1 : content.checkpoint();
     }
 
-    private void createBudgets(List<BudgetSpec> specs, Content content, boolean isRolledBack) {
+    /** Returns the slot of the ledger's host in each network for which the ledger in {@code directory} records a standby. */
+    public static Map<Integer, Integer> readHostSlots(Path directory) throws IOException {
+        Content content = LedgerFiles.recoverContent(directory);
+        return content == null
+                ? Map.of()
+                : replayAccounts(content).values().stream()
+                        .filter(account -> account.share.hostCount() > 1)
+                        .collect(Collectors.toMap(account -> account.asn, account -> account.share.hostSlot()));
+    }
+
+    private static Int2ObjectMap<Account> replayAccounts(Content content) {
         Int2ObjectMap<Account> accounts = new Int2ObjectOpenHashMap<>();
         for (LedgerEntry entry : content.entries()) {
             accounts.computeIfAbsent(entry.network(), Account::new).apply(entry);
         }
+        return accounts;
+    }
+
+    private void createBudgets(List<BudgetSpec> specs, Content content, boolean isRolledBack) {
+        Int2ObjectMap<Account> accounts = replayAccounts(content);
         int lostCount = 0;
         for (BudgetSpec spec : specs) {
             boolean isIncomplete = isRolledBack || !accounts.containsKey(spec.asn());

@@ -1,5 +1,6 @@
 package org.hopproof.prover.budget;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import java.util.List;
 import org.hopproof.core.Labels;
 
@@ -11,6 +12,7 @@ import org.hopproof.core.Labels;
  * @param hasSettingsOverride whether {@code settings} were set at run time and replace the configured ones
  * @param refusedCount questions refused by this budget since the host started
  */
+@JsonIgnoreProperties("replicated") // The response to a change adds it.
 public record BudgetReport(
         long asn,
         String status,

@@ -319,13 +319,28 @@ final class Limiter {
         return account.freeSubjects.getSize() > previousFreeCount;
     }
 
-    /** Adopts the free subjects of another ledger's snapshot of this account, with their queriers for the report. */
+    /**
+     * Adopts the free subjects of another ledger's snapshot of this account, with their queriers for the report, and the
+     * public subjects that no reset has ended.
+     */
     synchronized void mergeFreeSubjects(List<LedgerEntry> snapshot) {
         int previousFreeCount = account.freeSubjects.getSize();
+        boolean hasSameReset = !account.isLost
+                && !isLost(snapshot)
+                && snapshot.stream()
+                        .anyMatch(
+                                entry -> entry.type() == EntryType.RESET && entry.timeMillis() == account.resetMillis);
         for (LedgerEntry entry : snapshot) {
-            boolean isFree = entry.type() == EntryType.GUESS || entry.type() == EntryType.FREE_SUBJECT;
-            if (isFree && !account.freeSubjects.contains(entry.subject())) {
-                recordEntry(entry.type(), entry.subject(), entry.querier(), entry.timeMillis());
+            boolean isNew = switch (entry.type()) {
+                case GUESS, FREE_SUBJECT -> !account.freeSubjects.contains(entry.subject());
+                case PUBLIC ->
+                    hasSameReset
+                            && !isPublic(entry.subject())
+                            && ledger.getTimeMillis() - entry.timeMillis() < WINDOW_MILLIS;
+                default -> false;
+            };
+            if (isNew) {
+                recordEntry(entry);
             }
         }
         if (account.freeSubjects.getSize() > previousFreeCount) {

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * hosts merge key by key and the later change wins, so changes on two hosts that cannot reach each other are both kept,
  * and an old copy undoes nothing. Thread-safe; reads take no lock.
  *
- * <p>The <b>generation</b> rises with every change, to at least its time in seconds. The log holds each host's, so a host
+ * <p>The <b>generation</b> is the time of the latest change in seconds, and a host dates no two changes in one second. The log holds each host's, so a host
  * can detect an old file, and can date a change after those of hosts that it cannot reach.
  */
 public final class SharedSettings {
@@ -52,9 +52,6 @@ public final class SharedSettings {
     /** The time of generation 0. */
     private static final long GENERATION_START_MILLIS =
             Instant.parse("2025-01-01T00:00:00Z").toEpochMilli();
-
-    /** A clock that is decades ahead must leave the generation room to rise within 31 bits. */
-    private static final long MAX_CLOCK_GENERATION = 2_000_000_000;
 
     private static final BinaryOperator<Entry> SELECT_LATER = BinaryOperator.maxBy(
             Comparator.comparingLong(Entry::changedMillis).thenComparing(entry -> Objects.toString(entry.value(), "")));
@@ -89,7 +86,7 @@ public final class SharedSettings {
     private final List<IntConsumer> listeners = new CopyOnWriteArrayList<>();
     private volatile Set<Integer> lostAsns = Set.of();
     private volatile long generation;
-    private long earliestChangeMillis;
+    private long observedGeneration;
 
     public SharedSettings(Path dataDirectory, Clock clock) throws IOException {
         file = dataDirectory.resolve(FILE_NAME);
@@ -157,7 +154,11 @@ public final class SharedSettings {
 
     /** Dates this host's next changes after all that a host had saved at {@code otherGeneration}. */
     public synchronized void observeGeneration(long otherGeneration) {
-        earliestChangeMillis = Math.max(earliestChangeMillis, GENERATION_START_MILLIS + (otherGeneration + 1) * 1000);
+        observedGeneration = Math.max(observedGeneration, otherGeneration);
+    }
+
+    private static long computeTimeAfter(long generation) {
+        return GENERATION_START_MILLIS + (generation + 1) * 1000;
     }
 
     /**
@@ -193,7 +194,9 @@ public final class SharedSettings {
         editor.accept(values);
         long changedMillis = getSnapshot(asn).entries().values().stream()
                 .mapToLong(entry -> entry.changedMillis() + 1)
-                .reduce(Math.max(earliestChangeMillis, clock.getWallMillis()), Math::max);
+                .reduce(
+                        Math.max(computeTimeAfter(Math.max(generation, observedGeneration)), clock.getWallMillis()),
+                        Math::max);
         Map<String, Entry> changes = new HashMap<>();
         Stream.of(oldValues.keySet(), values.keySet(), assignedKeys)
                 .flatMap(Set::stream)
@@ -208,9 +211,9 @@ public final class SharedSettings {
         Map<Integer, Snapshot> changed = computeSnapshots(changes);
         long newGeneration = changed.values().stream()
                 .flatMap(snapshot -> snapshot.entries().values().stream())
-                .mapToLong(entry ->
-                        Math.min(MAX_CLOCK_GENERATION, (entry.changedMillis() - GENERATION_START_MILLIS) / 1000))
-                .reduce(generation + 1, Math::max);
+                .mapToLong(
+                        entry -> Math.min(Integer.MAX_VALUE, (entry.changedMillis() - GENERATION_START_MILLIS) / 1000))
+                .reduce(generation, Math::max);
         Set<Integer> stillLost = new HashSet<>(lostAsns);
         if (stillLost.removeAll(confirmedAsns) || !changed.isEmpty()) {
             saveState(changed, newGeneration, stillLost);

@@ -149,6 +149,20 @@ class SharedBudgetTest extends BudgetTestBase {
     }
 
     @Test
+    void publicProviderOfOneHostIsExemptOnTheOtherUntilAReset() {
+        fixture.budget.setSettings(new BudgetSettings(32, 16, 1, null)).join();
+        fixture.sendQuestion(QUERIER, PROVIDER);
+        byte[] export = exportLedger(fixture);
+        standby.spendBudget();
+        standby.group.mergeFreeSubjects(export).join();
+        assertThat(standby.sendQuestion(QUERIER + 1, PROVIDER).isAnswered()).isTrue();
+
+        standby.budget.reset().join();
+        standby.group.mergeFreeSubjects(export).join();
+        assertThat(standby.budget.createReport().publicSubjectCount()).isZero();
+    }
+
+    @Test
     void truncatedExportIsRejected() {
         fixture.sendQuestion(QUERIER, CHARGEABLE[0]);
         byte[] export = exportLedger(fixture);
