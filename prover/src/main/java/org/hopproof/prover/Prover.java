@@ -18,6 +18,7 @@ import org.hopproof.core.path.Asn;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.core.policy.Relation;
 import org.hopproof.log.client.LogMirror;
+import org.hopproof.log.directory.HostRecord;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.prover.budget.Budget;
 import org.hopproof.prover.budget.BudgetState;
@@ -58,6 +59,9 @@ public final class Prover {
     /** The secrets that the budget follows. Written under this object's lock. */
     private volatile @Nullable NetworkSecrets appliedSecrets;
 
+    /** The hosts among which the budget was last divided. Guarded by this object's lock. */
+    private List<HostRecord> shareHosts;
+
     /** The secrets of the last {@link #updateCredentialVersion}; null if they were outdated. */
     private @Nullable NetworkSecrets announcedSecrets;
 
@@ -76,6 +80,7 @@ public final class Prover {
         this.partnerTable = partnerTable;
         this.mirror = mirror;
         announcedSecrets = network.secrets();
+        shareHosts = network.secrets().hosts();
         this.credentialVersion = credentialVersion;
         asn = network.asn();
         partners = partnerTable.assignHosts(asn, network.secrets().hosts());
@@ -480,6 +485,16 @@ public final class Prover {
             target.ignoreEarlierReset(state);
         }
         target.setState(state);
+        List<Fingerprint> remainingHosts = shareHosts.stream()
+                .map(HostRecord::fingerprint)
+                .filter(host -> secrets.findHostPosition(host) >= 0)
+                .toList();
+        int remainingSlot = remainingHosts.indexOf(partnerTable.getLocalFingerprint());
+        if (remainingSlot >= 0 && remainingHosts.size() < shareHosts.size()) {
+            // This host may have missed a removal, which a later addition hides from the count.
+            target.setShare(remainingSlot, remainingHosts.size());
+        }
+        shareHosts = secrets.hosts();
         target.setShare(
                 Math.max(0, secrets.findHostPosition(partnerTable.getLocalFingerprint())),
                 Math.max(1, secrets.hosts().size()));
