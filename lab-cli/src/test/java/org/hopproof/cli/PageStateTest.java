@@ -56,9 +56,11 @@ class PageStateTest extends PageTestBase {
             browser.awaitText(ROUTE_ROWS, "64503 64506 64502");
             browser.clickElement(ROUTE_ROWS + " a");
             browser.awaitCount("#verdict", 1);
+            assertThat(browser.driver.getCurrentUrl()).contains("role=customer");
         }
         submitPath(VALID_TEXT);
         browser.awaitText("#verdict.valid", "valid");
+        assertThat(browser.driver.getCurrentUrl()).doesNotContain("role=");
 
         String observedRoute = "{\"as_path\": [64501, 64500], \"neighbor_role\": \"observer\"}";
         submitPath(observedRoute);
@@ -106,10 +108,6 @@ class PageStateTest extends PageTestBase {
         try (StreamRouter router = connectRouter()) {
             router.announceRoutes(7, 8, Role.PROVIDER, LEAKED_PATH);
             browser.awaitText("#incidents .state", "leaking");
-            assertThat(browser.readTexts("#incidents .period"))
-                    .singleElement()
-                    .asString()
-                    .endsWith(" UTC");
             runOperatorCommand(64501, "policy", "add", "--providers", 64505);
             try {
                 browser.awaitText("#incidents .state", "ended");
@@ -131,6 +129,10 @@ class PageStateTest extends PageTestBase {
         browser.awaitText(".leaker", "AS64505");
         browser.clickElement("#incidents button");
         browser.awaitText("#incidents .hint", "No file was saved: AS64501 has replaced epoch");
+        assertThat(browser.readTexts("#incidents .period"))
+                .singleElement()
+                .asString()
+                .endsWith(" UTC");
     }
 
     @Test
