@@ -2,7 +2,6 @@ package org.hopproof.daemon;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -60,13 +59,10 @@ public final class NodeDaemon implements Closeable {
     /** A host of more networks needs its cores to build their trees, and warms up fully afterwards. */
     private static final int MAX_EARLY_WARM_UP_NETWORK_COUNT = 16;
 
-    /** The age of the process up to which the warm-up delays the readiness of a host of few networks. */
-    private static final long READY_UPTIME_MILLIS = 4_400;
-
     /** In the order of closing. */
     private final Deque<AutoCloseable> resources;
 
-    private final WarmUp warmUp;
+    final WarmUp warmUp;
     private final Host host;
     private final RouterServer routerServer;
     private final StreamServer streamServer;
@@ -205,10 +201,7 @@ public final class NodeDaemon implements Closeable {
 
     private CompletableFuture<Void> startWarmUp(Host startedHost) {
         return startedHost.getNodes().size() <= MAX_EARLY_WARM_UP_NETWORK_COUNT
-                ? warmUp.startInBackground(
-                        READY_UPTIME_MILLIS
-                                - ManagementFactory.getRuntimeMXBean().getUptime(),
-                        () -> startedHost.getStatistics().countRequests())
+                ? warmUp.startBesideTraffic(() -> startedHost.getStatistics().countRequests())
                 : warmUp.startForNetworks(startedHost.getNodes().size());
     }
 
@@ -260,14 +253,9 @@ public final class NodeDaemon implements Closeable {
         }
     }
 
-    /** Completes when the host is ready. Requests are served before that, more slowly. */
+    /** Completes when the host is ready, which includes its warm-up. Requests are served before that, more slowly. */
     public CompletableFuture<Void> whenReady() {
         return host.whenReady();
-    }
-
-    /** Completes when the host is ready and the part of the warm-up that runs in the background has ended too. */
-    public CompletableFuture<Void> whenWarmedUp() {
-        return whenReady().thenCompose(ready -> warmUp.start());
     }
 
     public Host getHost() {

@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Has the JIT compiler compile the hot path before real traffic needs it, by loading a {@link PrivateFederation} until
- * the compiler is idle, the time is up, or a ready host gets heavy traffic. A failure costs only the warm-up. Thread-safe.
+ * the compiler is idle or the time is up. The host is not ready before that. A failure costs only the warm-up. Thread-safe.
  *
  * <p>Each round has new connections and a policy change, and the verifiers keep losing their cached answers. The rounds
  * share one federation, because starting one would take most of a small machine's time.
@@ -62,6 +62,7 @@ final class WarmUp implements AutoCloseable {
     private boolean isStarted;
     private volatile LongSupplier realRequestCounter = () -> 0;
     private long realRequestCount;
+    private boolean isHostBusy;
     private volatile int preTouchedNetworkCount;
 
     /** The daemon's own {@code config} and {@code environment} keep the compiler's type profiles accurate. */
@@ -86,17 +87,11 @@ final class WarmUp implements AutoCloseable {
         return finished;
     }
 
-    /**
-     * Returns when the host may report itself ready: at the end of the warm-up, or after {@code delayMillis} with
-     * the rest in the background. From then on, a fast increase of {@code requestCounter} ends the warm-up.
-     */
-    CompletableFuture<Void> startInBackground(long delayMillis, LongSupplier requestCounter) {
-        return start().copy()
-                .completeOnTimeout(null, delayMillis, TimeUnit.MILLISECONDS)
-                .thenRun(() -> {
-                    long initialCount = requestCounter.getAsLong();
-                    realRequestCounter = () -> requestCounter.getAsLong() - initialCount;
-                });
+    /** Like {@link #start}. From now on, a fast increase of {@code requestCounter} replaces the private load. */
+    CompletableFuture<Void> startBesideTraffic(LongSupplier requestCounter) {
+        long initialCount = requestCounter.getAsLong();
+        realRequestCounter = () -> requestCounter.getAsLong() - initialCount;
+        return start();
     }
 
     /** Like {@link #start}, and also prepares the heap for a mass reset of {@code networkCount} networks. */
@@ -110,10 +105,14 @@ final class WarmUp implements AutoCloseable {
         try {
             long startNanos = System.nanoTime();
             HeapPreTouch.touchPages(preTouchedNetworkCount);
-            long decidedCount = runRounds();
+            long endNanos = System.nanoTime() + timeLimit.toNanos();
+            long decidedCount = runRounds(endNanos);
+            if (isHostBusy) {
+                waitForCompiler(endNanos);
+            }
             // Otherwise the first real traffic would pause for the warm-up's garbage. The daemon's options make it
             // concurrent.
-            if (stopped.getCount() > 0) {
+            if (stopped.getCount() > 0 && !isHostBusy) {
                 System.gc();
             }
             LOG.info("warmed up with {} verdicts in {} ms", decidedCount, (System.nanoTime() - startNanos) / 1_000_000);
@@ -125,8 +124,7 @@ final class WarmUp implements AutoCloseable {
     }
 
     /** Returns the number of Valid and Invalid verdicts. */
-    private long runRounds() throws IOException, ExecutionException, InterruptedException {
-        long endNanos = System.nanoTime() + timeLimit.toNanos();
+    private long runRounds(long endNanos) throws IOException, ExecutionException, InterruptedException {
         long decidedCount = 0;
         try (PrivateFederation federation =
                 new PrivateFederation(WarmUpTopology.POLICIES, NON_MEMBER_COUNT, environment)) {
@@ -153,6 +151,7 @@ final class WarmUp implements AutoCloseable {
                             compilationMillis);
                 } while (endNanos - System.nanoTime() > ROUND_NANOS / 2
                         && stopped.getCount() > 0
+                        && !isHostBusy
                         && (compilationMillis > IDLE_COMPILATION_MILLIS || decidedCount < MIN_DECIDED_COUNT));
             }
         } catch (TimeoutException timeIsUp) {
@@ -168,8 +167,10 @@ final class WarmUp implements AutoCloseable {
             Policy changed = WarmUpTopology.createChangedPolicy(round);
             getNode(host, changed.asn()).getProver().setPolicy(changed);
             long stepNanos = Math.min(ROUND_NANOS, endNanos - System.nanoTime()) / STEPS_PER_ROUND;
-            for (int step = 1; step <= STEPS_PER_ROUND && !stopped.await(stepNanos, TimeUnit.NANOSECONDS); step++) {
-                stopIfHostIsBusy();
+            for (int step = 1;
+                    step <= STEPS_PER_ROUND && !isHostBusy && !stopped.await(stepNanos, TimeUnit.NANOSECONDS);
+                    step++) {
+                checkRealTraffic();
                 host.getNodes().forEach(Node::evictAnswers);
                 load.setSingleUpdates(
                         round >= FIRST_FULL_ROUND && step >= STEPS_PER_ROUND / 2 && step < STEPS_PER_ROUND);
@@ -180,12 +181,20 @@ final class WarmUp implements AutoCloseable {
         }
     }
 
-    private void stopIfHostIsBusy() {
+    private void checkRealTraffic() {
         long previousCount = realRequestCount;
         realRequestCount = realRequestCounter.getAsLong();
-        if (realRequestCount - previousCount > MAX_REAL_REQUESTS_PER_STEP) {
-            stopped.countDown();
-        }
+        isHostBusy = realRequestCount - previousCount > MAX_REAL_REQUESTS_PER_STEP;
+    }
+
+    /** Real traffic has taken over, and the host cannot meet its deadlines until that has been compiled. */
+    private void waitForCompiler(long endNanos) throws InterruptedException {
+        long previousMillis;
+        do {
+            previousMillis = readCompilationMillis();
+        } while (endNanos - System.nanoTime() > ROUND_NANOS
+                && !stopped.await(ROUND_NANOS, TimeUnit.NANOSECONDS)
+                && readCompilationMillis() - previousMillis > IDLE_COMPILATION_MILLIS);
     }
 
     /** Loads the HTTP handlers. Otherwise the first scrape would discard the compiled code of every channel pipeline. */

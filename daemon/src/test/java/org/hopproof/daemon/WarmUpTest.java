@@ -51,21 +51,19 @@ class WarmUpTest {
     }
 
     @Test
-    void continuesAfterReadinessUntilRealTrafficIsHeavy() throws Exception {
+    void heavyRealTrafficEndsThePrivateLoad() {
         NodeConfig config = new NodeConfig();
         config.warmUpSeconds = 60;
         AtomicLong pollCount = new AtomicLong();
         try (WarmUp warmUp = new WarmUp(config, Environment.SYSTEM)) {
-            warmUp.startInBackground(0, () -> pollCount.incrementAndGet() * (pollCount.get() < 5 ? 100 : 10_000))
+            warmUp.startBesideTraffic(() -> pollCount.incrementAndGet() * (pollCount.get() < 5 ? 100 : 10_000))
                     .join();
-            assertThat(warmUp.start()).isNotDone();
-            warmUp.start().join();
             assertThat(pollCount).hasValue(5);
         }
     }
 
     @Test
-    void leavesNoTraceInTheRealHostOrItsLog(@TempDir Path directory) throws Exception {
+    void endsBeforeTheHostIsReadyAndLeavesNoTraceInItOrItsLog(@TempDir Path directory) throws Exception {
         InMemoryLog log = new InMemoryLog();
         var networks =
                 Provisioning.provisionHost(directory, List.of(new Policy(1, new int[0], new int[0], new int[0])));
@@ -76,9 +74,10 @@ class WarmUpTest {
         config.streamListen = config.peerListen;
         config.http = HttpSettings.of(config.peerListen);
         config.threads = 1;
-        config.warmUpSeconds = 2;
+        config.warmUpSeconds = 8;
         try (NodeDaemon daemon = NodeDaemon.start(config, Identity.generate(), log, Environment.SYSTEM)) {
-            daemon.whenWarmedUp().join();
+            daemon.whenReady().join();
+            assertThat(daemon.warmUp.start()).isDone();
             assertThat(daemon.getHost().getStatistics().receivedQuestions()).isZero();
             assertThat(log.getDirectory().getSize()).isEqualTo(1);
             assertThat(log.getDirectory().getHostCount()).isEqualTo(1);

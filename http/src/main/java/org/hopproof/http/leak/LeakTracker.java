@@ -18,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.hopproof.net.Clock;
 import org.hopproof.net.HttpUrls;
+import org.hopproof.net.TaskGuard;
 import org.hopproof.node.Host;
 import org.hopproof.node.Node;
 import org.hopproof.verifier.WatchedTable;
@@ -112,11 +113,11 @@ public final class LeakTracker implements AutoCloseable {
         lastRestoredId = incidents.getLastId();
         asns.forEach(asn -> indexes.put(asn, new LeakIndex(asn, incidents, events, usedBytes)));
         executor.scheduleWithFixedDelay(
-                () -> runLogged(this::applyChanges), POLL_MILLIS, POLL_MILLIS, TimeUnit.MILLISECONDS);
+                TaskGuard.guardTask(this::applyChanges), POLL_MILLIS, POLL_MILLIS, TimeUnit.MILLISECONDS);
         executor.scheduleWithFixedDelay(
-                () -> runLogged(this::saveAndNotify), SAVE_MILLIS, SAVE_MILLIS, TimeUnit.MILLISECONDS);
+                TaskGuard.guardTask(this::saveAndNotify), SAVE_MILLIS, SAVE_MILLIS, TimeUnit.MILLISECONDS);
         executor.scheduleWithFixedDelay(
-                () -> runLogged(() -> requestUnindexedLeaks(requester, limits.maxBytes())),
+                TaskGuard.guardTask(() -> requestUnindexedLeaks(requester, limits.maxBytes())),
                 REINDEX_MILLIS,
                 REINDEX_MILLIS,
                 TimeUnit.MILLISECONDS);
@@ -151,14 +152,6 @@ public final class LeakTracker implements AutoCloseable {
     }
 
     /** An exception would cancel a periodic task for good. */
-    private static void runLogged(Runnable task) {
-        try {
-            task.run();
-        } catch (RuntimeException e) {
-            LOG.error("A task of the leak tracker failed", e);
-        }
-    }
-
     private void applyChanges() {
         long nowMillis = clock.getWallMillis();
         Set<LeakIndex> changedIndexes = new HashSet<>();
@@ -177,7 +170,7 @@ public final class LeakTracker implements AutoCloseable {
             isSliceScheduled = true;
             executor.execute(() -> {
                 isSliceScheduled = false;
-                runLogged(this::applyChanges);
+                TaskGuard.guardTask(this::applyChanges).run();
             });
         }
     }

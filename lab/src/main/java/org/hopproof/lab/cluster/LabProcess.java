@@ -36,7 +36,6 @@ public final class LabProcess {
     private final String name;
     private final FederationLayout layout;
     private final FaultInjector injector;
-    private final boolean isRestart;
     private final ProcessId self = ProcessId.getCurrent();
     private volatile @Nullable NodeDaemon daemon;
     private volatile @Nullable LogReplica replica;
@@ -54,7 +53,6 @@ public final class LabProcess {
     private LabProcess(LabFiles files, String name) throws IOException {
         this.files = files;
         this.name = name;
-        isRestart = files.readReport(name).isPresent();
         layout = Manifest.load(files).layout();
         injector = new FaultInjector(name, layout.mapAllAddresses());
     }
@@ -97,9 +95,7 @@ public final class LabProcess {
                 directory.restoreLostKeys();
                 NodeDaemon started = NodeDaemon.start(NodeConfig.load(directory.getConfigFile(kind)), environment);
                 daemon = started;
-                // A restart ends at readiness, as an operator's does. A new lab stands for nodes that have run for a
-                // while.
-                (isRestart ? started.whenReady() : started.whenWarmedUp()).join();
+                started.whenReady().join();
             } else if (kind == ProcessKind.RELAY) {
                 RelayDaemon started = RelayDaemon.start(RelayConfig.load(directory.getConfigFile(kind)), environment);
                 relayStartNanos = System.nanoTime();

@@ -33,6 +33,7 @@ import org.hopproof.net.Environment;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.net.Identity;
 import org.hopproof.net.MetricsServer;
+import org.hopproof.net.TaskGuard;
 import org.hopproof.net.Transport;
 import org.jspecify.annotations.Nullable;
 
@@ -103,8 +104,7 @@ public final class LogReplica implements AutoCloseable {
         maintenance = new Maintenance(peers);
         forkCheck = new ForkCheck(peers);
         listedReplicas = federation.replicas();
-        backgroundThread = new DefaultThreadFactory("log-maintenance", true)
-                .newThread(() -> runInBackground(environment, internals));
+        backgroundThread = TaskGuard.createThread("log-maintenance", () -> runInBackground(environment, internals));
     }
 
     /**

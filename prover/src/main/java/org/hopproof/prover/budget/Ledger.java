@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.hopproof.net.Clock;
+import org.hopproof.net.TaskGuard;
 import org.hopproof.prover.budget.LedgerFiles.Content;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,7 +38,7 @@ final class Ledger implements Closeable {
     private final long startNanos;
     private final Queue<LedgerEntry> entries = new ConcurrentLinkedQueue<>();
     private final Queue<Barrier> barriers = new ConcurrentLinkedQueue<>();
-    private final Thread thread = new Thread(this::runCommitLoop, "budget-ledger");
+    private final Thread thread = TaskGuard.createThread("budget-ledger", this::runCommitLoop);
     private final AtomicLong version = new AtomicLong();
     private long checkpoint;
     private long savedMillis;
@@ -67,7 +68,6 @@ final class Ledger implements Closeable {
     void start() {
         entries.clear();
         writeBatch(List.of());
-        thread.setDaemon(true);
         thread.start();
     }
 

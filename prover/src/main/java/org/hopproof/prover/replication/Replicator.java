@@ -29,6 +29,7 @@ import org.hopproof.log.wire.RpcServer;
 import org.hopproof.net.Address;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.net.Identity;
+import org.hopproof.net.TaskGuard;
 import org.hopproof.net.Transport;
 import org.hopproof.prover.budget.BudgetGroup;
 import org.hopproof.prover.replication.Messages.Request;
@@ -118,7 +119,8 @@ public final class Replicator implements AutoCloseable {
         this.mirror = mirror;
         rejoin = Files.exists(settings.rejoinFile()) ? RejoinFile.load(settings.rejoinFile()) : null;
         table.setChangeListener(this::queuePoll);
-        thread.scheduleWithFixedDelay(this::pollPartners, 0, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        thread.scheduleWithFixedDelay(
+                TaskGuard.guardTask(this::pollPartners), 0, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     private void queuePoll() {

@@ -22,6 +22,7 @@ import org.hopproof.core.Labels;
 import org.hopproof.formats.text.JsonValues;
 import org.hopproof.net.Clock;
 import org.hopproof.net.Json;
+import org.hopproof.net.TaskGuard;
 import org.hopproof.prover.replication.SharedSettings;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +58,10 @@ public final class Enforcement implements AutoCloseable {
         this.clock = clock;
         settings.addListener(this::applyRules);
         timer.scheduleWithFixedDelay(
-                this::applyExpiries, EXPIRY_POLL_MILLIS, EXPIRY_POLL_MILLIS, TimeUnit.MILLISECONDS);
+                TaskGuard.guardTask(this::applyExpiries),
+                EXPIRY_POLL_MILLIS,
+                EXPIRY_POLL_MILLIS,
+                TimeUnit.MILLISECONDS);
     }
 
     public SharedSettings getSettings() {
