@@ -4,5 +4,8 @@ A model found it while testing 72a28ff1 on real routers. The neighbor sends a li
 
 **Fixed:** the rejection took the leaker's global address, which FRR found inaccessible. An IPv6 rejection now always has the node's address. It costs nothing. Test: `AlternativesTest.anIpv6RejectionHasTheNodesAddressAndNotTheLeakersNextHop`.
 
-**Open:** the copy of a valid route with such a next hop does not resolve, so its prefix has no route while it has a leak. With an IPv4-mapped address, FRR 10.3 selects the copy, cannot install it, and keeps the leak in the kernel.
-The node cannot tell which global addresses resolve. A next hop alias for that neighbor should avoid both; this was not run. Test: `frr_unresolved_global_next_hop.py`.
+**Fixed:** FRR selected the copy of an eBGP route with an IPv4-mapped next hop and could not install it, and FRR 10.3 kept the leak in the kernel. Such a route now needs an alias, and the node warns if it has none.
+Test: `AlternativesTest.anEbgpRouteWithAnIpv4MappedNextHopIsAnAlternativeOnlyWithAnAlias`.
+
+**Open:** without an alias, the copy of a valid route with an off-link global next hop does not resolve, so its prefix has no route while it has a leak. There is no warning: the node cannot tell that address from a multihop neighbor's.
+With an alias, both cases kept the valid route on FRR 8.4.4 and 10.3. Test: `frr_unresolved_global_next_hop.py`.

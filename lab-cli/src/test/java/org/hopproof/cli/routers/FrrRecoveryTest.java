@@ -68,6 +68,45 @@ class FrrRecoveryTest extends BorderNetworkTestBase {
         waitForExpectedState();
     }
 
+    @Test
+    void announcesAnAsSetAggregateThatCoversARejectedPrefix() throws IOException {
+        List<String> aggregates = List.of("10.200.0.0/16", "2001:db8:f000::/40");
+        for (String aggregate : aggregates) {
+            configureRouter(
+                    0,
+                    "router bgp 64510",
+                    "address-family " + (aggregate.contains(":") ? "ipv6" : "ipv4") + " unicast",
+                    "aggregate-address " + aggregate + " as-set route-map HOPPROOF-AGGREGATE");
+        }
+        List<String> validPrefixes = List.of("10.200.1.0/24", "2001:db8:f001::/48");
+        List<String> leakedPrefixes = List.of("10.200.2.0/24", "2001:db8:f002::/48");
+        announce(validPrefixes, 0, PEER, "64501 64500");
+        expectRoute(validPrefixes, PEER, "64501 64500");
+        checkRoutes();
+        announce(leakedPrefixes, 0, CUSTOMER, LEAK);
+        sendAnnouncements();
+        waitForNodeRoutes(leakedPrefixes);
+        expectNoRoute(leakedPrefixes);
+        waitForExpectedState();
+
+        // Router 1 sends the node this leak after the aggregates, so a rejection of those would already have arrived.
+        List<String> markers = createPrefixes();
+        announce(markers, 1, CUSTOMER, LEAK);
+        sendAnnouncements();
+        for (BorderNetwork network : networks) {
+            network.waitForNodeRoutes(1, false, markers);
+        }
+        for (String aggregate : aggregates) {
+            expected.put(aggregate + " at 1", "internal");
+            for (int routerIndex = 0; routerIndex < 2; routerIndex++) {
+                expected.put(
+                        aggregate + " to " + Neighbor.LINK_LOCAL_CUSTOMER.getLinkName(routerIndex),
+                        "64510 {64500 64501 64502}");
+            }
+        }
+        waitForExpectedState();
+    }
+
     /** Runs last, because it leaves sessions disabled. */
     @Test
     @Order(Integer.MAX_VALUE)

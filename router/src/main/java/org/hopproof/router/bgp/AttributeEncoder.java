@@ -106,7 +106,8 @@ final class AttributeEncoder {
             nextHop = nextHops.findForwardingNextHop(
                     received.copyNextHop(), RouterCommunities.findValue(route, asn, RouterCommunities.ALIAS_FUNCTION));
         }
-        if (nextHop == null) {
+        // An eBGP route with an IPv4-mapped next hop is forwarded on its link-local one, which the copy would lack.
+        if (nextHop == null || (!isInternal && NextHops.isIpv4Mapped(nextHop))) {
             return null;
         }
         return new Alternative(

@@ -123,8 +123,10 @@ final class BgpBatch extends MessageBatch {
     }
 
     private void addAnnouncements(Update route, boolean hasImportToken, AttributeEncoder storedFormEncoder) {
+        boolean isExternal = route.pathLength > 0
+                && !RouterCommunities.hasProperty(route, asn, RouterCommunities.AGGREGATE_PROPERTY);
         boolean lacksImportToken = !hasImportToken
-                && route.pathLength > 0
+                && isExternal
                 && route.role != Role.ROUTE_SERVER
                 && !AttributeEncoder.isReflected(parser.getAttributes());
         int position = -1;
@@ -137,11 +139,11 @@ final class BgpBatch extends MessageBatch {
                 int endOffset = output.getLength();
                 ReceivedAttributes.finishEntry(output, parser.getNextHop(nextHop), lacksImportToken);
                 int clusterId = storedFormEncoder.readRouterClusterId(parser.getAttributes());
-                position = route.pathLength > 0
+                position = isExternal
                         ? attributes.finishEntry(routes.addContent(route), communityOffset, endOffset, clusterId)
                         : attributes.finishEntry(0, endOffset, endOffset, clusterId);
             }
-            routes.addRow(route, parser.getPathId(), route.pathLength > 0 ? EXTERNAL_ROUTE : INTERNAL_ROUTE, position);
+            routes.addRow(route, parser.getPathId(), isExternal ? EXTERNAL_ROUTE : INTERNAL_ROUTE, position);
         }
     }
 

@@ -50,6 +50,12 @@ final class NextHops {
         return isLinkLocal || isUnspecified || Arrays.equals(mapToIpv6(address), routerAddress) ? null : address;
     }
 
+    /** Returns whether {@code nextHop} is an IPv4-mapped IPv6 address, which no kernel route can have as its gateway. */
+    static boolean isIpv4Mapped(byte[] nextHop) {
+        ByteBuffer address = ByteBuffer.wrap(nextHop);
+        return nextHop.length == IPV6_LENGTH && address.getLong() == 0 && address.getInt() == IPV4_MAPPED_PREFIX;
+    }
+
     /** Returns the next hop of a rejection. No packet follows it, but FRR selects only a route whose next hop resolves. */
     byte[] getRejectionNextHop(Family family, byte[] received) {
         byte[] ownAddress = nodeAddress.isLoopbackAddress() ? IPV4_DUMMY : nodeAddress.getAddress();

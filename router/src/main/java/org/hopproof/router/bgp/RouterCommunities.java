@@ -20,6 +20,9 @@ public final class RouterCommunities {
     /** The route has the community LLGR_STALE in FRR. */
     static final int STALE_PROPERTY = 6;
 
+    /** The network originates the route as an aggregate, so its AS path only lists the ASNs of other routes. */
+    static final int AGGREGATE_PROPERTY = 7;
+
     /** {@code asn:7910:hash} on a rejection is the hash of the rejected AS path, by which another node knows the route. */
     static final int REJECTED_PATH_FUNCTION = 7910;
 

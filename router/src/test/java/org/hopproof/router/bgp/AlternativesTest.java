@@ -60,6 +60,32 @@ class AlternativesTest extends BgpSessionTestBase {
     }
 
     @Test
+    void anEbgpRouteWithAnIpv4MappedNextHopIsAnAlternativeOnlyWithAnAlias() {
+        String reachability = encodeAttribute(
+                0x80, 14, "0002 01 10" + "00".repeat(10) + "ffffc6336409" + "00" + "00000001" + IPV6_PREFIX);
+        String leak = encodeUpdate("", encodePath(LEAKER) + encodeIpv6Announcement("00000002" + IPV6_PREFIX), "");
+        TestRouter router = establish(ALL, ALL);
+        assertThat(exchange(router, encodeUpdate("", encodePath(7) + reachability, "") + leak))
+                .containsExactly("+2 2001:db8::/32 [64510, 7908, 2]");
+        assertThat(exchange(
+                        router, encodeUpdate("", encodePath(7) + reachability + encodeCommunities(ASN, 9236, 10), "")))
+                .containsExactly("+1 2001:db8::/32 7 [64510, 9236, 10, 64510, 7908, 5]");
+    }
+
+    @Test
+    void theNetworksOwnAggregateIsNotVerifiedAndIsAnAlternative() {
+        String aggregate = ORIGIN
+                + NEXT_HOP
+                + encodeAttribute(0x40, 2, encodeSegment(1, 7, 8))
+                + REFLECTION
+                + encodeCommunities(ASN, 7909, 7);
+        TestRouter router = establish(ALL, ALL);
+        router.send(encodeRoute(1, aggregate));
+        assertThat(verifier.announcements).isEmpty();
+        assertThat(exchange(router, LEAK)).map(line -> line.substring(0, 2)).containsExactly("+1", "+6");
+    }
+
+    @Test
     void aRouteFromAnotherConfederationMemberRanksAsInternalAndKeepsItsNextHop() {
         String memberRoute = ORIGIN
                 + NEXT_HOP

@@ -1,0 +1,14 @@
+# With FRR's `bgp suppress-fib-pending`, a rejection outlasts its leak (open)
+
+A model found it while testing 72a28ff1. The prefix keeps no route after a valid one arrives, and FRR 10.3 keeps announcing the leak.
+
+**Cause.** Zebra sends bgpd no notification for a route with distance 255, so FRR holds back every update of the prefix, also to the node. With the option, FRR sends a prefix's paths only while one is installed.
+
+| Attempt, on FRR 8.4.4 and 10.3 | Result |
+|---|---|
+| Zebra denies the rejection (`ip protocol bgp route-map`), which does notify bgpd | FRR withdraws the leak from the node, which withdraws the rejection. The leak returns to the kernel about every 2 s |
+| The rejection is installed in another kernel table (`set table`) | Updates flow, but the leak stays in the main table |
+| `frr.conf` has `no bgp suppress-fib-pending` | FRR 8.4.4 decrements a counter of all instances even if the option was off. When the option was then enabled, the router did not announce a valid route. Not shipped |
+
+The node does not detect the case. The only sign is that FRR does not send the rejection back, and a slow router looks the same.
+The manual and `frr.conf` say to remove the option. **Test:** `frr_suppress_fib_pending.py`.
