@@ -159,6 +159,11 @@ public final class UpdateParser {
         return pathId;
     }
 
+    /** Returns whether the current announcement has a path identifier. Without one, {@link #getPathId} is 0. */
+    public boolean hasPathId() {
+        return (isMultiprotocol ? multiprotocolAnnounced : announced).hasPathIds;
+    }
+
     public PathAttributes getAttributes() {
         return attributes;
     }

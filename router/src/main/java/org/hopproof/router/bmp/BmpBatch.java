@@ -7,6 +7,7 @@ import org.hopproof.core.crypto.Sha256;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.formats.bgp.ByteReader;
+import org.hopproof.formats.bgp.Family;
 import org.hopproof.formats.bgp.MalformedMessageException;
 import org.hopproof.formats.bgp.MessageHeader;
 import org.hopproof.formats.bgp.OpenMessage;
@@ -134,8 +135,16 @@ final class BmpBatch extends MessageBatch {
             }
             routes.addContent(route);
         }
+        int addPathFamilies = state.encoding().addPathFamilies();
         while (parser.nextAnnouncement()) {
-            routes.addRow(route, parser.getPathId(), kind, route.path[0]);
+            boolean lacksPathId = addPathFamilies != 0
+                    && !parser.hasPathId()
+                    && Family.ofIpVersion(route.ipVersion).isIn(addPathFamilies);
+            routes.addRow(
+                    route,
+                    parser.getPathId(),
+                    lacksPathId ? kind | MonitoredPeer.MISSING_PATH_ID : kind,
+                    route.path[0]);
         }
     }
 

@@ -1,6 +1,7 @@
 package org.hopproof.router.bmp;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import org.hopproof.core.HashSlots;
 import org.hopproof.core.path.Asn;
 import org.hopproof.formats.bgp.Family;
@@ -24,6 +25,9 @@ final class MonitoredPeer {
 
     static final int FIRST_AS_MISMATCH = 8;
 
+    /** The session has ADD-PATH, but the router omitted the announcement's identifier, which is therefore 0. */
+    static final int MISSING_PATH_ID = 16;
+
     final int asn;
 
     /** Decoders on other threads read it. */
@@ -34,6 +38,14 @@ final class MonitoredPeer {
     /** By {@link Family#ordinal}. */
     private final RouteStore[] routesByFamily = new RouteStore[Family.values().length];
 
+    /**
+     * By family, the indices of the routes that were their prefix's only announcement with {@link #MISSING_PATH_ID}. GoBGP
+     * omits identifiers from its first table only, so a withdrawal with an unknown identifier refers to such a route.
+     */
+    private final BitSet[] soleUnidentifiedIndices = new BitSet[Family.values().length];
+
+    private boolean isMissingPathIdLogged;
+
     /** The set of families that have had a pre-policy route. */
     private int prePolicyFamilies;
 
@@ -41,6 +53,7 @@ final class MonitoredPeer {
         this.asn = asn;
         this.connection = connection;
         Arrays.setAll(routesByFamily, index -> createRoutes(connection));
+        Arrays.setAll(soleUnidentifiedIndices, index -> new BitSet());
         state = PeerState.createInitial(this, isInternal);
     }
 
@@ -63,6 +76,7 @@ final class MonitoredPeer {
                 prePolicyFamilies |= family.getMask();
                 routesByFamily[family.ordinal()].close();
                 routesByFamily[family.ordinal()] = createRoutes(connection);
+                soleUnidentifiedIndices[family.ordinal()].clear();
             }
             if (((kind & POST_POLICY) != 0) == family.isIn(prePolicyFamilies)) {
                 continue;
@@ -74,15 +88,39 @@ final class MonitoredPeer {
                         + Asn.format(routes.getDetail(row)) + "; its routes get no verdict");
             }
             RouteStore store = routesByFamily[family.ordinal()];
-            if ((kind & VERIFIED) != 0) {
+            BitSet soleIndices = soleUnidentifiedIndices[family.ordinal()];
+            if ((kind & VERIFIED) == 0) {
+                withdrawRoute(store, soleIndices, routes, row);
+            } else if ((kind & MISSING_PATH_ID) == 0) {
                 store.watchRoute(store.addRoute(routes, row), routes, row);
             } else {
-                int index = store.findRoute(routes, row);
-                if (index != PrefixIndex.ABSENT) {
-                    store.removeRoute(index);
-                }
+                addUnidentifiedRoute(store, soleIndices, routes, row);
             }
         }
+    }
+
+    private void addUnidentifiedRoute(RouteStore store, BitSet soleIndices, DecodedRoutes routes, int row) {
+        if (!isMissingPathIdLogged) {
+            isMissingPathIdLogged = true;
+            connection.logWarning("the router omits the ADD-PATH identifiers of the peer " + Asn.format(asn)
+                    + "; for a prefix with several paths, leaks may be missing or stay listed after their withdrawal");
+        }
+        boolean isNew = store.findRoute(routes, row) == PrefixIndex.ABSENT;
+        int index = store.addRoute(routes, row);
+        soleIndices.set(index, isNew);
+        store.watchRoute(index, routes, row);
+    }
+
+    private static void withdrawRoute(RouteStore store, BitSet soleIndices, DecodedRoutes routes, int row) {
+        int index = store.findRoute(routes, row);
+        if (index == PrefixIndex.ABSENT) {
+            index = soleIndices.isEmpty() ? PrefixIndex.ABSENT : store.findRoute(routes, row, 0);
+            if (index == PrefixIndex.ABSENT || !soleIndices.get(index)) {
+                return;
+            }
+        }
+        soleIndices.clear(index);
+        store.removeRoute(index);
     }
 
     /** Drops the routes, and outdates the messages that were decoded for this peer. */

@@ -60,7 +60,12 @@ public final class RouteStore {
 
     /** Returns the index of the route of {@code row}, or {@link PrefixIndex#ABSENT}. */
     public int findRoute(DecodedRoutes routes, int row) {
-        return prefixes.findRoute(routes.readPrefix(row, prefix), routes.getPathId(row));
+        return findRoute(routes, row, routes.getPathId(row));
+    }
+
+    /** Returns the index of the route with the prefix of {@code row} and {@code pathId}, or {@link PrefixIndex#ABSENT}. */
+    public int findRoute(DecodedRoutes routes, int row, int pathId) {
+        return prefixes.findRoute(routes.readPrefix(row, prefix), pathId);
     }
 
     /** Returns the index of the route of {@code row}, which is added if it is new. */

@@ -174,6 +174,21 @@ class BmpSessionTest {
     }
 
     @Test
+    void anUnknownPathIdentifierWithdrawsThePrefixsOnlyRouteWithoutOne() {
+        send(encodePeerUp(1, Role.UNSPECIFIED, Role.UNSPECIFIED, Family.ALL_MASK));
+        sendUpdate(0, 1, encodeUpdate("", encodePath(1), PREFIX));
+        sendUpdate(0, 1, encodeUpdate("", encodePath(1, 2), OTHER_PREFIX));
+        sendUpdate(0, 1, encodeUpdate("", encodePath(1, 3), OTHER_PREFIX));
+        sendUpdate(0, 1, encodeUpdate("00000001" + PREFIX + "00000001" + OTHER_PREFIX, "", ""));
+        assertThat(verifier.getWatchedRoutes()).containsExactly("203.0.113.0/24 1 3");
+
+        // A stated identifier of 0 is an ordinary one.
+        sendUpdate(0, 1, encodeUpdate("", encodePath(1), "00000000" + PREFIX + "00000002" + PREFIX));
+        sendUpdate(0, 1, encodeUpdate("00000001" + PREFIX + "00000002" + PREFIX, "", ""));
+        assertThat(verifier.getWatchedRoutes()).containsExactlyInAnyOrder("192.0.2.0/24 1", "203.0.113.0/24 1 3");
+    }
+
+    @Test
     void namesAListedPeerThatDoesNotLeadThePathAsTheNeighbor() {
         sendUpdate(0, CUSTOMER, ROUTE);
         assertThat(new NormalizedPath().loadUpdate(getLastAnnouncement())).contains("the neighbor is AS64502");
