@@ -103,7 +103,8 @@ record LoggedNetwork(Directory directory, int index) {
     }
 
     private boolean isOutdated(NetworkSecrets secrets, StoredNetwork network) {
-        return secrets.version().isOutdated(getSequence()) || secrets.version().isOutdated(network.missedSequence());
+        return secrets.version().isOutdated(getSequence())
+                || secrets.version().isOutdated(network.history().missedSequence());
     }
 
     /** Returns whether the log has lost changes of {@code secrets}, in a revocation or a forced recovery. */
@@ -113,7 +114,8 @@ record LoggedNetwork(Directory directory, int index) {
 
     /** Returns {@code network} with the log's sequence number as its missed one if it is outdated, or else with none. */
     StoredNetwork recordMissedSequence(StoredNetwork network) {
-        return network.withMissedSequence(isOutdated(network) ? Math.max(network.missedSequence(), getSequence()) : 0);
+        return network.withMissedSequence(
+                isOutdated(network) ? Math.max(network.history().missedSequence(), getSequence()) : 0);
     }
 
     /** Like {@link #isOutdated}, for a network whose pending secrets the committer may not have promoted yet. */
@@ -156,12 +158,43 @@ record LoggedNetwork(Directory directory, int index) {
                 : network;
     }
 
-    /** Voids a change from under a fence that a forced recovery has lost, because a later takeover reaches it again. */
-    StoredNetwork voidLostFence(StoredNetwork network) {
-        return network.pendingFence() > getFence() ? network.withPendingFence(StoredNetwork.VOID_FENCE) : network;
+    /**
+     * Voids for good a change that was made under another fence. A forced recovery can lower the fence, after which a
+     * takeover reaches it again, and can lose epochs, after which the latest row would pass for an acknowledged one.
+     */
+    StoredNetwork voidFencedChange(StoredNetwork network) {
+        if (network.pendingFence() > getFence()) {
+            return network.withPendingFence(StoredNetwork.VOID_FENCE);
+        }
+        boolean hasFencedRow = network.pendingFence() != StoredNetwork.VOID_FENCE
+                && network.pendingFence() < getFence()
+                && network.commitments().stream().anyMatch(row -> row.epoch() > getLastEpoch());
+        return hasFencedRow && findCurrentRow(network) != null
+                ? replacePending(promoteSecrets(network), null, null)
+                : network;
     }
 
-    /** Puts the customer edits of the commitment that the log holds into effect. */
+    /** Returns the latest commitment if a forced recovery has set the log back to a root that preceded it. */
+    @Nullable
+    StoredCommitment findLostRow(StoredNetwork network) {
+        List<StoredCommitment> rows = network.commitments();
+        StoredCommitment last = rows.isEmpty() ? null : rows.get(rows.size() - 1);
+        return last != null
+                        && last.epoch() > getLastEpoch()
+                        && network.history().hasRoot(getRoot())
+                        && findCurrentRow(network) == null
+                ? last
+                : null;
+    }
+
+    /** Returns the keys from before the latest rotation if the log has been set back to them. */
+    @Nullable
+    NetworkKeys findRetiredKeys(StoredNetwork network) {
+        NetworkKeys previous = network.history().previousKeys();
+        return previous != null && directory.isCurrentKey(network.asn(), previous.getSigningKey()) ? previous : null;
+    }
+
+    /** Puts the customer edits of    /** Puts the customer edits of the commitment that the log holds into effect. */
     StoredNetwork promoteCustomers(StoredNetwork network) {
         StoredCommitment row = findCurrentRow(network);
         return row == null

@@ -37,6 +37,7 @@ record NetworkCommands(LoggedNetwork logged, StoredNetwork network, NetworkKeys 
                         asn,
                         keys,
                         Objects.requireNonNull(network.secrets().nextKeys())));
+            case RESTORE_KEYS -> List.of(Commands.rotateKeys(directory, asn, keys, network.keys()));
             case RESTORE_SEQUENCE -> signSecrets(network.secrets(), false);
             case APPEND_CHANGE -> {
                 StoredCommitment row = logged.findPendingRow(network);

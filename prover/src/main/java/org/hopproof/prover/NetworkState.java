@@ -14,6 +14,7 @@ import org.hopproof.net.Fingerprint;
 import org.hopproof.prover.CommitmentPlanner.Plan;
 import org.hopproof.prover.CustomerChangeAttempt.Decision;
 import org.hopproof.prover.ProverStatus.State;
+import org.hopproof.prover.budget.BudgetSettings;
 import org.hopproof.prover.budget.BudgetState;
 import org.hopproof.prover.replication.CustomerChange;
 import org.hopproof.prover.replication.Partner;
@@ -51,6 +52,8 @@ final class NetworkState {
         REMOVE_STANDBY,
         TAKE_OVER,
         ROTATE_KEYS,
+        /** Repeats a finished key rotation that the log has lost. */
+        RESTORE_KEYS,
         /** Appends the sequence number of the current secrets, which the log has lost. */
         RESTORE_SEQUENCE,
         APPEND_CHANGE,
@@ -88,6 +91,10 @@ final class NetworkState {
     private final CommitmentSearch search;
     private boolean isMoveRequested;
     private boolean isUnsaved;
+
+    /** Whether the trees could not be built, because the log held retired keys. */
+    private boolean areTreesMissing;
+
     private @Nullable Long pendingSinceNanos;
     private @Nullable Long rotationSeenNanos;
     private int epochAtRotation;
@@ -184,7 +191,7 @@ final class NetworkState {
 
     private void promoteChanges(LoggedNetwork logged) {
         StoredNetwork promoted = logged.recordMissedSequence(
-                        logged.promoteCustomers(logged.promoteSecrets(logged.voidLostFence(prover.getNetwork()))))
+                        logged.promoteCustomers(logged.promoteSecrets(logged.voidFencedChange(prover.getNetwork()))))
                 .withUpgraded(prover.areHostsUpgraded());
         if (!promoted.equals(prover.getNetwork())) {
             prover.setNetwork(promoted);
@@ -213,6 +220,11 @@ final class NetworkState {
         if (isOutdated && (keys == null || storeRequests.findNext(logged) == null)) {
             return stopAnswering(describeOutdated(keys != null, isHosted || isMoveRequested));
         }
+        if (keys == null && logged.findRetiredKeys(network) != null) {
+            prover.publish(ProverStatus.of(State.STARTING, 0), null, List.of());
+            areTreesMissing = true;
+            return Step.RESTORE_KEYS;
+        }
         if (keys == null) {
             return stopAnswering(State.KEYS_LOST);
         }
@@ -228,6 +240,10 @@ final class NetworkState {
         if (isOutdated) {
             stopAnswering(State.SECRETS_OUTDATED);
         } else {
+            if (areTreesMissing) {
+                areTreesMissing = false;
+                buildTrees(round);
+            }
             trees.publish(logged, round, keys);
             bundles.updateOffers(trees.getCurrent(), trees.getPending(), keys, round);
         }
@@ -320,7 +336,7 @@ final class NetworkState {
             }
             return prover.isWaitingForCommitter(round.nowNanos() - repairSinceNanos) ? Step.WAIT : Step.TAKE_OVER;
         }
-        if (needsNewEpoch) {
+        if (needsNewEpoch || (isCommitter && !isOutdated && logged.findLostRow(network) != null)) {
             return Step.COMMIT_POLICY;
         }
         SecretsRequest.Queued queued = storeRequests.findNext(logged);
@@ -447,10 +463,11 @@ final class NetworkState {
         };
     }
 
-    /** Plans the current policy again, or the initial one if the network has no commitment. */
+    /** Plans the latest policy again, or the initial one if the network has no commitment. */
     private Plan planRecommit(LoggedNetwork logged, Round round) {
         StoredNetwork network = prover.getNetwork();
-        StoredCommitment row = logged.findCurrentRow(network);
+        StoredCommitment current = logged.findCurrentRow(network);
+        StoredCommitment row = current != null ? current : logged.findLostRow(network);
         return row == null
                 ? planner.planChange(
                         planner.inheritMetadata(logged), Objects.requireNonNull(network.initialPolicy()), logged, round)
@@ -505,7 +522,9 @@ final class NetworkState {
     private boolean revokesBundle(NetworkSecrets updated) {
         BudgetState current = BudgetState.decode(prover.getNetwork().budgetState());
         BudgetState next = BudgetState.decode(updated.budgetState());
-        return !Arrays.equals(current.getTokenKey(), next.getTokenKey());
+        BudgetSettings configured = prover.getBudget().getConfiguredSettings();
+        return !Arrays.equals(current.getTokenKey(), next.getTokenKey())
+                || (next.hasDisclosureLimit(configured) && !current.hasDisclosureLimit(configured));
     }
 
     /**
@@ -635,8 +654,8 @@ final class NetworkState {
 
     private Change prepareSecrets(NetworkSecrets secrets, LoggedNetwork logged, @Nullable ChangeRequest request) {
         NetworkSecrets.Version version = secrets.version()
-                .createSuccessor(
-                        Math.max(logged.getSequence(), prover.getNetwork().missedSequence()));
+                .createSuccessor(Math.max(
+                        logged.getSequence(), prover.getNetwork().history().missedSequence()));
         return new Change(
                 this,
                 logged.replacePending(prover.getNetwork(), null, secrets.withVersion(version)),
@@ -667,7 +686,9 @@ final class NetworkState {
         LoggedNetwork logged = getLogged(round);
         StoredNetwork network = prover.getNetwork();
         NetworkSecrets pending = logged.findPendingSecrets(network);
-        return new NetworkCommands(logged, network, Objects.requireNonNull(logged.findKeys(network)))
+        NetworkKeys keys = logged.findKeys(network);
+        return new NetworkCommands(
+                        logged, network, Objects.requireNonNull(keys != null ? keys : logged.findRetiredKeys(network)))
                 .signStep(step, round.host(), pending != null && revokesBundle(pending) && lacksCommitment(logged));
     }
 

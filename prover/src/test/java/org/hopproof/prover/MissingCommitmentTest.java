@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.hopproof.prover.ProverStatus.State;
+import org.hopproof.prover.budget.BudgetSettings;
 import org.hopproof.prover.replication.RejoinFile;
 import org.hopproof.prover.store.NodeStore;
 import org.hopproof.prover.store.SecretsRequest;
@@ -43,6 +44,13 @@ class MissingCommitmentTest extends StandbyTestBase {
     void refusesATokenRotationThatCannotReplaceTheBundle() {
         sealWithoutStandby();
         assertThatThrownBy(second.getProver(1).getBudget().rotateTokenKey(Duration.ZERO)::join)
+                .hasMessageContaining("Nothing has changed");
+    }
+
+    @Test
+    void refusesADisclosureLimitThatCannotEndSealing() {
+        sealWithoutStandby();
+        assertThatThrownBy(second.getProver(1).getBudget().setSettings(new BudgetSettings(32, 16, 1000, 2))::join)
                 .hasMessageContaining("Nothing has changed");
     }
 

@@ -6,8 +6,12 @@ import static org.hopproof.prover.ProverFixture.withProviders;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import org.hopproof.log.directory.Admission;
 import org.hopproof.log.directory.Commands;
+import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.prover.ProverStatus.State;
 import org.hopproof.prover.store.Access;
 import org.hopproof.prover.store.NodeStore;
@@ -43,7 +47,7 @@ class ReadmissionTest extends StandbyTestBase {
         submitRequest(second, SecretsRequest.removeHost(first.fingerprint));
         first.waitForState(1, State.MOVED);
         try (NodeStore store = NodeStore.open(first.dataDirectory)) {
-            waitUntil(() -> store.loadNetwork(1).missedSequence() > 0);
+            waitUntil(() -> store.loadNetwork(1).history().missedSequence() > 0);
         }
         first.stop();
         second.stop();
@@ -65,6 +69,39 @@ class ReadmissionTest extends StandbyTestBase {
         second.start();
         first.waitForState(1, State.MOVED);
         assertThat(getLogged().findCommitter()).isEqualTo(second.fingerprint);
+    }
+
+    @Test
+    void admissionRequestFollowsARotationOnAnotherHost() throws IOException {
+        Path file = first.replication.rejoinFile().resolveSibling("admission.json");
+        fixture.networks.get(1).admission().save(file);
+        NetworkKeys keys = NetworkKeys.generate();
+        submitRequest(second, SecretsRequest.rotateKeys(keys));
+        waitUntil(() -> Arrays.equals(Admission.load(file).signingKey(), keys.getSigningKey()));
+    }
+
+    @Test
+    void repeatsARotationWhoseRetiredKeysTheLogHoldsAgain() throws IOException {
+        NetworkKeys keys = NetworkKeys.generate();
+        submitRequest(first, SecretsRequest.rotateKeys(keys));
+        waitUntil(() -> {
+            fixture.advanceClock(Duration.ofMillis(50));
+            return second.getProver(1).getNetwork().secrets().nextKeys() == null
+                    && first.getProver(1).getNetwork().secrets().nextKeys() == null;
+        });
+        first.stop();
+        second.stop();
+        fixture.log
+                .appendAll(List.of(Commands.rotateKeys(
+                        fixture.log.getDirectory(),
+                        1,
+                        keys,
+                        fixture.networks.get(1).keys())))
+                .join();
+        first.start();
+        assertThat(first.getProver(1).getStatus().state()).isEqualTo(State.READY);
+        assertThat(fixture.log.getDirectory().isCurrentKey(1, keys.getSigningKey()))
+                .isTrue();
     }
 
     @Test

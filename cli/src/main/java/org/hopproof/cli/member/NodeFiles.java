@@ -23,6 +23,7 @@ import org.hopproof.net.Environment;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.net.Identity;
 import org.hopproof.prover.ProverGroup;
+import org.hopproof.prover.replication.AdmissionFile;
 import org.hopproof.prover.replication.RejoinFile;
 import org.hopproof.prover.store.Access;
 import org.hopproof.prover.store.DataDirectoryLock;
@@ -35,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 /** The files of a node on this machine, found through its configuration. */
 record NodeFiles(NodeConfig config) {
     static final String CONFIG_NAME = "node.toml";
-    static final String ADMISSION_NAME = "admission.json";
+    static final String ADMISSION_NAME = AdmissionFile.FILE_NAME;
 
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
     private static final long POLL_INTERVAL_MILLIS = 100;

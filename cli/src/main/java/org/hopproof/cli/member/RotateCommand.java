@@ -27,7 +27,7 @@ import picocli.CommandLine.Parameters;
 public final class RotateCommand {
     private static final String ASN_DESCRIPTION = "The network, if the node runs several.";
 
-    private record KeyReport(long asn, boolean isFinished) {}
+    private record KeyReport(long asn, boolean isFinished, boolean replicated) {}
 
     private record CredentialReport(long asn, String profile, boolean isInEffect, boolean replicated) {}
 
@@ -63,7 +63,7 @@ public final class RotateCommand {
                     new NodeFiles.Effect(timeoutSeconds > 0, timeoutSeconds > 0 && store.isLastRequestReplicated(asn));
             effect.printWarning(report);
             report.printReport(
-                    new KeyReport(Asn.toLong(asn), effect.isInEffect()),
+                    new KeyReport(Asn.toLong(asn), effect.isInEffect(), effect.isReplicated()),
                     Asn.format(asn)
                             + (timeoutSeconds > 0 ? " has new keys." : " will rotate its keys while the node runs.")
                             + " Earlier backups then no longer work: run 'hopproof backup'.");

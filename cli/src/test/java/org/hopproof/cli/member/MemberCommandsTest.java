@@ -185,7 +185,7 @@ class MemberCommandsTest extends MemberTestBase {
         Prover prover = startNode(nodeDirectory);
         prover.setPolicy(POLICY).join();
         assertThat(runCommand(new RotateCommand(), "keys", "--config", getConfig(nodeDirectory), "--json"))
-                .contains("{\"asn\":4200000000,\"is_finished\":true}");
+                .contains("{\"asn\":4200000000,\"is_finished\":true,\"replicated\":true}");
         assertThat(log.getDirectory().getSigningKey(log.getDirectory().findIndex(ASN)))
                 .isNotEqualTo(
                         Admission.load(nodeDirectory.resolve("admission.json")).signingKey());

@@ -160,6 +160,11 @@ public final class BudgetState {
         return getChargeableMask(hashSubject(new KeyedHash(), subject)) != 0;
     }
 
+    /** Returns whether a disclosure limit applies: that of the override, or else that of {@code configuredSettings}. */
+    public boolean hasDisclosureLimit(BudgetSettings configuredSettings) {
+        return (settingsOverride == null ? configuredSettings : settingsOverride).disclosureLimit() != null;
+    }
+
     /** Returns the key of the current link tokens, which callers must not modify. */
     public byte[] getTokenKey() {
         return tokenKey;

@@ -58,6 +58,10 @@ public final class PartnerTable {
         return List.copyOf(assigned);
     }
 
+    Set<Integer> getLocalAsns() {
+        return localAsns;
+    }
+
     /** Returns whether {@code directory} binds {@code host} to any network of this host. */
     boolean isBoundToLocalNetwork(Fingerprint host, Directory directory) {
         int hostIndex = directory.findHostIndex(host);

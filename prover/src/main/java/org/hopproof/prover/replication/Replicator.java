@@ -56,7 +56,8 @@ public final class Replicator implements AutoCloseable {
      * How a host reaches its partners.
      *
      * @param listenAddress where it accepts them; null for its own address in the networks' host lists
-     * @param rejoinFile where to keep the {@link RejoinFile}; not in the data directory, whose loss it must survive
+     * @param rejoinFile where to keep the {@link RejoinFile}; not in the data directory, whose loss it must survive.
+     *     The {@link AdmissionFile} is beside it
      */
     public record Settings(
             Identity identity,
@@ -96,6 +97,7 @@ public final class Replicator implements AutoCloseable {
     private final Local local;
     private final NodeStore store;
     private final LogMirror mirror;
+    private final AdmissionFile admissionFile;
     private final long processId = Messages.generateProcessId();
     private final Map<Partner, PartnerLink> links = new HashMap<>();
     private final AtomicBoolean isPollQueued = new AtomicBoolean();
@@ -117,6 +119,7 @@ public final class Replicator implements AutoCloseable {
         this.local = local;
         this.store = store;
         this.mirror = mirror;
+        admissionFile = new AdmissionFile(settings.rejoinFile().resolveSibling(AdmissionFile.FILE_NAME));
         rejoin = Files.exists(settings.rejoinFile()) ? RejoinFile.load(settings.rejoinFile()) : null;
         table.setChangeListener(this::queuePoll);
         thread.scheduleWithFixedDelay(
@@ -150,6 +153,7 @@ public final class Replicator implements AutoCloseable {
             }
             updateRejoinFile(partners);
             updateListener();
+            admissionFile.updateKeys(mirror.getView().directory(), table.getLocalAsns(), local::getNetwork);
             lastFailure = "";
         } catch (IOException | RuntimeException e) {
             if (!lastFailure.equals(e.toString())) {

@@ -189,11 +189,11 @@ public record NetworkSecrets(
         return withRequestIds(Binary.readList(input, ByteBuf::readLong));
     }
 
-    private static void writeKeys(NetworkKeys keys, ByteBuf output) {
+    static void writeKeys(NetworkKeys keys, ByteBuf output) {
         output.writeBytes(keys.toBytes());
     }
 
-    private static NetworkKeys readKeys(ByteBuf input) {
+    static NetworkKeys readKeys(ByteBuf input) {
         return NetworkKeys.fromBytes(Binary.readFixed(input, NetworkKeys.LENGTH));
     }
 }

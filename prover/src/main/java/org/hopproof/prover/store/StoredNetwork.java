@@ -2,6 +2,7 @@ package org.hopproof.prover.store;
 
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.log.directory.Binary;
@@ -21,8 +22,6 @@ import org.jspecify.annotations.Nullable;
  * @param initialPolicy committed only if the log has never held a commitment of the network
  * @param isInitiallySealing whether the first commitment turns sealing on
  * @param isUpgraded whether every host of the network is known to read {@link CommitmentMetadata}
- * @param missedSequence the highest security sequence number that this host has seen in the log while its secrets were
- *     outdated, or 0 if they are current. A revocation or a forced recovery lowers the log's number, but not this one
  */
 public record StoredNetwork(
         int asn,
@@ -34,7 +33,7 @@ public record StoredNetwork(
         @Nullable Policy initialPolicy,
         boolean isInitiallySealing,
         boolean isUpgraded,
-        long missedSequence) {
+        LocalHistory history) {
 
     /** The encodings, by the release that introduced them. Each extends the one before it. */
     public enum Format {
@@ -75,20 +74,32 @@ public record StoredNetwork(
             @Nullable Policy initialPolicy,
             boolean isNew) {
         return new StoredNetwork(
-                asn, secrets, null, commitments, 0, CustomerEdits.NONE, initialPolicy, isNew, isNew, 0);
+                asn,
+                secrets,
+                null,
+                commitments,
+                0,
+                CustomerEdits.NONE,
+                initialPolicy,
+                isNew,
+                isNew,
+                LocalHistory.EMPTY);
     }
 
     public NetworkKeys keys() {
         return secrets.keys();
     }
 
-    /** Returns all keys that the log may hold, which are several during a rotation. */
+    /** Returns all keys that the log may hold, which are several around a rotation. */
     public List<NetworkKeys> listKeys() {
         List<NetworkKeys> keys = new ArrayList<>(List.of(keys()));
         for (NetworkSecrets candidate : pendingSecrets == null ? List.of(secrets) : List.of(secrets, pendingSecrets)) {
             if (candidate.nextKeys() != null) {
                 keys.add(candidate.nextKeys());
             }
+        }
+        if (history.previousKeys() != null) {
+            keys.add(history.previousKeys());
         }
         return keys;
     }
@@ -125,7 +136,7 @@ public record StoredNetwork(
                 initialPolicy,
                 isEnabled,
                 isUpgraded,
-                missedSequence);
+                history);
     }
 
     public StoredNetwork withUpgraded(boolean areHostsUpgraded) {
@@ -139,7 +150,7 @@ public record StoredNetwork(
                 initialPolicy,
                 isInitiallySealing,
                 areHostsUpgraded,
-                missedSequence);
+                history);
     }
 
     public StoredNetwork withSecrets(NetworkSecrets newSecrets, @Nullable NetworkSecrets newPendingSecrets) {
@@ -153,10 +164,18 @@ public record StoredNetwork(
                 initialPolicy,
                 isInitiallySealing,
                 isUpgraded,
-                missedSequence);
+                Arrays.equals(keys().getSigningKey(), newSecrets.keys().getSigningKey())
+                        ? history
+                        : history.withPreviousKeys(keys()));
     }
 
     public StoredNetwork withCommitments(List<StoredCommitment> newCommitments) {
+        LocalHistory extended = history;
+        for (StoredCommitment row : commitments) {
+            if (newCommitments.stream().noneMatch(kept -> Arrays.equals(kept.root(), row.root()))) {
+                extended = extended.withRoot(row.root());
+            }
+        }
         return new StoredNetwork(
                 asn,
                 secrets,
@@ -167,7 +186,7 @@ public record StoredNetwork(
                 initialPolicy,
                 isInitiallySealing,
                 isUpgraded,
-                missedSequence);
+                extended);
     }
 
     public StoredNetwork withPendingFence(int fence) {
@@ -181,7 +200,7 @@ public record StoredNetwork(
                 initialPolicy,
                 isInitiallySealing,
                 isUpgraded,
-                missedSequence);
+                history);
     }
 
     public StoredNetwork withCustomerEdits(CustomerEdits edits) {
@@ -195,7 +214,7 @@ public record StoredNetwork(
                 initialPolicy,
                 isInitiallySealing,
                 isUpgraded,
-                missedSequence);
+                history);
     }
 
     public StoredNetwork withMissedSequence(long sequence) {
@@ -209,7 +228,7 @@ public record StoredNetwork(
                 initialPolicy,
                 isInitiallySealing,
                 isUpgraded,
-                sequence);
+                history.withMissedSequence(sequence));
     }
 
     /** Returns the part that {@code host} may receive: no secrets that omit it from the hosts. Null if that is nothing. */
@@ -244,7 +263,7 @@ public record StoredNetwork(
                 pendingSecrets.writeRequestIds(output);
             }
             commitments.forEach(row -> Binary.writeBytes(output, row.metadata().baseSeed()));
-            output.writeLong(missedSequence);
+            history.writeTo(output);
         }
     }
 
@@ -259,14 +278,14 @@ public record StoredNetwork(
         Policy initialPolicy = Binary.readOptional(input, policy -> PolicyCodec.readPolicy(asn, policy));
         boolean isInitiallySealing = !isLegacy && input.readBoolean();
         int flags = isLegacy ? 0 : input.readByte();
-        long missedSequence = 0;
+        LocalHistory history = LocalHistory.EMPTY;
         if ((flags & EXTENSION_FLAG) != 0) {
             secrets = secrets.readRequestIds(input);
             pending = pending == null ? null : pending.readRequestIds(input);
             rows = rows.stream()
                     .map(row -> row.withBaseSeed(Binary.readBytes(input)))
                     .toList();
-            missedSequence = input.readLong();
+            history = LocalHistory.readFrom(input);
         }
         return new StoredNetwork(
                 asn,
@@ -278,6 +297,6 @@ public record StoredNetwork(
                 initialPolicy,
                 isInitiallySealing,
                 (flags & UPGRADED_FLAG) != 0,
-                missedSequence);
+                history);
     }
 }
