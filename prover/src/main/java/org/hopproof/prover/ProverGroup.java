@@ -1,6 +1,5 @@
 package org.hopproof.prover;
 
-import io.netty.util.concurrent.DefaultThreadFactory;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.Closeable;
 import java.io.IOException;
@@ -29,6 +28,7 @@ import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.net.Clock;
 import org.hopproof.net.Fingerprint;
+import org.hopproof.net.TaskGuard;
 import org.hopproof.prover.ProverStatus.State;
 import org.hopproof.prover.budget.BudgetGroup;
 import org.hopproof.prover.budget.BudgetSettings;
@@ -83,7 +83,7 @@ public final class ProverGroup implements QuestionHandler, Closeable {
     private final Semaphore wakeups = new Semaphore(0);
     private final Consumer<LogView> syncListener = this::handleSync;
     private final CompletableFuture<Void> ready = new CompletableFuture<>();
-    private final Thread thread = new DefaultThreadFactory("committer", true).newThread(this::runCommitter);
+    private final Thread thread = TaskGuard.createThread("committer", this::runCommitter);
     private volatile @Nullable BudgetGroup budgets;
     private volatile @Nullable Replicator replicator;
     private volatile @Nullable BundlePublisher publisher;
@@ -312,6 +312,10 @@ public final class ProverGroup implements QuestionHandler, Closeable {
             if (!isStopped) {
                 LOGGER.error("the committer failed, so this host answers and commits nothing until it restarts", e);
                 provers.forEach(prover -> prover.publish(ProverStatus.of(State.FAILED, 0), null, List.of()));
+                // Whoever waits for the start reports an earlier failure.
+                if (ready.isDone()) {
+                    TaskGuard.reportFatalFailure(thread.getName(), e);
+                }
             }
             ready.completeExceptionally(e);
         } finally {

@@ -28,6 +28,7 @@ import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.net.Clock;
 import org.hopproof.net.Fingerprint;
+import org.hopproof.net.TaskGuard;
 import org.hopproof.prover.budget.BudgetReport.Status;
 import org.hopproof.prover.budget.LedgerEntry.EntryType;
 import org.hopproof.prover.budget.LedgerFiles.Content;
@@ -100,7 +101,10 @@ public final class BudgetGroup implements Closeable {
             throw e;
         }
         group.maintenance.scheduleWithFixedDelay(
-                group::refreshLimits, REFRESH_INTERVAL_SECONDS, REFRESH_INTERVAL_SECONDS, TimeUnit.SECONDS);
+                TaskGuard.guardTask(group::refreshLimits),
+                REFRESH_INTERVAL_SECONDS,
+                REFRESH_INTERVAL_SECONDS,
+                TimeUnit.SECONDS);
         if (content.checkpoint() > loggedCheckpoint) {
             // The host stopped before the log had its last charge.
             group.checkpointer.requestCheckpoint();
