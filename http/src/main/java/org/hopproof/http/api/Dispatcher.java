@@ -131,6 +131,7 @@ final class Dispatcher {
         if (hostOperation != null) {
             checkMethod(request.method(), READ_METHODS);
             String credential = parseCredential(request, query);
+            query.checkNames();
             try {
                 return credential.startsWith(Credentials.METRICS_PREFIX)
                         ? openMetrics(hostOperation, credential, query, connection)

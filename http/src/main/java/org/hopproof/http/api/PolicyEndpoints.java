@@ -47,6 +47,7 @@ record PolicyEndpoints(NodeServices services) {
     }
 
     private static JsonNode getPolicy(ApiRequest request) {
+        request.getQuery().checkNames();
         CommittedPolicy committed = request.getNode().getProver().getCurrent();
         return formatPolicy(committed.policy(), request).put("epoch", committed.getEpoch());
     }

@@ -43,6 +43,7 @@ record StatusEndpoints(Host host, NodeServices services, EventLoopMonitor eventL
     }
 
     private static Map<String, String> getMetricsCredential(ApiRequest request) {
+        request.getQuery().checkNames();
         Prover prover = request.getNode().getProver();
         String credential = prover.findMetricsCredential();
         if (credential == null) {
@@ -119,6 +120,7 @@ record StatusEndpoints(Host host, NodeServices services, EventLoopMonitor eventL
     }
 
     private NetworkStatus getNetworkStatus(ApiRequest request) {
+        request.getQuery().checkNames();
         Node node = request.getNode();
         ProverStatus status = host.getProvers().getAnswerCheck().getStatus(node.getProver());
         LeakCounts leaks = services.leaks().getCounts(node.getAsn());

@@ -182,4 +182,14 @@ class HttpStatusTest extends HttpTestBase {
         assertThat(document.findValuesAsText("$ref"))
                 .allMatch(reference -> document.at(reference.substring(1)).isObject());
     }
+
+    @Test
+    void everyReadWithACredentialRefusesAnUnknownParameter() throws Exception {
+        for (String operation : fixture.server.listOperations()) {
+            if (operation.startsWith("GET ")) {
+                String path = operation.substring("GET ".length()).replace("{asn}", "64510");
+                assertThat(fixture.getText(path + "?misspelled=1")).as(path).contains("unknown query parameter");
+            }
+        }
+    }
 }
