@@ -207,6 +207,15 @@ class HttpStandbyTest {
         assertThatThrownBy(result::join).hasMessageContaining("did not confirm the change of customers");
     }
 
+    @Test
+    void changesOfTheBudgetAndTheTokensSayThatTheyAreNotReplicated() throws Exception {
+        committer.blockOutgoingCalls();
+        for (String path : List.of("budget/reset", "tokens/rotate")) {
+            assertThat(committer.client.post(path, null, JsonNode.class).get("replicated"))
+                    .hasToString("false");
+        }
+    }
+
     private void assertSameResponse(String path) throws IOException {
         assertThat(standby.client.get(path, JsonNode.class)).isEqualTo(committer.client.get(path, JsonNode.class));
     }
