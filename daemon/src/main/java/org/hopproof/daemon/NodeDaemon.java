@@ -31,6 +31,7 @@ import org.hopproof.net.Transport;
 import org.hopproof.node.Host;
 import org.hopproof.node.HostSettings;
 import org.hopproof.node.Node;
+import org.hopproof.prover.replication.MoveFile;
 import org.hopproof.prover.replication.RejoinFile;
 import org.hopproof.prover.replication.Replicator;
 import org.hopproof.prover.replication.SharedSettings;
@@ -160,6 +161,7 @@ public final class NodeDaemon implements Closeable {
         boolean isRejoining = !Files.exists(dataDirectory.resolve(NodeStore.FILE_NAME));
         RejoinFile.restoreIfEmpty(
                 config.resolvePath(RejoinFile.FILE_NAME), dataDirectory, identityFile, environment.interceptor());
+        MoveFile.fetchLastChanges(dataDirectory, environment);
         Map<Integer, NetworkKeys> keys;
         try (NodeStore store = NodeStore.open(dataDirectory)) {
             keys = store.loadNetworks().stream().collect(Collectors.toMap(StoredNetwork::asn, StoredNetwork::keys));

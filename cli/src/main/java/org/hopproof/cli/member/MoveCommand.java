@@ -8,6 +8,7 @@ import java.util.concurrent.Callable;
 import org.hopproof.gateway.client.ClientProfile;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.net.Identity;
+import org.hopproof.prover.replication.MoveFile;
 import org.hopproof.prover.replication.RejoinFile;
 import org.hopproof.prover.store.Access;
 import org.hopproof.prover.store.DataDirectoryLock;
@@ -43,12 +44,16 @@ public final class MoveCommand implements Callable<Integer> {
                 DataDirectoryLock ignored = DataDirectoryLock.acquire(files.getDataDirectory())) {
             List<StoredNetwork> networks =
                     asnText == null ? store.loadNetworks() : List.of(NodeFiles.selectNetwork(store, asnText));
-            store.setMoveRequested(networks.stream().map(StoredNetwork::asn).toList(), true);
             if (asnText == null) {
+                if (Files.exists(files.getHostKeyFile())) {
+                    MoveFile.saveKey(files.getDataDirectory(), Identity.load(files.getHostKeyFile()), networks);
+                }
                 // With the old host's key, both hosts would answer, each from its own budget.
                 Identity.generate().save(files.getHostKeyFile());
                 Files.deleteIfExists(files.config().resolvePath(RejoinFile.FILE_NAME));
             }
+            // Last, so that a crash leaves no move under the old key.
+            store.setMoveRequested(networks.stream().map(StoredNetwork::asn).toList(), true);
             updateProfiles(files);
             Fingerprint fingerprint = files.loadFingerprint();
             report.printReport(
