@@ -4,6 +4,7 @@ import org.hopproof.core.path.LinkTokens;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.formats.bgp.PeeringRoles;
+import org.hopproof.formats.bgp.Rejections;
 import org.hopproof.router.session.RouteVerdict;
 
 /** The large communities between a router and its node. Their first field is the network's own ASN. */
@@ -24,7 +25,7 @@ public final class RouterCommunities {
     static final int AGGREGATE_PROPERTY = 7;
 
     /** {@code asn:7910:hash} on a rejection is the hash of the rejected AS path, by which another node knows the route. */
-    static final int REJECTED_PATH_FUNCTION = 7910;
+    static final int REJECTED_PATH_FUNCTION = Rejections.REJECTED_PATH_FUNCTION;
 
     /** {@code asn:9234:number} is the neighbor's role. The router may attach it and the next two on import. */
     public static final int ROLE_FUNCTION = 9234;
