@@ -19,6 +19,7 @@ import org.hopproof.formats.text.JsonValues;
 import org.hopproof.formats.text.UpdateJson;
 import org.hopproof.gateway.client.ClientProfile;
 import org.hopproof.net.Environment;
+import org.hopproof.net.KnownIssue;
 import org.hopproof.net.Polling;
 import org.hopproof.prover.budget.BudgetState;
 import org.junit.jupiter.api.AfterAll;
@@ -232,5 +233,13 @@ class VerifyCommandTest {
         CommandOutput output = runAudit(savedEvidence.replaceFirst(pattern, replacement));
         assertThat(output.out()).contains("1 failed", expectedMessage);
         assertThat(output.status()).isEqualTo(1);
+    }
+
+    /** The row is also that of the path "3 4" with the metric 0 and the preference 2. */
+    @Test
+    @KnownIssue
+    void refusesAs0InARowThatHasLostItsSpacing() throws IOException {
+        Path input = writeFile("*> 192.0.2.0/24 198.51.100.1 0 2 0 3 4 i\n");
+        assertThat(runVerify("--input", input).out()).contains("refused (malformed_path)");
     }
 }
