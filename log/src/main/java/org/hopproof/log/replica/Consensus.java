@@ -299,7 +299,7 @@ final class Consensus implements Transport, AutoCloseable {
         if (target.equals(active.getTerm().getLeaderEndpoint())) {
             catchUp.recordResponse(message);
         }
-        RaftMessage refusal = matchSearch.findLocalRefusal(target, message);
+        RaftMessage refusal = matchSearch.findLocalRefusal(target, message, file.getSnapshotIndex());
         if (refusal == null) {
             writeMessage(target, CatchUp.limitLength(message));
         } else {

@@ -22,8 +22,17 @@ public final class ForcedRecovery {
     /** Puts the new log ahead of any other. The random part orders two logs that were both forced by mistake. */
     private static final int MIN_TERM_INCREASE = 1_000_000;
 
-    /** The newest state on a disk: {@code base}, followed by the encoded commands of {@code entries}. */
-    private record Continuation(Directory base, List<byte[]> entries) {}
+    /**
+     * Bounds the growth of the term for each revision of the replica list. It covers the forced recovery that wrote the
+     * revision, another one whose log was discarded, and a million elections.
+     */
+    private static final long MAX_TERMS_PER_REVISION = 5L * MIN_TERM_INCREASE;
+
+    /**
+     * The newest state on a disk: {@code base}, followed by the encoded commands of {@code entries}. No replica wrote
+     * that state in a term above {@code maxTerm}.
+     */
+    private record Continuation(Directory base, List<byte[]> entries, long maxTerm) {}
 
     private record Replay(Directory directory, List<Block> blocks) {}
 
@@ -55,6 +64,13 @@ public final class ForcedRecovery {
             }
             Continuation continuation = selectContinuation(snapshot, image, history);
             Replay stored = replayEntries(continuation.base(), continuation.entries());
+            requireNoLaterBlocks(config, history, stored.directory().getHeight());
+            long term = continuation.maxTerm()
+                    + ThreadLocalRandom.current().nextInt(MIN_TERM_INCREASE, 2 * MIN_TERM_INCREASE);
+            if (term > Integer.MAX_VALUE - MIN_TERM_INCREASE) {
+                throw new BadInputException(config.dataDirectory() + ": the forced term " + term
+                        + " is out of range; use a replica with an intact " + RaftFile.FILE_NAME);
+            }
             List<byte[]> entries = new ArrayList<>(continuation.entries());
             entries.add(DirectoryStateMachine.encodeEntry(
                     List.of(Commands.setReplicas(stored.directory(), federationKey, federation.replicas()))));
@@ -65,14 +81,13 @@ public final class ForcedRecovery {
             history.cutAfter(stored.directory().getHeight());
             history.appendBlock(forced.blocks().get(0));
             history.syncFiles();
-            int term = image.term() + ThreadLocalRandom.current().nextInt(MIN_TERM_INCREASE, 2 * MIN_TERM_INCREASE);
             // Blocks that this history cannot store stay in the Raft log, from which another replica can store them.
             boolean isHistoryComplete =
                     history.getHeight() == forced.directory().getHeight();
             Directory base = isHistoryComplete ? forced.directory() : continuation.base();
             data.raftFile()
                     .replaceImage(RaftImage.createForced(
-                            term,
+                            (int) term,
                             image.getLastEntry().getIndex() + 1,
                             federation.replicas(),
                             Binary.encode(base::writeTo),
@@ -88,13 +103,32 @@ public final class ForcedRecovery {
         Replay replay = replayEntries(snapshot, entries);
         for (Block block : replay.blocks()) {
             if (history.contradictsHead(block.head())) {
-                return new Continuation(replayHistory(snapshot, history), List.of());
+                return createHistoryContinuation(replayHistory(snapshot, history), image);
             }
         }
         Directory extended = replayHistory(replay.directory(), history);
         return extended.getHeight() > replay.directory().getHeight()
-                ? new Continuation(extended, List.of())
-                : new Continuation(snapshot, entries);
+                ? createHistoryContinuation(extended, image)
+                : new Continuation(snapshot, entries, image.term());
+    }
+
+    /** The history stores no terms, but each forced recovery in it has raised the revision of the replica list. */
+    private static Continuation createHistoryContinuation(Directory directory, RaftImage image) {
+        long maxTerm = (directory.getReplicaRevision() + 1) * MAX_TERMS_PER_REVISION;
+        return new Continuation(directory, List.of(), Math.max(image.term(), maxTerm));
+    }
+
+    /** Fails if the replay stopped at {@code height} because the next block is damaged, and intact ones follow it. */
+    private static void requireNoLaterBlocks(ReplicaConfig config, HistoryFile history, long height)
+            throws IOException {
+        if (history.getLastHeight() > height) {
+            throw new BadInputException(config.dataDirectory() + ": block " + (height + 1) + " of "
+                    + HistoryFile.FILE_NAME + " is damaged, and " + RaftFile.FILE_NAME
+                    + " lacks it, so the blocks up to " + history.getLastHeight()
+                    + " would be lost; repair the file from another replica's or use another replica;"
+                    + " to accept the loss, copy the file and truncate it to " + history.findEndOffset(height)
+                    + " bytes");
+        }
     }
 
     private static Replay replayEntries(Directory base, List<byte[]> entries) {

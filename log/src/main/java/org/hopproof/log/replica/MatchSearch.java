@@ -14,12 +14,15 @@ import org.jspecify.annotations.Nullable;
  * Finds the last entry that a follower shares with the leader in a logarithmic count of round trips. MicroRaft moves back
  * by one entry for each refusal, so after each refusal the leader refuses twice as many of its own next requests
  * locally. A wrong refusal only makes it send entries that the follower has. Confined to the Raft thread.
+ *
+ * <p>The search passes the leader's snapshot only after the follower itself has refused that index, because a follower
+ * of release 0.3.0 does not respond to the offer of a snapshot below its commit index.
  */
 final class MatchSearch {
     private static final int MAX_STEP_COUNT = 1 << 20;
 
-    /** The requests whose previous index is {@code nextIndex} down to above {@code targetIndex} are refused locally. */
-    private record Search(int term, int stepCount, long nextIndex, long targetIndex) {}
+    /** Requests are refused locally from the previous index {@code nextIndex} down to above {@code refusedIndex - stepCount}. */
+    private record Search(int term, int stepCount, long refusedIndex, long nextIndex) {}
 
     private final Map<RaftEndpoint, Search> searches = new HashMap<>();
 
@@ -32,25 +35,24 @@ final class MatchSearch {
                     ? 1
                     : Math.min(MAX_STEP_COUNT, 2 * last.stepCount());
             long refusedIndex = refusal.getExpectedNextIndex() - 1;
-            searches.put(
-                    refusal.getSender(),
-                    new Search(refusal.getTerm(), stepCount, refusedIndex - 1, Math.max(0, refusedIndex - stepCount)));
+            searches.put(refusal.getSender(), new Search(refusal.getTerm(), stepCount, refusedIndex, refusedIndex - 1));
         }
     }
 
     /** Returns the response that the leader handles instead of sending {@code message}, or null if it must send it. */
     @Nullable
-    RaftMessage findLocalRefusal(RaftEndpoint follower, RaftMessage message) {
+    RaftMessage findLocalRefusal(RaftEndpoint follower, RaftMessage message, long snapshotIndex) {
         Search search = searches.get(follower);
         if (search == null
                 || !(message instanceof AppendEntriesRequest request)
                 || request.getTerm() != search.term()
                 || request.getPreviousLogIndex() != search.nextIndex()
-                || search.nextIndex() <= search.targetIndex()) {
+                || search.nextIndex() <= Math.max(0, search.refusedIndex() - search.stepCount())
+                || (search.nextIndex() <= snapshotIndex && snapshotIndex < search.refusedIndex())) {
             return null;
         }
         searches.put(
-                follower, new Search(search.term(), search.stepCount(), search.nextIndex() - 1, search.targetIndex()));
+                follower, new Search(search.term(), search.stepCount(), search.refusedIndex(), search.nextIndex() - 1));
         // The query sequence number 0 confirms no read.
         return RaftCodec.FACTORY
                 .createAppendEntriesFailureResponseBuilder()

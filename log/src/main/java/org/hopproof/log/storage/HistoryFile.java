@@ -77,6 +77,11 @@ public final class HistoryFile implements Closeable {
         return damagedHeight == null ? head.height() : damagedHeight - 1;
     }
 
+    /** Returns the height of the last stored block, which may be above a damaged one. */
+    public long getLastHeight() {
+        return head.height();
+    }
+
     /**
      * Stores a committed block, unless it is already stored or an earlier one is missing. Stored blocks that contradict
      * it are removed. If the chains part at an unknown earlier height, each call removes twice as many as the last.
@@ -103,16 +108,19 @@ public final class HistoryFile implements Closeable {
     /** Overwrites the damaged record of {@code block}. Returns false if the chain that is stored does not hold it. */
     private boolean repairBlock(Block block) throws IOException {
         long height = block.head().height();
-        Block previous = findBlock(height - 1);
         Block next = findBlock(height + 1);
         if (height == head.height() ? !block.head().equals(head) : next != null && !next.isSuccessorOf(block.head())) {
             return false;
         }
-        long offset =
-                previous == null ? header.length : readOffset(height - 1) + HistoryFormat.encodeBlock(previous).length;
-        writeRecord(block, offset);
+        writeRecord(block, findEndOffset(height - 1));
         damagedHeights.remove(height);
         return true;
+    }
+
+    /** Returns the offset after the block at {@code height}, or after the header if that block is not readable. */
+    public synchronized long findEndOffset(long height) throws IOException {
+        Block block = findBlock(height);
+        return block == null ? header.length : readOffset(height) + HistoryFormat.encodeBlock(block).length;
     }
 
     /** Returns the offset after the record. */

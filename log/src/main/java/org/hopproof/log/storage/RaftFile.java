@@ -145,6 +145,10 @@ public final class RaftFile implements RaftStore, Closeable {
         return index <= snapshot.getIndex() || (!tail.isEmpty() && tail.get(0).getTerm() == entryTerm);
     }
 
+    public long getSnapshotIndex() {
+        return snapshot.getIndex();
+    }
+
     public int getTerm() {
         return term;
     }

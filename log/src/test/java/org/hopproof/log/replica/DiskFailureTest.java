@@ -2,18 +2,22 @@ package org.hopproof.log.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import org.hopproof.core.BadInputException;
 import org.hopproof.log.audit.LogHistory;
 import org.hopproof.log.directory.Commands;
 import org.hopproof.log.directory.Directory;
@@ -114,6 +118,81 @@ class DiskFailureTest {
             group.start(0);
             group.listAsns(21, 22);
             assertHistoryEquals(group, 0, group.readFrom(0));
+        }
+    }
+
+    @Test
+    void forcedRecoveryFromTheHistoryAloneSupersedesTheLogOfAnEarlierOne() throws IOException {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.stop(0, 1, 2);
+            // Two runs put the term above the range from which a first forced recovery draws.
+            ForcedRecovery.forceRecovery(group.getConfig(0), group.federationKey);
+            ForcedRecovery.forceRecovery(group.getConfig(0), group.federationKey);
+            group.reboot(1, 2);
+            group.start(0, 1, 2);
+            group.waitUntilReady();
+            for (int asn = 1; asn <= 2; asn++) {
+                group.stop(1);
+                group.listAsns(asn, asn);
+                group.readFrom(0);
+                group.stop(0, 2);
+                group.eraseDisk(2);
+                flipBit(group.getConfig(0).dataDirectory().resolve(RaftFile.FILE_NAME), length -> 40);
+                Directory forced = ForcedRecovery.forceRecovery(group.getConfig(0), group.federationKey);
+                group.reboot(1);
+                group.start(0, 1, 2);
+                group.waitUntilReady();
+
+                assertThat(forced.getSize()).isEqualTo(asn);
+                assertThat(group.readFrom(1).getHead()).isEqualTo(forced.getHead());
+            }
+        }
+    }
+
+    @Test
+    void forcedRecoveryRefusesToDropTheBlocksAfterADamagedOne() throws IOException {
+        try (TestGroup group = new TestGroup(root, 1)) {
+            group.listAsns(1, 9);
+            group.stop(0);
+            Path directory = group.getConfig(0).dataDirectory();
+            Path history = directory.resolve(HistoryFile.FILE_NAME);
+            byte[] intact = Files.readAllBytes(history);
+            flipBit(directory.resolve(RaftFile.FILE_NAME), length -> 40);
+            flipBit(history, length -> length / 2);
+            byte[] damaged = Files.readAllBytes(history);
+
+            assertThatThrownBy(() -> ForcedRecovery.forceRecovery(group.getConfig(0), group.federationKey))
+                    .hasMessageContainingAll("block 5 ", "up to 9");
+            assertThat(history).hasBinaryContent(damaged);
+
+            // The manual's repair, from the shorter history of another replica.
+            Files.write(history, Arrays.copyOf(intact, 2 * intact.length / 3), StandardOpenOption.WRITE);
+            assertThat(ForcedRecovery.forceRecovery(group.getConfig(0), group.federationKey)
+                            .getSize())
+                    .isEqualTo(9);
+        }
+    }
+
+    @Test
+    void forcedRecoveryContinuesBeforeADamagedBlockOnceTheHistoryIsTruncated() throws IOException {
+        try (TestGroup group = new TestGroup(root, 1)) {
+            group.listAsns(1, 9);
+            group.stop(0);
+            Path directory = group.getConfig(0).dataDirectory();
+            Path history = directory.resolve(HistoryFile.FILE_NAME);
+            flipBit(directory.resolve(RaftFile.FILE_NAME), length -> 40);
+            flipBit(history, length -> length / 2);
+            String message = assertThrows(
+                            BadInputException.class,
+                            () -> ForcedRecovery.forceRecovery(group.getConfig(0), group.federationKey))
+                    .getMessage();
+            try (RandomAccessFile content = new RandomAccessFile(history.toFile(), "rw")) {
+                content.setLength(Long.parseLong(message.replaceAll(".* truncate it to (\\d+) bytes.*", "$1")));
+            }
+
+            assertThat(ForcedRecovery.forceRecovery(group.getConfig(0), group.federationKey)
+                            .getSize())
+                    .isEqualTo(4);
         }
     }
 
