@@ -1,21 +1,28 @@
 package org.hopproof.prover;
 
 import java.util.concurrent.CompletableFuture;
+import org.hopproof.log.client.LogView;
 import org.hopproof.prover.replication.CustomerChange;
 import org.hopproof.prover.replication.Partner;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The progress of one request that keeps the epoch, until it is saved. The log neither orders nor voids such a change,
- * and a host that has saved it cannot tell after a crash whether it was acknowledged. A host that misses it would go
- * on deciding routes from the old list. So it needs every host, which is probed before the write, and the committer is
- * sent the change at most once unless it reports a conflict.
+ * The progress of one request that leaves the providers and peers unchanged. The log neither orders nor voids a change
+ * that keeps the epoch, and a host that misses one would go on deciding routes from the old list. So every host is
+ * probed before the write, and if one does not confirm, the change gets an epoch, which shows that host that it is
+ * behind. The committer is sent the change at most once unless it reports a conflict.
  */
 final class CustomerChangeAttempt {
     enum Decision {
         WAIT,
         SAVE,
         TAKE_OVER
+    }
+
+    enum FenceCheck {
+        PENDING,
+        UNCHANGED,
+        CHANGED
     }
 
     private record Forwarding(CustomerChange change, boolean isRepeat, CompletableFuture<Boolean> isSaved) {}
@@ -25,6 +32,9 @@ final class CustomerChangeAttempt {
     private @Nullable Forwarding forwarding;
     private boolean hasForwardingFailed;
     private boolean needsAllHosts;
+    private boolean needsEpoch;
+    private int fence;
+    private @Nullable CompletableFuture<LogView> fenceSync;
 
     CustomerChangeAttempt(Prover prover) {
         this.prover = prover;
@@ -39,7 +49,7 @@ final class CustomerChangeAttempt {
         if (forwarding != null) {
             return !forwarding.isSaved().isDone();
         }
-        if (probeNanos == null) {
+        if (probeNanos == null || needsEpoch) {
             return false;
         }
         long elapsedNanos = round.nowNanos() - probeNanos;
@@ -52,7 +62,12 @@ final class CustomerChangeAttempt {
 
     /** Returns whether the change may be acknowledged only once every host has it. */
     boolean needsAllHosts() {
-        return needsAllHosts;
+        return needsAllHosts && prover.hasPartners();
+    }
+
+    /** Returns whether a host has failed the probe, so that the change must be committed in a new epoch. */
+    boolean needsEpoch() {
+        return needsEpoch;
     }
 
     /**
@@ -78,12 +93,13 @@ final class CustomerChangeAttempt {
 
     /**
      * Takes the next step for {@code change}. Raises {@link ProverUnavailableException} if it concerns customers
-     * and a host is unreachable.
+     * and the committer is unreachable.
      *
      * @param isRepeat whether the request neither changes nor names a customer
      */
     Decision advance(CustomerChange change, boolean isRepeat, boolean isCommitter, Round round) {
         needsAllHosts = !isRepeat;
+        fence = change.fence();
         Partner committer = isCommitter ? null : prover.findCommitterPartner();
         if (!isCommitter
                 && (committer == null || hasForwardingFailed || committer.isDown() || !committer.isUpgraded(true))) {
@@ -98,7 +114,9 @@ final class CustomerChangeAttempt {
             return Decision.WAIT;
         }
         if (needsAllHosts && !(prover.hasAllCopies() && prover.hasMergedAllPartners())) {
-            throw createUnconfirmedRefusal();
+            // After a conflict, the merge of the other change is still being copied to hosts that are up.
+            needsEpoch = !isWaiting(round);
+            return Decision.WAIT;
         }
         if (committer == null) {
             return Decision.SAVE;
@@ -108,15 +126,25 @@ final class CustomerChangeAttempt {
         return Decision.WAIT;
     }
 
-    private ProverUnavailableException createUnconfirmedRefusal() {
-        String host = prover.getPartners().stream()
-                .filter(partner -> !partner.hasCopy(prover.getAsn()))
-                .map(partner -> "the host at " + partner.getHost().address() + " is unreachable")
-                .findFirst()
-                .orElse("another host has not sent its copy");
-        return prover.createFailure(host
-                + ", and could not learn of a change of customers from the log. Nothing has changed; try again,"
-                + " or remove that host with 'hopproof standby remove'");
+    /** Returns whether {@link #pollFence} has been called. */
+    boolean isCheckingFence() {
+        return fenceSync != null;
+    }
+
+    /**
+     * Compares the fence of the saved change with that of a sync that is sent after the first call. Call it once every
+     * host has the change: a later takeover then includes it, but an earlier one may have planned a list without it.
+     */
+    FenceCheck pollFence(Round round) {
+        if (fenceSync == null || fenceSync.isCompletedExceptionally()) {
+            fenceSync = prover.syncLog();
+            fenceSync.thenRun(round.wakeUp());
+        }
+        if (!fenceSync.isDone() || fenceSync.isCompletedExceptionally()) {
+            return FenceCheck.PENDING;
+        }
+        LoggedNetwork logged = LoggedNetwork.find(fenceSync.join().directory(), prover.getAsn());
+        return logged != null && logged.getFence() == fence ? FenceCheck.UNCHANGED : FenceCheck.CHANGED;
     }
 
     private ProverUnavailableException createRefusal(@Nullable Partner committer) {

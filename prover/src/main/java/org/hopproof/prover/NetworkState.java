@@ -568,17 +568,18 @@ final class NetworkState {
         CustomerEdits base = network.customerEdits();
         Policy before = base.applyTo(current == null ? policy : current.policy());
         int[] namedCustomers = request.namedCustomers();
-        boolean keepsLists = current != null && current.policy().hasSameCommittedLists(policy);
-        boolean isRepeat = keepsLists
+        boolean keepsTree =
+                current != null && current.policy().hasSameCommittedLists(policy) && !next.attempt.needsEpoch();
+        boolean isRepeat = keepsTree
                 && before.equals(policy)
                 && (namedCustomers == null ? !hasUnconfirmedCustomers : namedCustomers.length == 0);
         boolean needsFence = isRepeat && mayHaveLateAppend(logged, round);
         int fence = logged.getFence();
-        int epoch = logged.getLastEpoch() + (keepsLists && !needsFence ? 0 : 1);
+        int epoch = logged.getLastEpoch() + (keepsTree && !needsFence ? 0 : 1);
         CustomerEdits edits = namedCustomers == null || hasAllAcknowledgedCustomers()
                 ? base.recordReplacement(before, policy, network.isUpgraded(), fence, epoch)
                 : base.recordChange(before, policy, IntStream.of(namedCustomers), fence, epoch);
-        if (!keepsLists) {
+        if (!keepsTree) {
             next.needsTakeover = !isCommitter(logged, round);
             CommitmentMetadata inherited = planner.inheritMetadata(logged).withCustomerEdits(edits);
             return next.needsTakeover
@@ -677,7 +678,9 @@ final class NetworkState {
             recommitTimer.reset();
         }
         if (change.request() != null) {
-            requests.activate(change.request(), change.epoch(), change.tree(), hasNewPending ? pending : null, round);
+            // The wait for the copies includes the time of a probe.
+            pendingSinceNanos = requests.activate(
+                    change.request(), change.epoch(), change.tree(), hasNewPending ? pending : null, round);
         }
     }
 

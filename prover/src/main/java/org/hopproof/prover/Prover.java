@@ -18,6 +18,7 @@ import org.hopproof.core.path.Asn;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.core.policy.Relation;
 import org.hopproof.log.client.LogMirror;
+import org.hopproof.log.client.LogView;
 import org.hopproof.log.directory.HostRecord;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.prover.budget.Budget;
@@ -224,7 +225,7 @@ public final class Prover {
 
     /**
      * Commits {@code policy} and returns its epoch once a majority of the log's replicas have it. If only customers
-     * differ, the epoch stays. A standby takes over for any other change. If it cannot ask the committer, it refuses a
+     * differ and every host confirms, the epoch stays. A standby takes over for any other change. If it cannot ask the committer, it refuses a
      * change of customers alone, and takes over to repeat the policy.
      * The future fails with a {@link BadInputException} or a {@link ProverUnavailableException}; after a timeout the
      * change may take effect until a later one is acknowledged.
@@ -465,6 +466,11 @@ public final class Prover {
     boolean isWaitingForCommitter(long elapsedNanos) {
         Partner partner = findCommitterPartner();
         return partner != null && partner.isAwaited(elapsedNanos);
+    }
+
+    /** Completes with the view of a sync that is sent after this call. */
+    CompletableFuture<LogView> syncLog() {
+        return mirror.syncNow();
     }
 
     void recordReplication() {

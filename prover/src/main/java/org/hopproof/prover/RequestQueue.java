@@ -1,6 +1,7 @@
 package org.hopproof.prover;
 
 import java.util.ArrayDeque;
+import org.hopproof.prover.CustomerChangeAttempt.FenceCheck;
 import org.hopproof.prover.store.NetworkSecrets;
 import org.hopproof.prover.store.StoredNetwork;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,7 @@ final class RequestQueue {
      * Both {@code tree} and {@code secrets} are null for a change of customers and for a budget reset.
      *
      * @param epoch the epoch that holds the change, whatever follows it before the acknowledgement
+     * @param customerChange null unless the log does not show the change, which then needs every host
      */
     private record Active(
             ChangeRequest request,
@@ -36,7 +38,9 @@ final class RequestQueue {
             @Nullable NetworkSecrets secrets,
             int epoch,
             long startNanos,
-            boolean needsAllHosts) {}
+            @Nullable CustomerChangeAttempt customerChange) {}
+
+    private static final String TAKEOVER_CAUSE = "another host of the network took over during the change";
 
     private final Prover prover;
     private final ArrayDeque<Waiting> waiting = new ArrayDeque<>(0);
@@ -68,32 +72,34 @@ final class RequestQueue {
         return prover.hasPartners() && round.syncNanos() - waiting.getFirst().arrivalNanos < 0;
     }
 
-    /** Starts to track {@code request}, whose change is on disk. */
-    void activate(
+    /** Starts to track {@code request}, whose change is on disk. Returns when its wait for the other hosts began. */
+    long activate(
             ChangeRequest request,
             int epoch,
             @Nullable CommittedPolicy tree,
             @Nullable NetworkSecrets secrets,
             Round round) {
         long startNanos = round.nowNanos();
-        boolean needsAllHosts = false;
+        CustomerChangeAttempt customerChange = null;
         if (!waiting.isEmpty() && waiting.getFirst().request.equals(request)) {
             Waiting saved = waiting.removeFirst();
-            startNanos = tree == null ? saved.attempt.getStartNanos(startNanos) : startNanos;
-            needsAllHosts = tree == null && saved.attempt.needsAllHosts();
+            startNanos =
+                    tree == null || saved.attempt.needsEpoch() ? saved.attempt.getStartNanos(startNanos) : startNanos;
+            customerChange = tree == null && saved.attempt.needsAllHosts() ? saved.attempt : null;
         }
         if (request instanceof ChangeRequest.Forwarded) {
             // The standby waits for the copies.
             request.result().complete(epoch);
-            return;
+            return startNanos;
         }
-        active = new Active(request, tree, secrets, epoch, startNanos, needsAllHosts);
+        active = new Active(request, tree, secrets, epoch, startNanos, customerChange);
         isInEffect = tree == null && secrets == null;
+        return startNanos;
     }
 
     /**
      * Acknowledges the active request once it is in effect here and on the hosts that reply, or fails it if the log took
-     * another host's change. Returns whether it still waits for a host.
+     * another host's change. Returns whether it still waits for a host or a sync.
      *
      * @param needsNewEpoch whether the current commitment contradicts the secrets, whose change then waits for the next
      */
@@ -107,7 +113,7 @@ final class RequestQueue {
                     || (active.secrets() != null && logged.isLogged(active.secrets()));
             if (!isInEffect) {
                 if (!logged.hasPendingChange(network) || !round.host().equals(logged.findCommitter())) {
-                    failActive("another host of the network took over during the change");
+                    failActive(TAKEOVER_CAUSE);
                 }
                 return false;
             }
@@ -125,18 +131,29 @@ final class RequestQueue {
                         active.secrets(),
                         prover.getStatus().epoch(),
                         active.startNanos(),
-                        false);
+                        null);
                 prover.copyToPartners();
             }
         }
-        if (prover.isWaitingForCopies(round.nowNanos() - active.startNanos())) {
+        CustomerChangeAttempt customerChange = active.customerChange();
+        if (customerChange == null || !customerChange.isCheckingFence()) {
+            if (prover.isWaitingForCopies(round.nowNanos() - active.startNanos())) {
+                return true;
+            }
+            if (customerChange != null && !prover.hasAllCopies()) {
+                failActive("another host of the network did not confirm the change of customers");
+                return false;
+            }
+            prover.recordReplication();
+        }
+        FenceCheck check = customerChange == null ? FenceCheck.UNCHANGED : customerChange.pollFence(round);
+        if (check == FenceCheck.PENDING) {
             return true;
         }
-        if (active.needsAllHosts() && !prover.hasAllCopies()) {
-            failActive("another host of the network did not confirm the change of customers");
+        if (check == FenceCheck.CHANGED) {
+            failActive(TAKEOVER_CAUSE);
             return false;
         }
-        prover.recordReplication();
         active.request().result().complete(active.epoch());
         active = null;
         return false;

@@ -12,7 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.net.KnownIssue;
@@ -76,27 +76,84 @@ class FencingTest extends StandbyTestBase {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void refusesTheCustomerChangesOfBothSidesOfAPartitionAndKeepsThemOutOfTheLog(boolean isReplacement) {
+    void customerChangeInAPartitionStopsTheStandbyUntilItHasTheChange(boolean isReplacement) {
         first.getProver(1).setPolicy(withCustomers(5, 6)).join();
         long height = fixture.log.getDirectory().getHeight();
         setPartitioned(true);
-        Function<TestHost, CompletableFuture<Integer>> change =
-                host -> isReplacement ? host.getProver(1).setPolicy(withCustomers(5, 8)) : addCustomer(host, 8);
-        for (TestHost host : List.of(first, second)) {
-            assertThatThrownBy(change.apply(host)::join)
-                    .hasCauseInstanceOf(ProverUnavailableException.class)
-                    .hasMessageContaining("is unreachable")
-                    .hasMessageContaining("Nothing has changed; try again");
-            assertThat(host.getProver(1).getPolicy()).isEqualTo(withCustomers(5, 6));
-        }
+        Supplier<CompletableFuture<Integer>> change =
+                () -> isReplacement ? second.getProver(1).setPolicy(withCustomers(5, 6, 8)) : addCustomer(second, 8);
+        assertThatThrownBy(change.get()::join)
+                .hasCauseInstanceOf(ProverUnavailableException.class)
+                .hasMessageContaining("is unreachable")
+                .hasMessageContaining("Nothing has changed; try again");
+        assertThat(second.getProver(1).getPolicy()).isEqualTo(withCustomers(5, 6));
+        assertThat(fixture.log.getDirectory().getHeight()).isEqualTo(height);
+
+        assertThat(first.getProver(1).setPolicy(withCustomers(6, 7)).join()).isEqualTo(2);
+        assertThat(first.getProver(1).isReplicated()).isFalse();
+        waitUntil(() -> second.getProver(1).getStatus().state() == ProverStatus.State.CATCHING_UP);
+        assertThatThrownBy(change.get()::join).hasCauseInstanceOf(ProverUnavailableException.class);
+        height = fixture.log.getDirectory().getHeight();
 
         setPartitioned(false);
         waitUntilReplicated();
-        assertThat(change.apply(second).join()).isEqualTo(1);
+        List.of(first, second).forEach(host -> waitUntilProves(host, withCustomers(6, 7)));
+        assertThat(change.get().join()).isEqualTo(2);
         for (TestHost host : List.of(first, second)) {
-            waitUntilProves(host, isReplacement ? withCustomers(5, 8) : withCustomers(5, 6, 8));
+            waitUntilProves(host, isReplacement ? withCustomers(5, 6, 8) : withCustomers(6, 7, 8));
         }
         assertThat(fixture.log.getDirectory().getHeight()).isEqualTo(height);
+    }
+
+    @Test
+    void standbyChangesCustomersWhileAThirdHostIsDown() throws IOException {
+        TestHost third = addStandby();
+        third.stop();
+        int epoch = fixture.getLoggedEpoch(1);
+        assertThat(addCustomer(second, 8).join()).isEqualTo(epoch + 1);
+        assertThat(second.getProver(1).isReplicated()).isFalse();
+        third.start();
+        List.of(first, second, third).forEach(host -> waitUntilProves(host, withCustomers(8)));
+    }
+
+    @Test
+    void conflictingCustomerChangesOfThreeHostsAllApplyAndStayOutOfTheLog() throws IOException {
+        List<TestHost> hosts = List.of(first, second, addStandby());
+        waitUntil(() -> hosts.stream()
+                .flatMap(host -> host.getProver(1).getHosts().stream())
+                .allMatch(host -> host.isReachable() && host.isCurrent()));
+        int epoch = fixture.getLoggedEpoch(1);
+        for (int round = 0; round < 10; round++) {
+            int firstCustomer = 100 + 3 * round;
+            IntStream.range(0, 3)
+                    .mapToObj(index -> addCustomer(hosts.get(index), firstCustomer + index))
+                    .toList()
+                    .forEach(result -> assertThat(result.join()).isEqualTo(epoch));
+        }
+        hosts.forEach(host ->
+                waitUntilProves(host, withCustomers(IntStream.range(100, 130).toArray())));
+    }
+
+    @Test
+    void repetitionOfAnUnconfirmedCustomerChangeCommitsAnEpoch() {
+        first.getProver(1).setSealing(false).join();
+        assertThatThrownBy(saveUnconfirmed(withCustomers(7))::join).hasMessageContaining("may still take effect");
+        assertThat(first.getProver(1).setPolicy(withCustomers(7)).join()).isEqualTo(3);
+        waitUntil(() -> second.getProver(1).getStatus().state() == ProverStatus.State.CATCHING_UP);
+    }
+
+    @Test
+    void listFromAnOldDiskReplacesTheCustomersOfAnUnreachableStandby() throws IOException {
+        Path oldDisk = copyDisk(first);
+        waitUntilReplicated();
+        second.getProver(1).setPolicy(withCustomers(5)).join();
+        second.getProver(1).setPolicy(withCustomers(5, 7)).join();
+        setPartitioned(true);
+        restartOn(first, oldDisk);
+        first.getProver(1).setPolicy(withCustomers(6)).join();
+        setPartitioned(false);
+        waitUntilReplicated();
+        List.of(first, second).forEach(host -> waitUntilProves(host, withCustomers(6)));
     }
 
     @ParameterizedTest
@@ -104,8 +161,6 @@ class FencingTest extends StandbyTestBase {
     void takeoverVoidsTheCustomerChangeThatTheStandbyDidNotConfirm(boolean isReplacement) {
         first.getProver(1).setPolicy(withCustomers(5, 6)).join();
         assertThatThrownBy(saveUnconfirmed(withCustomers(6, 7))::join).hasMessageContaining("may still take effect");
-        assertThatThrownBy(first.getProver(1).setPolicy(withCustomers(6, 7))::join)
-                .hasMessageContaining("is unreachable");
         // The new provider makes the standby take over, without having seen that AS7 replaced AS5.
         Policy expected = new Policy(1, asns(3), NONE, asns(5, 6, 8));
         assertThat(second.getProver(1)
@@ -116,6 +171,27 @@ class FencingTest extends StandbyTestBase {
         waitUntilReplicated();
         List.of(first, second).forEach(host -> waitUntilProves(host, expected));
         assertThat(fixture.getLoggedEpoch(1)).isEqualTo(2);
+    }
+
+    @Test
+    void customerChangeThatAConcurrentTakeoverVoidsIsNotAcknowledged() {
+        waitUntil(() -> second.getProver(1).hasMergedAllPartners());
+        Policy expected = withProviders(1, 3);
+        AtomicInteger evaluationCount = new AtomicInteger();
+        CompletableFuture<Integer> result = first.getProver(1)
+                .updatePolicy(
+                        policy -> {
+                            // The second evaluation follows the probe, and precedes the write under the old fence.
+                            if (evaluationCount.incrementAndGet() == 2) {
+                                second.getProver(1).updatePolicy(unused -> expected);
+                                waitUntil(() -> expected.equals(
+                                        second.getProver(1).getNetwork().findLatestPolicy()));
+                            }
+                            return withCustomers(8);
+                        },
+                        asns(8));
+        assertThatThrownBy(result::join).hasMessageContaining("another host of the network took over");
+        List.of(first, second).forEach(host -> waitUntilProves(host, expected));
     }
 
     @Test

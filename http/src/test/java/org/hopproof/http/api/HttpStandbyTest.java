@@ -103,6 +103,10 @@ class HttpStandbyTest {
     void fetchesEachKindOfMissedChangeBeforeItResponds() throws Exception {
         committer.changePolicy("add_peers = [64502]");
         assertSameResponse("policy");
+        committer.changePolicy("add_customers = [64503]");
+        assertSameResponse("policy");
+        committer.changePolicy("remove_customers = [64503]");
+        assertSameResponse("policy/suggestion");
         saveUnconfirmedCustomers(64503);
         assertSameResponse("policy");
         saveUnconfirmedCustomers();
@@ -169,6 +173,13 @@ class HttpStandbyTest {
     void refusesReadsWithoutTheCopyOfTheLoggedEpoch() throws Exception {
         standby.blockOutgoingCalls();
         committer.changePolicy("add_peers = [64502]");
+        assertReadsRefused();
+    }
+
+    @Test
+    void refusesReadsWithoutTheCopyOfAnAcknowledgedChangeOfCustomers() throws Exception {
+        standby.blockOutgoingCalls();
+        committer.changePolicy("add_customers = [64503]");
         assertReadsRefused();
     }
 
