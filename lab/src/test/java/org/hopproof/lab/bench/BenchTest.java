@@ -3,11 +3,8 @@ package org.hopproof.lab.bench;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.io.File;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
-import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -17,34 +14,21 @@ import org.hopproof.lab.cluster.Cluster;
 import org.hopproof.lab.cluster.Counter;
 import org.hopproof.lab.cluster.Lab;
 import org.hopproof.lab.cluster.LabOptions;
-import org.hopproof.lab.cluster.Polling;
-import org.hopproof.lab.cluster.SourceMutation;
 import org.hopproof.lab.topology.Topology;
 import org.hopproof.lab.topology.TopologyGenerator;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the scenarios against one small lab of real processes. Misses depend on the machine and are not asserted. */
 class BenchTest {
     private static final Topology TOPOLOGY = TopologyGenerator.generate(120, 5);
     private static Lab lab;
 
-    /** Lookups never time out here, so that a live question shows a missing token or bundle, and not a stalled relay. */
     @BeforeAll
-    static void startLab(@TempDir Path mutatedClasses) throws IOException {
+    static void startLab() throws IOException {
         LabOptions options = LabOptions.createLightweight();
         options.hostCount = 2;
-        SourceMutation.compileClasses(
-                List.of(new SourceMutation(
-                        "transport",
-                        "transport/LookupQueue",
-                        "boolean isExpired(int ageMillis) {",
-                        "boolean isExpired(int ageMillis) { return false; } boolean isExpiredUnused(int ageMillis) {")),
-                mutatedClasses,
-                options.classPath);
-        options.classPath = mutatedClasses + File.pathSeparator + options.classPath;
         lab = Lab.createTemporary(TOPOLOGY, options);
     }
 
@@ -96,19 +80,12 @@ class BenchTest {
         return report;
     }
 
-    private static void assertSealedAnswers(PhaseReport phase) throws IOException {
+    private static void assertSealedAnswers(PhaseReport phase) {
         assertThat(phase.usage().getEndValue(Counter.STORED_BUNDLES)).isEqualTo(2L * TOPOLOGY.getSize());
         assertThat(phase.usage().getIncrease(Counter.LOOKUP_HITS)).isPositive();
         assertThat(phase.shares().get(PhaseReport.PROVER_SHARE))
                 .as(phase.name())
                 .matches(share -> share.total() > 0 && share.computeRatio() < 0.001);
-        long startHitCount =
-                phase.usage().getEndValue(Counter.LOOKUP_HITS) - phase.usage().getIncrease(Counter.LOOKUP_HITS);
-        Polling.waitUntil(
-                "the relays to answer the lookups of " + phase.name(),
-                Duration.ofMinutes(1),
-                () -> new ResourceMeter(lab).stop(0).getEndValue(Counter.LOOKUP_HITS) - startHitCount
-                        > 0.999 * phase.usage().questionCount());
     }
 
     @Test

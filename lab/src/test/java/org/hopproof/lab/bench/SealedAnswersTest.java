@@ -13,11 +13,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.PrimitiveIterator;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.hopproof.core.verdict.Reason;
-import org.hopproof.core.verdict.Result;
 import org.hopproof.core.verdict.Verdict;
 import org.hopproof.formats.text.PolicyChange;
 import org.hopproof.formats.text.PolicyList;
@@ -35,7 +33,6 @@ import org.hopproof.lab.topology.TrafficPatterns;
 import org.hopproof.lab.workload.LoadDriver;
 import org.hopproof.lab.workload.LoadReport;
 import org.hopproof.lab.workload.LoadRun;
-import org.hopproof.lab.workload.ResultInspector;
 import org.hopproof.lab.workload.StoredLinkTokens;
 import org.hopproof.lab.workload.Workload.Operation;
 import org.hopproof.net.FileTrees;
@@ -56,10 +53,6 @@ class SealedAnswersTest {
     private static final TrafficPatterns PATTERNS = new TrafficPatterns(new RoutePlanner(TOPOLOGY, 21, 0.1));
     private static final List<String> RELAYS = List.of("relay-0", "relay-1");
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
-
-    /** The wait below which a host's admission control refuses no request outside a sustained overload. */
-    private static final Duration MIN_REFUSAL_WAIT = Duration.ofMillis(30);
-
     private static final int MAX_FILE_BYTES = 1000;
     private static final LabOptions OPTIONS = LabOptions.createLightweight();
 
@@ -322,13 +315,6 @@ class SealedAnswersTest {
         return usage;
     }
 
-    /** A stalled host must refuse a request that has waited too long to be decided by its deadline. */
-    private static boolean isExpiredRequest(Result result, long latencyNanos) {
-        return result.reason == Reason.OVERLOADED
-                && result.detail == null
-                && latencyNanos >= MIN_REFUSAL_WAIT.toNanos();
-    }
-
     /** Announces a route from every origin to a cold verifier of host-0, and waits until each has the oracle's verdict. */
     private static ResourceUsage decideTable() throws IOException {
         int verifier = coldVerifiers.nextInt();
@@ -336,7 +322,6 @@ class SealedAnswersTest {
                 "table", PATTERNS.planResets(new int[] {verifier}, TOPOLOGY.getSize() - 1), Operation.ANNOUNCE, 0.5);
         VerdictChecker checker = new VerdictChecker(TOPOLOGY, true);
         RouteTracker tracker = new RouteTracker(table, checker, (first, second) -> 0);
-        List<String> refusals = new CopyOnWriteArrayList<>();
         ResourceMeter meter = new ResourceMeter(lab);
         try (LoadDriver driver = LoadDriver.connect(
                 List.of(lab.getRouterProfile(TOPOLOGY.getAsn(verifier))),
@@ -344,21 +329,15 @@ class SealedAnswersTest {
                 TIMEOUT,
                 LoadDriver.DEFAULT_SEND_INTERVAL)) {
             driver.setChangeInspectors(tracker::createChangeInspector);
-            LoadRun run = driver.prepareRun(table, new StoredLinkTokens(lab), () -> {
-                ResultInspector inspector = tracker.createInspector();
-                return (index, result, latencyNanos) -> {
-                    inspector.onResult(index, result, latencyNanos);
-                    if (result.verdict == Verdict.REFUSED && !isExpiredRequest(result, latencyNanos)) {
-                        refusals.add(result.reason + " after " + latencyNanos + " ns: " + result.detail);
-                    }
-                };
-            });
+            LoadRun run = driver.prepareRun(table, new StoredLinkTokens(lab), tracker::createInspector);
             long startNanos = System.nanoTime();
             tracker.setStartNanos(startNanos);
             run.start(startNanos);
             LoadReport report = run.awaitReport();
             assertThat(report.getResultCount()).isEqualTo(TOPOLOGY.getSize() - 1);
-            assertThat(refusals).isEmpty();
+            assertThat(report.getCount(Verdict.REFUSED))
+                    .as("refusals among %s", report.getTimeline().countMissesByTime())
+                    .isZero();
             assertThat(List.of(Reason.BAD_PROOF, Reason.PEERING_UNCONFIRMED, Reason.BUDGET_EXCEEDED))
                     .allMatch(reason -> report.getCount(reason) == 0);
             Polling.waitUntil("a decided verdict for every route", TIMEOUT, tracker::isSettled);

@@ -86,22 +86,13 @@ class StandbyLabTest {
         return Update.of(Role.OBSERVER, IntStream.of(upward).sorted().toArray());
     }
 
-    /**
-     * A slow machine may miss the deadline, which this test does not measure. A host that stalls for longer than the
-     * deadline then counts as down, so {@code unreachable} is repeated only after this update has missed its deadline.
-     */
+    /** A slow machine may miss the deadline, which this test does not measure. */
     private static Result verifyInTime(ClientProfile profile, Update update) throws IOException {
-        AtomicBoolean hasTimedOut = new AtomicBoolean();
-        return Polling.waitForValue("a result in time", TIMEOUT, () -> {
-            Result result = client.verify(profile, update, false).join();
-            if (result.reason == Reason.TIMEOUT) {
-                hasTimedOut.set(true);
-            }
-            boolean isLate = result.reason == Reason.TIMEOUT
-                    || result.reason == Reason.OVERLOADED
-                    || (result.reason == Reason.UNREACHABLE && hasTimedOut.get());
-            return isLate ? Optional.empty() : Optional.of(result);
-        });
+        return Polling.waitForValue(
+                "a result in time",
+                TIMEOUT,
+                () -> Optional.of(client.verify(profile, update, false).join())
+                        .filter(result -> result.reason != Reason.TIMEOUT && result.reason != Reason.OVERLOADED));
     }
 
     private static ClientProfile findProfileAvoiding(int asn, String hostName) {
