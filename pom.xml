@@ -34,6 +34,7 @@
     <module>lab-cli</module>
     <module>promises</module>
     <module>benchmarks</module>
+    <module>known-issues</module>
   </modules>
 
   <properties>
