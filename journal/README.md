@@ -1,6 +1,6 @@
 # Journal
 
-Each file records one design decision: the problem, the options with their numbers, and what failed. It describes the code of its time;
+Each file records one [bug](#bugs), or one design decision: the problem, the options with their numbers, and what failed. It describes the code of its time;
 the [manual](../docs/README.md) describes the present.
 
 ## Commitments and privacy
@@ -97,3 +97,174 @@ the [manual](../docs/README.md) describes the present.
 - [performance-0.1.0](performance-0.1.0.md): The figures of release 0.1.0. **Superseded** by [performance-history](performance-history.md).
 - [performance-history](performance-history.md): The figures of commit 605fa24. **Superseded** by [performance](../docs/reference/performance.md).
 - [performance-0.3.0](performance-0.3.0.md): Release 0.3.0 against 0.2.0 and the first version, and the figures of commits 3e015ca, 896ac7d and 6530279.
+- [performance-0.4.0](performance-0.4.0.md): What the fixes of release 0.4.0 cost.
+
+## Bugs
+
+- [admission-file-has-retired-keys](bug-admission-file-has-retired-keys.md): `admission.json` kept the retired keys after `rotate keys`, and the documented remedy admitted them again.
+- [alerts-miss-conditions](bug-alerts-miss-conditions.md): Two alerts could not fire on their conditions.
+- [answer-token-outlives-key](bug-answer-token-outlives-key.md): An old link token kept proving a peering after its overlap, through an answer token.
+- [as-set-aggregate](bug-as-set-aggregate.md): In FRR, rejecting a more specific prefix withdrew the router's whole `as-set` aggregate.
+- [as0-in-table-row](bug-as0-in-table-row.md): A table row whose path has AS 0 second was shortened, and became `valid`.
+- [aspa-interrupted-download](bug-aspa-interrupted-download.md): One interrupted ASPA download pinned the old records until the validator's tag changed.
+- [aspa-record-of-new-member](bug-aspa-record-of-new-member.md): A public ASPA record kept rejecting a new member's route if the same sync also brought a revocation.
+- [aspa-unchanged-tag](bug-aspa-unchanged-tag.md): A healthy validator's ASPA records went stale while its payload did not change.
+- [audit-ineffective-block](bug-audit-ineffective-block.md): `audit` accepted an appended empty block or a replayed listing, which no replica would store.
+- [audit-unproven-claims](bug-audit-unproven-claims.md): `audit` confirmed edited evidence and named an innocent leaker, and failed some true evidence.
+- [backup-omits-enforcement](bug-backup-omits-enforcement.md): Backups omitted the enforcement settings, so a restored report-only node rejected routes.
+- [backup-omits-queued-requests](bug-backup-omits-queued-requests.md): A backup omitted queued rotations, so a restore revived the replaced credential.
+- [backup-outdated-by-recommit](bug-backup-outdated-by-recommit.md): A backup stopped restoring the policy once the node had committed again by itself.
+- [backup-passphrase-changes](bug-backup-passphrase-changes.md): After a restore, `backup` drew a new passphrase without saying so.
+- [behind-host-disables-sealing](bug-behind-host-disables-sealing.md): `policy set` on a host that was only behind turned sealing off and dropped the provider claim.
+- [blocked-committer](bug-blocked-committer.md): A host whose disk failed or hung ignored blocks, rotations, new epochs and its own removal, while it reported healthy.
+- [bmp-half-open-session](bug-bmp-half-open-session.md): After a BMP router's power loss, its old leaks stayed listed.
+- [bmp-local-as](bug-bmp-local-as.md): Over BMP no leak of an FRR neighbor with `local-as` was reported.
+- [bmp-missing-path-ids](bug-bmp-missing-path-ids.md): Over BMP, a router that omits ADD-PATH identifiers causes missing and stale leaks (partly open).
+- [bmp-shared-link-local-address](bug-bmp-shared-link-local-address.md): Over BMP the second of two neighbors with one link-local address got no verdicts.
+- [bounce-at-orderly-stop](bug-bounce-at-orderly-stop.md): An orderly stop of a host left live questions from a distant site undecided.
+- [bundle-offer-dropped](bug-bundle-offer-dropped.md): After a `move`, `status` reported the bundle on none of its relays, although both held it.
+- [cache-growth-exhausts-heap](bug-cache-growth-exhausts-heap.md): One client's announcements ended a node with a small heap in `OutOfMemoryError`.
+- [client-close-race](bug-client-close-race.md): A `VerifyClient` future never completed if another thread closed the client.
+- [client-denied-session](bug-client-denied-session.md): `VerifyClient` kept a denied session, and refused the valid credential.
+- [concurrent-first-changes](bug-concurrent-first-changes.md): Of two concurrent first changes of a policy, the second erased the list that it omitted.
+- [confederation-alternative](bug-confederation-alternative.md): In a confederation, another member's route was returned as the router's own eBGP route.
+- [crlf-lookahead](bug-crlf-lookahead.md): A truncated JSON line with CRLF aborted a whole batch, and a valid CRLF file could fail.
+- [customers-ordered-by-clock](bug-customers-ordered-by-clock.md): An earlier list of customers from a host whose clock was ahead replaced a later one.
+- [damaged-history-blocks](bug-damaged-history-blocks.md): One damaged block on each replica, at different heights, lost all later history.
+- [damaged-incident](bug-damaged-incident.md): One flipped bit in `incidents.db` kept the node from starting.
+- [dampened-alternative](bug-dampened-alternative.md): With FRR's `bgp dampening`, a prefix with a leak uses a suppressed route, even after its withdrawal (open).
+- [dead-threads](bug-dead-threads.md): A thread or periodic task that failed stayed dead, often without a log line and with a healthy status.
+- [descriptor-exhaustion](bug-descriptor-exhaustion.md): A few seconds without file descriptors stopped log syncs and replication until a restart.
+- [earlier-mode-wins](bug-earlier-mode-wins.md): An earlier `enforce` on another host overrode a later acknowledged `report-only`.
+- [early-replica-list](bug-early-replica-list.md): Hosts and the operator abandoned the running voters as soon as a new replica list was published.
+- [eased-tests](bug-eased-tests.md): Several tests had been eased when the code that they cover was rewritten.
+- [empty-configuration](bug-empty-configuration.md): An empty `node.toml` loaded as the defaults, which dropped its privacy limits.
+- [empty-list-argument](bug-empty-list-argument.md): `policy set --providers ""`, as from an unset shell variable, emptied the list.
+- [enforcement-status-500](bug-enforcement-status-500.md): An enforcement change on a full disk got status 500.
+- [enhanced-route-refresh](bug-enhanced-route-refresh.md): The node offered enhanced route refresh, but purged no stale route.
+- [even-voter-quorum](bug-even-voter-quorum.md): Four voters committed on two, so growing from three replicas to five could lose an acknowledged commitment.
+- [exemption-test-deadline](bug-exemption-test-deadline.md): A test had to observe every router within an exemption of 20 s.
+- [failed-change-returns-after-rejoin](bug-failed-change-returns-after-rejoin.md): A failed change replaced a later acknowledged policy when the committer rejoined from an empty disk.
+- [failed-customer-change-returns](bug-failed-customer-change-returns.md): A failed change of customers could apply after a later acknowledged change.
+- [failed-write-snapshot](bug-failed-write-snapshot.md): One failed write at a snapshot index dropped an acknowledged commitment on that replica, and forked the log.
+- [final-peer-claims](bug-final-peer-claims.md): Peer claims that did not open were final for their epochs, so `open_peerings` and a late key never reached a verifier that had seen the peering.
+- [first-as-unchecked](bug-first-as-unchecked.md): The first AS was unchecked in one-line collector JSON, and in collector records over the HTTP API.
+- [forced-recovery-damaged-block](bug-forced-recovery-damaged-block.md): A forced recovery from `history.log` dropped every block after a damaged one.
+- [forced-recovery-history](bug-forced-recovery-history.md): `force-recovery` erased the whole history if that was longer than the readable `raft.wal`.
+- [forced-term-from-history](bug-forced-term-from-history.md): A forced recovery from `history.log` alone could be replaced by a stale replica's log.
+- [former-neighbors-leave-bundle](bug-former-neighbors-leave-bundle.md): Switching sealing off and on dropped former neighbors from the bundle.
+- [frr-graceful-restart](bug-frr-graceful-restart.md): FRR's graceful restart can keep a withdrawn leak in the kernel, or defer route selection for 360 s (open).
+- [frr-lost-routes](bug-frr-lost-routes.md): A burst of leaks, or a graceful restart, made FRR lose valid routes.
+- [full-disk-advises-restore](bug-full-disk-advises-restore.md): A full temporary directory was reported as a damaged store, with the advice to replace it.
+- [half-open-connections](bug-half-open-connections.md): 16 half-open connections at one replica cut a host off from the whole log.
+- [healthy-host-called-unreachable](bug-healthy-host-called-unreachable.md): Concurrent changes of customers were refused because a healthy host was "unreachable".
+- [host-key-rotation-drops-changes](bug-host-key-rotation-drops-changes.md): Rotating one host's key dropped the changes that its partner had acknowledged meanwhile.
+- [incident-save-limit](bug-incident-save-limit.md): At most 500 incidents a second were saved, so a crash lost incidents that had been listed.
+- [inherited-prefix](bug-inherited-prefix.md): A route in the output of Junos or BIRD could be reported under the previous route's prefix.
+- [internal-alias-ignored](bug-internal-alias-ignored.md): In FRR a leak removed a valid IPv4 route from an IPv6 iBGP session, despite its alias.
+- [interrupted-replacement](bug-interrupted-replacement.md): A replacement never completed if the leader changed while only the new replica had the entry that adds it.
+- [lagging-follower](bug-lagging-follower.md): A lagging follower stopped the log for one round trip for each entry that it lacked.
+- [late-append-after-old-disk](bug-late-append-after-old-disk.md): An append from before a restart on an old disk replaced a later acknowledged policy.
+- [late-first-charge](bug-late-first-charge.md): The collusion benchmark counted a subject's late first charge as a second one.
+- [late-prover-narrows-admission](bug-late-prover-narrows-admission.md): One late prover could narrow the admission window for all provers of an event loop.
+- [late-retraction](bug-late-retraction.md): In a large table with a stopped node on the paths, an outdated `leak_proven` lasted 38 s.
+- [late-window-recovery](bug-late-window-recovery.md): After a round trip grows by 35 ms with jitter, the lookup window collapses late, and loses 22% in the fourth second (open).
+- [live-answer-hides-peer-key](bug-live-answer-hides-peer-key.md): A cached live answer kept sealed answers from proving a peering while a peer's node was down.
+- [log-sync-gap](bug-log-sync-gap.md): On 2 cores a node once had no log sync for 30 s, and the cause is unknown.
+- [longer-route-holds-window](bug-longer-route-holds-window.md): A round trip that grew by 35 to 60 ms held lookups at a quarter of their rate until the load paused.
+- [lookup-blocks-api](bug-lookup-blocks-api.md): Four bad look-ups with the router credential blocked the operator's API for minutes.
+- [lossy-datagram-path](bug-lossy-datagram-path.md): A UDP path between relays stayed in use however many datagrams it lost.
+- [lost-listing](bug-lost-listing.md): After a forced recovery that lost a listing, no member could change its policy.
+- [missed-replacement](bug-missed-replacement.md): A replica that was down during `log replace` denied the new replicas.
+- [move-evicts-current-hosts](bug-move-evicts-current-hosts.md): `move` from an outdated backup stopped the only hosts that had the commitment.
+- [move-refills-budget](bug-move-refills-budget.md): After a `move`, an old backup refilled the privacy budget.
+- [no-start-on-full-disk](bug-no-start-on-full-disk.md): A node that worked on a full disk could not restart on it.
+- [old-disk-drops-customers](bug-old-disk-drops-customers.md): An old disk or backup of a network's only host drops changes of customers, unnoticed.
+- [old-disk-enforces](bug-old-disk-enforces.md): An old disk turned report-only back into enforce, unnoticed.
+- [old-disk-repeats-rotate-all](bug-old-disk-repeats-rotate-all.md): An old disk ran a queued `rotate all` again, which revived a replaced credential.
+- [old-disk-single-voter](bug-old-disk-single-voter.md): An old disk from a time with one voter made a second leader.
+- [old-disk-undoes-reset](bug-old-disk-undoes-reset.md): An old disk undid a budget reset for a querier, despite a current copy of the ledger.
+- [oversized-route](bug-oversized-route.md): In FRR, a leak in an UPDATE of about 65,485 bytes or more stays in use (open).
+- [page-covering-exemption](bug-page-covering-exemption.md): The page gave no hint that the exemption of a covering prefix matches nothing.
+- [page-double-click](bug-page-double-click.md): A double-click removed two exemptions, or unblocked two queriers.
+- [page-enforcement-without-session](bug-page-enforcement-without-session.md): The page showed "enforce; leaks: 0" for a router without a session, or a stopped node.
+- [page-erased-text](bug-page-erased-text.md): Submitting one form of the page erased the text of the other.
+- [page-evidence-without-leak](bug-page-evidence-without-leak.md): An incident's evidence file could say `valid` or `unknown`.
+- [page-expiry-formats](bug-page-expiry-formats.md): The page refused `7d` and its own time format as an expiry.
+- [page-keeps-role](bug-page-keeps-role.md): The page applied the role of a clicked or pasted route to the next route.
+- [page-late-log-warning](bug-page-late-log-warning.md): The page said "in sync" for 25 s after the log had lost its quorum.
+- [page-omitted-queriers](bug-page-omitted-queriers.md): The page silently listed only 50 queriers, and only the last pending block.
+- [page-replaced-exemption](bug-page-replaced-exemption.md): Exempting a prefix again on the page silently dropped the expiry and the comment.
+- [page-result-under-other-input](bug-page-result-under-other-input.md): The page showed a result under a path or role that it was not for.
+- [page-tokens-after-sign-out](bug-page-tokens-after-sign-out.md): After a sign-out, the next network saw the previous one's route and link tokens.
+- [page-unacknowledged-switch](bug-page-unacknowledged-switch.md): The page showed a mode switch as failed although it took effect, or the old mode after a saved one.
+- [page-unknown-as-none](bug-page-unknown-as-none.md): The page showed lists that it had not loaded as empty, and leaks with a lapsed proof as ended.
+- [paging-moved-routes](bug-paging-moved-routes.md): Paging skipped leaking routes that moved to another incident between two pages.
+- [partial-listing](bug-partial-listing.md): `list-asns` past the limit failed, but had permanently listed a part of its ASNs.
+- [pasted-rejection](bug-pasted-rejection.md): BIRD's listing of a rejected prefix was refused as holding two routes.
+- [pre-vote-deadlock](bug-pre-vote-deadlock.md): Two healthy replicas of three never elected a leader if one had the higher term and the other the longer log.
+- [probe-counted-as-miss](bug-probe-counted-as-miss.md): A relay counted a host's probes as lookup misses, so a stall failed `SealedAnswersTest`.
+- [public-provider-at-standby](bug-public-provider-at-standby.md): A provider that had reached `public_threshold` was not exempt from the budget at the network's other hosts.
+- [queued-rotation-dropped](bug-queued-rotation-dropped.md): A queued rotation was deleted without effect after a later request on another host.
+- [readded-replica](bug-readded-replica.md): A replica that was removed and added again exited at every start, while it counted as a voter.
+- [readmission-accepts-old-secrets](bug-readmission-accepts-old-secrets.md): After a second admission or a forced recovery, old disks and removed hosts counted as current.
+- [readmission-enables-sealing](bug-readmission-enables-sealing.md): A second admission undid `sealing disable`.
+- [reads-ignore-standby](bug-reads-ignore-standby.md): With two profiles, `verify`, `routes`, `incidents` and `enforcement show` stayed on a first host that lacked the log.
+- [ready-before-warm](bug-ready-before-warm.md): A node reported itself ready about 20 s before it could meet deadlines, and drew routers from a warm standby.
+- [reconnection-without-backoff](bug-reconnection-without-backoff.md): Relays and hosts redialed a failing relay every 200 ms, each time with a TLS handshake.
+- [recovery-revives-lost-policy](bug-recovery-revives-lost-policy.md): A policy that a forced recovery had lost replaced a later acknowledged one.
+- [recovery-stops-intact-network](bug-recovery-stops-intact-network.md): A forced recovery that lost two epochs, or a key rotation, stopped a network whose disk was intact.
+- [rejoin-waits-for-unshared-network](bug-rejoin-waits-for-unshared-network.md): A host with an empty disk hung if one of its networks had no standby.
+- [rejoined-host-enforces](bug-rejoined-host-enforces.md): A host that rejoined from an empty disk enforced in a report-only network.
+- [removal-order](bug-removal-order.md): `log replace` removed a running replica before a dead one, and lost the majority.
+- [removal-refills-share](bug-removal-refills-share.md): A removed standby's share of the charges and disclosures was refilled.
+- [removed-candidate-vote](bug-removed-candidate-vote.md): A replica whose log had removed it from the voters counted its own vote, and could lead without a majority.
+- [removed-host-takes-over](bug-removed-host-takes-over.md): After a successful `standby remove`, the removed host could evict the host that should stay.
+- [replay-blocks-leader](bug-replay-blocks-leader.md): After a restart of all replicas, a large replay blocked the new leader until it was replaced.
+- [replica-hung-disk](bug-replica-hung-disk.md): One replica's hung disk blocked `log status` without end, and appends for 10 to 20 s.
+- [reset-repeats-with-clock-skew](bug-reset-repeats-with-clock-skew.md): After a reset on a host whose clock was ahead, each lost disk refilled the budget.
+- [restore-drops-other-networks](bug-restore-drops-other-networks.md): `restore --replace` of one network's backup stopped the host's other networks.
+- [restore-keeps-outdated-files](bug-restore-keeps-outdated-files.md): `restore --replace` kept outdated profiles and an outdated ledger.
+- [returning-host-refuses-new-partner](bug-returning-host-refuses-new-partner.md): A returning host never caught up from a host that was added in its absence.
+- [revoked-tokens-open-bundle](bug-revoked-tokens-open-bundle.md): Revoked tokens still opened sealed answers if the rotating host lacked the current commitment.
+- [rotate-all-drops-limits](bug-rotate-all-drops-limits.md): `rotate all` replaced `disclosure_limit` and the other limits of `node.toml` with the defaults.
+- [rotate-all-evicts-own-host](bug-rotate-all-evicts-own-host.md): The standby that `rotate all` removed got the new token key and evicted the host that ran the command.
+- [rotation-without-replication-warning](bug-rotation-without-replication-warning.md): `rotate` and `standby` gave no warning when their change was on one disk.
+- [route-memory-never-released](bug-route-memory-never-released.md): Once watched routes had reached their memory limit, every new route was refused, even with none watched.
+- [search-passes-snapshot](bug-search-passes-snapshot.md): An upgraded leader never caught up a lagging follower of 0.3.0.
+- [second-key-rotation-ignored](bug-second-key-rotation-ignored.md): `rotate keys` during an unfinished rotation reported new keys and kept the old ones.
+- [serving-while-behind](bug-serving-while-behind.md): A host kept serving a network that was behind its other hosts, so that network's routers got `no_commitment` and did not fail over.
+- [shared-cluster-id](bug-shared-cluster-id.md): FRR routers with one cluster id lose the valid route of a prefix with a leak (open).
+- [shared-failure-time](bug-shared-failure-time.md): After one failed question, the healthy neighbor of a stopped node was never asked again, and a provable leak was accepted.
+- [slow-relay-stays-in-use](bug-slow-relay-stays-in-use.md): One slow relay made every live question time out, without end, although the other relay was healthy.
+- [snapshot-offer-ignored](bug-snapshot-offer-ignored.md): A follower whose commit index was above the leader's snapshot could ignore the leader until the next snapshot.
+- [stale-alternative](bug-stale-alternative.md): In FRR a rejection beat a valid route with LLGR_STALE.
+- [stale-customers-on-standby](bug-stale-customers-on-standby.md): A standby that was cut off from its committer decided routes from replaced customers, without end.
+- [stale-leaker](bug-stale-leaker.md): A watched route that stayed a leak kept its former leaker, so an incident blamed a cleared network and an exemption covered another's leak.
+- [stale-reads-after-pause](bug-stale-reads-after-pause.md): After a pause or a restart, a host returned a policy, tokens, enforcement settings and verdicts that had been replaced over 30 s before.
+- [stale-result-own-hop](bug-stale-result-own-hop.md): A `stale_log` result omitted the hop to the verifier, unlike the protocol's layout.
+- [stale-route-hides-ibgp-route](bug-stale-route-hides-ibgp-route.md): In BIRD a prefix with a leak stayed on a failed neighbor with long-lived graceful restart.
+- [stop-logs-rejected-execution](bug-stop-logs-rejected-execution.md): A stop with a change in flight logged a `RejectedExecutionException` as an error.
+- [store-without-checksum](bug-store-without-checksum.md): One flipped bit in `node.db` replaced all link tokens while the node was `ready`.
+- [strict-mode-fails-open](bug-strict-mode-fails-open.md): Strict mode installed proven leaks past the limit, and on a node without the log.
+- [suggest-route-server-peers](bug-suggest-route-server-peers.md): `policy suggest` made each peer behind a transparent route server a provider.
+- [summary-only-leak](bug-summary-only-leak.md): In FRR a leak inside a `summary-only` aggregate was neither rejected nor listed.
+- [suppress-fib-pending](bug-suppress-fib-pending.md): With FRR's `bgp suppress-fib-pending`, a rejection outlasts its leak (open).
+- [takeover-voids-acknowledged-customer](bug-takeover-voids-acknowledged-customer.md): A concurrent change at a standby deleted an acknowledged customer.
+- [test-port-races](bug-test-port-races.md): Five test classes bound a port that they had probed and released, so another socket could take it.
+- [tests-fail-on-stalls](bug-tests-fail-on-stalls.md): A stalled process fails `BenchTest` and `StandbyLabTest` without a product bug (open).
+- [third-host-refills-share](bug-third-host-refills-share.md): Adding a third host refilled one charge.
+- [token-export-wrong-neighbors](bug-token-export-wrong-neighbors.md): `tokens export` replaced the routers' file with no tokens, or with those of a change that had failed.
+- [token-search-livelock](bug-token-search-livelock.md): After a hub revoked its tokens, leaks that carried its new tokens stayed unproven.
+- [token-waits-for-tokenless-question](bug-token-waits-for-tokenless-question.md): A route with its link token timed out behind a question without one.
+- [unbound-host-signs-with-old-keys](bug-unbound-host-signs-with-old-keys.md): `move`, or a standby's first start, during a key rotation locked the host out.
+- [unindexed-leak-stays-hidden](bug-unindexed-leak-stays-hidden.md): A leak that started while the index of leaks was full was never listed or notified, even when the index had emptied.
+- [unknown-parameters](bug-unknown-parameters.md): `GET policy`, `status`, `metrics-credential`, `/status` and `/metrics` accepted unknown parameters.
+- [unresolvable-alternative](bug-unresolvable-alternative.md): BIRD blackholed a prefix with a leak after another border router failed.
+- [unresolved-global-next-hop](bug-unresolved-global-next-hop.md): In FRR a leak stayed, or a valid route is lost, if only the link-local next hop resolves (partly open).
+- [upgrade-suspends-sealing](bug-upgrade-suspends-sealing.md): After an upgrade from 0.2.0, a standby suspended sealing for an old host that did not exist.
+- [upgrade-test-shallow-clone](bug-upgrade-test-shallow-clone.md): The upgrade test failed in a shallow clone, and covered only 0.2.0.
+- [verify-paused-node](bug-verify-paused-node.md): `verify --input` on a paused node refused about nine routes a second instead of giving up.
+- [warm-up-test-core-count](bug-warm-up-test-core-count.md): `WarmUpTest` always failed on fewer than 4 cores.
+- [webhook-neighbor-role](bug-webhook-neighbor-role.md): Webhook notifications stated the verifier's relationship with its neighbor.
+- [webhook-order](bug-webhook-order.md): Webhook notifications were reordered after an outage of the receiver.

@@ -8,7 +8,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} does not respond"
-          description: Without a standby, its routers accept routes unverified and other members cannot prove its hops.
+          description: Without a standby, its routers accept routes unverified and other members can prove its hops only from sealed answers.
 
       - alert: HopproofLogStale
         expr: hopproof_log_sync_age_seconds > 15

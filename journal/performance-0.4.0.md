@@ -1,0 +1,17 @@
+# What the fixes of 0.4.0 cost
+
+Release 0.3.0 (72a28ff1) against 40dc0639, which has the fixes on the verdict path. Three alternating runs each of
+`./hopproof bench mass-reset --rate 300000 --duration 3` and `./hopproof bench log`, on an otherwise idle virtual machine with 32 cores (AMD EPYC).
+Each lab had 40,000 networks, cold verifiers, sealed answers and link tokens, and sent about 1,445,000 questions. No verdict was wrong.
+
+| Figure | 0.3.0 | With the fixes |
+|---|---|---|
+| Decided in 200 ms | 100%, 100%, 100% | 100%, 100%, 100% |
+| p99.9, ms | 33.5, 13.4, 11.8 | **115.7, 92.7, 112.6** |
+| CPU for each update, µs | 40.1, 37.9, 37.5 | 40.5, 40.7, 39.5 |
+| One commit to the log, ms | 5.2, 4.6, 3.9 | 3.6, 3.7, 3.9 |
+| Syncs a second | 2,695, 3,117, 2,421 | 3,071, 2,995, 2,249 |
+| Failover of the log, ms | 1,567, 1,593, 1,778 | 1,608, 1,622, 1,461 |
+
+The median CPU time rose by 7%, and the tail by about 100 ms. The fixes were measured only together, so the one that causes the tail is not known.
+The log's figures did not change beyond their spread. A host's own work for a policy change was not measured.
