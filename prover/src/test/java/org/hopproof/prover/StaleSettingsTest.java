@@ -1,0 +1,92 @@
+package org.hopproof.prover;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.hopproof.net.Polling.waitUntil;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Set;
+import org.hopproof.net.Clock;
+import org.hopproof.net.KnownIssue;
+import org.hopproof.net.WallClock;
+import org.hopproof.prover.ProverFixture.TestHost;
+import org.hopproof.prover.replication.Replicator;
+import org.hopproof.prover.replication.SharedSettings;
+import org.junit.jupiter.api.Test;
+
+/** Known cases in which a host enforces a mode that a later change has replaced. */
+class StaleSettingsTest extends StandbyTestBase {
+    private static final String KEY = "mode";
+
+    @Test
+    @KnownIssue
+    void laterChangeDuringALogOutageWinsAgainstAClockThatIsAhead() throws IOException {
+        first.stop();
+        startWithClock(first, new WallClock(() -> System.currentTimeMillis() + 3_600_000));
+        setPartitioned(true);
+        fixture.log.setAvailable(false);
+        setMode(first, "enforce");
+        setMode(second, "report_only");
+        fixture.log.setAvailable(true);
+        setPartitioned(false);
+        waitUntil(() -> first.group.countUnreplicated() + second.group.countUnreplicated() == 0);
+
+        assertThat(findTrustedMode(second)).as("the mode").isEqualTo("report_only");
+    }
+
+    @Test
+    @KnownIssue
+    void oldFileThatLacksAChangeFromALogOutageIsDetected() throws IOException {
+        second.stop();
+        setMode(first, "enforce");
+        Path file = first.dataDirectory.resolve(SharedSettings.FILE_NAME);
+        byte[] oldContent = Files.readAllBytes(file);
+        fixture.log.setAvailable(false);
+        setMode(first, "report_only");
+        first.stop();
+        fixture.log.setAvailable(true);
+        Files.write(file, oldContent);
+        startWithClock(first, Clock.SYSTEM);
+
+        assertThat(findTrustedMode(first)).as("the mode").isNotEqualTo("enforce");
+    }
+
+    /** The log holds the generation of the change, so the host could tell that its settings are behind. */
+    @Test
+    @KnownIssue
+    void hostThatIsCutOffFromItsPartnerStopsTrustingItsReplacedMode() throws IOException {
+        setMode(first, "enforce");
+        waitUntil(() -> "enforce".equals(findTrustedMode(second)));
+        setPartitioned(true);
+        setMode(first, "report_only");
+        fixture.advanceClock(Duration.ofSeconds(35));
+        second.mirror.syncNow().join();
+        waitUntil(() -> second.group.isServingAny());
+
+        assertThat(findTrustedMode(second)).as("the mode").isNotEqualTo("enforce");
+    }
+
+    /** Returns null if the host has no mode, or has marked its settings as lost. */
+    private static String findTrustedMode(TestHost host) {
+        SharedSettings settings = host.replication.sharedSettings();
+        return settings.isLost(1) ? null : settings.getValues(1).get(KEY);
+    }
+
+    private static void setMode(TestHost host, String mode) throws IOException {
+        SettingsCoordinator coordinator = host.group.getSettingsCoordinator();
+        coordinator.prepareChange(host.getProver(1));
+        host.replication.sharedSettings().confirmValues(1, Set.of(KEY), values -> values.put(KEY, mode));
+        coordinator.whenLogged().join();
+    }
+
+    /** Starts {@code host} with settings that are read from its file again, and dated by {@code clock}. */
+    private static void startWithClock(TestHost host, Clock clock) throws IOException {
+        SharedSettings settings = new SharedSettings(host.dataDirectory, clock);
+        Replicator.Settings previous = host.replication;
+        host.replication = new Replicator.Settings(
+                previous.identity(), previous.interceptor(), null, previous.rejoinFile(), settings);
+        host.start();
+    }
+}
