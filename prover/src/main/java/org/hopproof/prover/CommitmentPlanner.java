@@ -11,7 +11,6 @@ import org.hopproof.log.directory.Directory;
 import org.hopproof.prover.budget.BudgetState;
 import org.hopproof.prover.store.BundleSpec;
 import org.hopproof.prover.store.CommitmentMetadata;
-import org.hopproof.prover.store.CustomerEdits;
 import org.hopproof.prover.store.ProviderClaim;
 import org.hopproof.prover.store.StoredCommitment;
 import org.hopproof.prover.store.StoredNetwork;
@@ -26,12 +25,7 @@ record CommitmentPlanner(Prover prover) {
     static final long MAX_REFRESH_MILLIS = TimeUnit.DAYS.toMillis(7);
 
     /** All that a tree is built from, besides the directory and the keys. */
-    record Plan(Policy policy, int epoch, int leafCount, byte[] seed, CommitmentMetadata metadata) {
-        /** {@code edits} must give the same policy. */
-        Plan withCustomerEdits(CustomerEdits edits) {
-            return new Plan(policy, epoch, leafCount, seed, metadata.withCustomerEdits(edits));
-        }
-    }
+    record Plan(Policy policy, int epoch, int leafCount, byte[] seed, CommitmentMetadata metadata) {}
 
     /**
      * Returns what the next commitment inherits, also from the last one before a revocation. If that commitment is lost,

@@ -1,21 +1,23 @@
 package org.hopproof.prover;
 
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import org.hopproof.prover.store.StoredNetwork;
+import org.hopproof.prover.replication.Partner;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks the other hosts for the commitment that the log holds and this host lacks. A change may replace that commitment
+ * Fetches the commitment that the log holds and this host lacks from the other hosts. A change may replace that commitment
  * only if no host has it, since the change would otherwise drop its sealing and its provider claim.
  */
 final class CommitmentSearch {
     private static final long RESULT_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    /** Of the results of several hosts, the first in this order applies. */
     enum Result {
-        /** A reply is outstanding, or a host has the commitment and will send it. */
+        /** A reply is outstanding, or a copy with the commitment is not merged yet. */
         WAITING,
         UNREACHABLE,
         LOST
@@ -23,7 +25,7 @@ final class CommitmentSearch {
 
     private final Prover prover;
     private byte[] root = {};
-    private List<CompletableFuture<StoredNetwork>> copies = List.of();
+    private List<CompletableFuture<Result>> results = List.of();
     private @Nullable Long endNanos;
 
     CommitmentSearch(Prover prover) {
@@ -39,20 +41,34 @@ final class CommitmentSearch {
                 || (endNanos != null && round.nowNanos() - endNanos >= RESULT_LIFETIME_NANOS)) {
             root = logged.getRoot();
             endNanos = null;
-            copies = prover.getPartners().stream()
-                    .map(partner -> partner.fetchCopy(prover.getAsn()))
+            results = prover.getPartners().stream()
+                    .map(partner -> fetchCommitment(partner, logged, round))
                     .toList();
-            copies.forEach(copy ->
-                    copy.whenComplete((unused, failure) -> round.wakeUp().run()));
+            results.forEach(result -> result.thenRun(round.wakeUp()));
         }
-        if (!copies.stream().allMatch(CompletableFuture::isDone)) {
+        if (!results.stream().allMatch(CompletableFuture::isDone)) {
             return Result.WAITING;
         }
         endNanos = endNanos == null ? round.nowNanos() : endNanos;
-        if (copies.stream()
-                .anyMatch(copy -> !copy.isCompletedExceptionally() && logged.findCurrentRow(copy.join()) != null)) {
-            return Result.WAITING;
-        }
-        return copies.stream().anyMatch(CompletableFuture::isCompletedExceptionally) ? Result.UNREACHABLE : Result.LOST;
+        return results.stream()
+                .map(CompletableFuture::join)
+                .min(Comparator.naturalOrder())
+                .orElse(Result.LOST);
+    }
+
+    /**
+     * Merges the copy of {@code partner} if it has the log's root, because that host may be unable to send it. Completes
+     * with the result that applies if this host still lacks the commitment then, as when the copy does not rebuild.
+     */
+    private CompletableFuture<Result> fetchCommitment(Partner partner, LoggedNetwork logged, Round round) {
+        return partner.fetchCopy(prover.getAsn())
+                .thenCompose(copy -> logged.findCurrentRow(copy) == null
+                        ? CompletableFuture.completedFuture(Result.LOST)
+                        // A merge needs a directory that is as new as the copy.
+                        : prover.syncLog()
+                                .thenCompose(view -> round.mergeCopies()
+                                        .apply(partner.getHost().fingerprint(), List.of(copy)))
+                                .handle((merged, failure) -> failure == null ? Result.LOST : Result.WAITING))
+                .exceptionally(failure -> Result.UNREACHABLE);
     }
 }

@@ -26,6 +26,7 @@ import org.hopproof.net.Clock;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.prover.NetworkState.Change;
 import org.hopproof.prover.NetworkState.Step;
+import org.hopproof.prover.replication.Replicator;
 import org.hopproof.prover.store.NodeStore;
 import org.hopproof.prover.store.SecretsRequest;
 import org.hopproof.prover.store.StoredNetwork;
@@ -60,6 +61,7 @@ final class Committer {
     private final Fingerprint host;
     private final Clock clock;
     private final Runnable wakeUp;
+    private final Replicator.Local local;
     private volatile @Nullable BundlePublisher publisher;
     private boolean hasPublisher;
     private LogView roundView;
@@ -69,9 +71,17 @@ final class Committer {
     private long nextScanNanos;
     private volatile boolean isReplaced;
 
-    Committer(List<Prover> provers, NodeStore store, LogMirror mirror, Fingerprint host, Clock clock, Runnable wakeUp)
+    Committer(
+            List<Prover> provers,
+            NodeStore store,
+            LogMirror mirror,
+            Fingerprint host,
+            Clock clock,
+            Runnable wakeUp,
+            Replicator.Local local)
             throws IOException {
         this.wakeUp = wakeUp;
+        this.local = local;
         this.store = store;
         this.mirror = mirror;
         this.host = host;
@@ -236,7 +246,8 @@ final class Committer {
                 nowNanos,
                 clock.getWallMillis(),
                 publisher,
-                wakeUp);
+                wakeUp,
+                local::mergeCopies);
     }
 
     private void loadStoreRequests() throws IOException {

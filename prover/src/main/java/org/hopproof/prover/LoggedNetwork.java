@@ -79,8 +79,9 @@ record LoggedNetwork(Directory directory, int index) {
             return isListed && (isLogged(secrets) || getSequence() == 0);
         }
         // After a second admission, a host that missed its own removal has bound itself first, with older secrets.
+        // A committer of version 0.3.0 leaves the sequence number at 0, so one with a commitment is not replaced then.
         return isAhead(secrets)
-                && getSequence() != 0
+                && (getSequence() != 0 || getRoot().length == 0)
                 && (isListed || secrets.hosts().isEmpty());
     }
 

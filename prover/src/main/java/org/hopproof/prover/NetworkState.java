@@ -104,6 +104,9 @@ final class NetworkState {
     /** Whether this host has saved a change of customers that another has not confirmed. */
     private boolean hasUnconfirmedCustomers;
 
+    /** Whether this process has seen the log bind other hosts under this host's secrets, which omit it. */
+    private boolean hasSeenRemoval;
+
     /** The first state of the log that this process saw, which an append of an earlier process may cite. */
     private @Nullable LogPosition startPosition;
 
@@ -136,6 +139,7 @@ final class NetworkState {
 
     void finishMove() {
         isMoveRequested = false;
+        hasSeenRemoval = false;
     }
 
     /** Returns whether the log has made a change current that the store still holds as pending. */
@@ -261,11 +265,19 @@ final class NetworkState {
     }
 
     private Step selectBinding(LoggedNetwork logged, Round round) {
-        int position = prover.getNetwork().secrets().findHostPosition(round.host());
+        NetworkSecrets secrets = prover.getNetwork().secrets();
+        int position = secrets.findHostPosition(round.host());
         Fingerprint committer = logged.findCommitter();
         if (committer != null
                 && !isMoveRequested
                 && !logged.admitsStandby(prover.getNetwork(), round.host(), committer)) {
+            hasSeenRemoval |= position < 0 && logged.isLogged(secrets);
+            return stopAnswering(State.MOVED);
+        }
+        if (position < 0
+                && !isMoveRequested
+                && (hasSeenRemoval || !secrets.hosts().isEmpty())) {
+            // A committer of version 0.3.0 sends a removed host the secrets that omit it.
             return stopAnswering(State.MOVED);
         }
         if (isMoveRequested && lacksCommitment(logged) && !hasReplacementRequest(logged)) {
@@ -568,26 +580,32 @@ final class NetworkState {
         CustomerEdits base = network.customerEdits();
         Policy before = base.applyTo(current == null ? policy : current.policy());
         int[] namedCustomers = request.namedCustomers();
-        boolean keepsTree =
-                current != null && current.policy().hasSameCommittedLists(policy) && !next.attempt.needsEpoch();
-        boolean isRepeat = keepsTree
+        boolean keepsLists = current != null && current.policy().hasSameCommittedLists(policy);
+        boolean isRepeat = keepsLists
                 && before.equals(policy)
                 && (namedCustomers == null ? !hasUnconfirmedCustomers : namedCustomers.length == 0);
-        boolean needsFence = isRepeat && mayHaveLateAppend(logged, round);
+        boolean needsEpoch = next.attempt.needsEpoch() || (isRepeat && mayHaveLateAppend(logged, round));
         int fence = logged.getFence();
-        int epoch = logged.getLastEpoch() + (keepsTree && !needsFence ? 0 : 1);
+        int epoch = logged.getLastEpoch() + (keepsLists && !needsEpoch ? 0 : 1);
         CustomerEdits edits = namedCustomers == null || hasAllAcknowledgedCustomers()
                 ? base.recordReplacement(before, policy, network.isUpgraded(), fence, epoch)
                 : base.recordChange(before, policy, IntStream.of(namedCustomers), fence, epoch);
-        if (!keepsTree) {
+        if (!keepsLists || needsEpoch) {
             next.needsTakeover = !isCommitter(logged, round);
-            CommitmentMetadata inherited = planner.inheritMetadata(logged).withCustomerEdits(edits);
-            return next.needsTakeover
-                    ? null
-                    : prepareTree(planner.planChange(inherited, policy, logged, round), round, request);
-        }
-        if (needsFence) {
-            return prepareTree(planRecommit(logged, round).withCustomerEdits(edits), round, request);
+            if (next.needsTakeover) {
+                return null;
+            }
+            // A derived seed lets a copy open the epoch exactly if it has these customers.
+            Plan plan = keepsLists
+                    ? planner.planRecommit(
+                            Objects.requireNonNull(logged.findCurrentRow(network))
+                                    .withCustomerEdits(edits),
+                            epoch,
+                            round.directory().getSize(),
+                            round)
+                    : planner.planChange(
+                            planner.inheritMetadata(logged).withCustomerEdits(edits), policy, logged, round);
+            return prepareTree(plan, round, request);
         }
         CustomerChange change = new CustomerChange(policy.asn(), fence, epoch, base.getLatestTime(), edits);
         Decision decision = next.attempt.advance(change, isRepeat, isCommitter(logged, round), round);

@@ -120,7 +120,7 @@ public final class ProverGroup implements QuestionHandler, Closeable {
                         index))
                 .toList();
         provers.forEach(prover -> proverByAsn.put(prover.getAsn(), prover));
-        committer = new Committer(provers, store, mirror, host, clock, wakeups::release);
+        committer = new Committer(provers, store, mirror, host, clock, wakeups::release, new LocalNetworks());
         responder = new Responder(mirror, questionCounters);
         settingsCoordinator = new SettingsCoordinator(mirror, provers);
         catchUp = new PartnerCatchUp(mirror, partnerTable, settingsCoordinator, new LocalNetworks());

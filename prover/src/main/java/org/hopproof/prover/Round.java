@@ -1,7 +1,11 @@
 package org.hopproof.prover;
 
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.net.Fingerprint;
+import org.hopproof.prover.store.StoredNetwork;
 import org.hopproof.transport.BundlePublisher;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param syncNanos when the sync that showed {@code directory} was sent
  * @param publisher null until the host has a transport
  * @param wakeUp starts another round; may be called on any thread
+ * @param mergeCopies merges another host's copies between two rounds; may be called on any thread
  */
 record Round(
         Directory directory,
@@ -20,4 +25,5 @@ record Round(
         long nowNanos,
         long wallMillis,
         @Nullable BundlePublisher publisher,
-        Runnable wakeUp) {}
+        Runnable wakeUp,
+        BiFunction<Fingerprint, List<StoredNetwork>, CompletableFuture<Void>> mergeCopies) {}

@@ -65,6 +65,17 @@ class MissingCommitmentTest extends StandbyTestBase {
     }
 
     @Test
+    void removalAdoptsTheCommitmentOfAHostThatRepliesButSendsNoCopy() throws IOException {
+        blockOutgoingCalls(second);
+        second.getProver(1).setPolicy(withProviders(1, 3)).join();
+        first.waitForState(1, State.CATCHING_UP);
+        waitUntil(() -> first.getProver(1).getHosts().stream().allMatch(NetworkHost::isReachable));
+        submitRequest(first, SecretsRequest.removeHost(second.fingerprint));
+        second.waitForState(1, State.MOVED);
+        waitUntilProves(first, withProviders(1, 3));
+    }
+
+    @Test
     void replacesACommitmentThatNoHostHas() throws IOException {
         Path oldDisk = copyDisk(first);
         sealWithoutStandby();

@@ -2,16 +2,24 @@ package org.hopproof.prover;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.hopproof.core.policy.Policy;
+import org.hopproof.log.directory.Binary;
+import org.hopproof.log.wire.Method;
+import org.hopproof.log.wire.RpcServer;
 import org.hopproof.net.Clock;
 import org.hopproof.net.Environment;
+import org.hopproof.net.Transport;
 import org.hopproof.prover.replication.MoveFile;
 import org.hopproof.prover.replication.SharedSettings;
 import org.hopproof.prover.store.NodeStore;
+import org.hopproof.prover.store.StoredNetwork;
 import org.junit.jupiter.api.Test;
 
 class MoveFileTest extends StandbyTestBase {
@@ -35,5 +43,61 @@ class MoveFileTest extends StandbyTestBase {
             assertThat(store.loadNetwork(1).findLatestPolicy()).isEqualTo(policy);
         }
         assertThat(disk).isDirectoryNotContaining("glob:**replaced-host.pem");
+    }
+
+    @Test
+    void marksTheSettingsAsLostIfAHostOfVersion030CannotSendThem() throws IOException {
+        StoredNetwork network = second.getProver(1).getNetwork();
+        first.stop();
+        second.stop();
+        MoveFile.saveKey(second.dataDirectory, second.replication.identity(), List.of(network));
+        RpcServer.Session legacySession = new RpcServer.Session() {
+            @Override
+            public RpcServer.Access getAccess() {
+                return RpcServer.Access.REPLICA;
+            }
+
+            @Override
+            public CompletableFuture<ByteBuf> handleRequest(Method method, byte[] payload) {
+                ByteBuf response = Unpooled.buffer();
+                if (method == Method.READ_NETWORKS) {
+                    Binary.writeList(
+                            response.writeByte(2),
+                            List.of(network),
+                            (copy, output) -> copy.writeTo(output, StoredNetwork.Format.RELEASE_0_3));
+                }
+                return CompletableFuture.completedFuture(response);
+            }
+
+            @Override
+            public void closeSession() {}
+        };
+        try (Transport transport = new Transport("legacy", 1, Transport.Interceptor.NONE)) {
+            RpcServer.listen(
+                    transport,
+                    transport.getNextEventLoop(),
+                    network.secrets().hosts().get(0).address(),
+                    first.replication.identity(),
+                    client -> legacySession);
+            MoveFile.fetchLastChanges(second.dataDirectory, Environment.SYSTEM);
+        }
+        assertThat(new SharedSettings(second.dataDirectory, Clock.SYSTEM).isLost(1))
+                .isTrue();
+    }
+
+    @Test
+    void opensTheEpochOfACustomerChangeThatWasMadeWhileTheHostWasStopped() throws IOException {
+        Path disk = copyDisk(second);
+        MoveFile.saveKey(
+                disk, second.replication.identity(), List.of(second.getProver(1).getNetwork()));
+        second.stop();
+        Policy policy = new Policy(1, new int[] {2}, new int[0], new int[] {9});
+        assertThat(first.getProver(1).setPolicy(policy).join()).isEqualTo(2);
+
+        MoveFile.fetchLastChanges(disk, Environment.SYSTEM);
+
+        first.stop();
+        restartOn(second, disk);
+        assertThat(second.getProver(1).getPolicy()).isEqualTo(policy);
     }
 }

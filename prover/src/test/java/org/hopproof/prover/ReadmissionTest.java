@@ -12,6 +12,7 @@ import java.util.List;
 import org.hopproof.log.directory.Admission;
 import org.hopproof.log.directory.Commands;
 import org.hopproof.log.directory.NetworkKeys;
+import org.hopproof.net.KnownIssue;
 import org.hopproof.prover.ProverStatus.State;
 import org.hopproof.prover.store.Access;
 import org.hopproof.prover.store.NodeStore;
@@ -69,6 +70,59 @@ class ReadmissionTest extends StandbyTestBase {
         second.start();
         first.waitForState(1, State.MOVED);
         assertThat(getLogged().findCommitter()).isEqualTo(second.fingerprint);
+    }
+
+    @Test
+    void hostWithTheFirstSecretsYieldsToTheHostOfAMove() throws IOException {
+        submitRequest(second, SecretsRequest.removeHost(first.fingerprint));
+        first.stop();
+        second.stop();
+        admitAgain();
+        restartOn(first, diskWithoutStandby);
+        assertThat(getLogged().findCommitter()).isEqualTo(first.fingerprint);
+        assertThat(getLogged().getSequence()).isZero();
+        second.start();
+        first.waitForState(1, State.MOVED);
+        assertThat(getLogged().findCommitter()).isEqualTo(second.fingerprint);
+    }
+
+    /** Gives the stopped {@code second} the secrets that omit it, as a committer of version 0.3.0 does. */
+    private void removeSecondHostAsVersion030() throws IOException {
+        second.stop();
+        submitRequest(first, SecretsRequest.removeHost(second.fingerprint));
+        try (NodeStore store = NodeStore.open(second.dataDirectory)) {
+            store.saveNetworks(List.of(first.getProver(1).getNetwork()));
+        }
+        first.stop();
+    }
+
+    @Test
+    void runningHostThatVersion030HasRemovedDoesNotBindItself() throws IOException {
+        removeSecondHostAsVersion030();
+        second.start();
+        admitAgain();
+        // A change makes the host sync first.
+        assertThat(second.getProver(1).setPolicy(withProviders(1, 3))).failsWithin(Duration.ofMinutes(1));
+        assertThat(getLogged().findCommitter()).isNull();
+    }
+
+    @Test
+    void hostThatItsSecretsOmitDoesNotBindItself() throws IOException {
+        addStandby().stop();
+        removeSecondHostAsVersion030();
+        admitAgain();
+        second.start();
+        assertThat(getLogged().findCommitter()).isNull();
+    }
+
+    /** The secrets of a network without a standby list no host, and the store does not record the removal. */
+    @Test
+    @KnownIssue
+    void restartedHostThatVersion030HasRemovedDoesNotBindItself() throws IOException {
+        removeSecondHostAsVersion030();
+        admitAgain();
+        second.start();
+        assertThat(getLogged().findCommitter()).isNull();
     }
 
     @Test

@@ -43,6 +43,9 @@ abstract class StandbyTestBase extends ProverTestBase {
     /** While it is set, the connections that this host has opened deliver no replies. */
     volatile TestHost hostWithoutReplies;
 
+    /** While it is set, the connections that this host opens fail. */
+    private volatile TestHost hostWithoutCalls;
+
     TestHost first;
     TestHost second;
     Path diskWithoutStandby;
@@ -75,7 +78,7 @@ abstract class StandbyTestBase extends ProverTestBase {
                             }
                         }
                     });
-                    if (isPartitioned) {
+                    if (isPartitioned || host == hostWithoutCalls) {
                         pipeline.close();
                     }
                 },
@@ -117,6 +120,13 @@ abstract class StandbyTestBase extends ProverTestBase {
                     .filter(Channel::isOpen)
                     .forEach(channel -> channel.close().awaitUninterruptibly());
         }
+    }
+
+    /** Leaves {@code host} able to reply, but not to call. */
+    void blockOutgoingCalls(TestHost host) {
+        hostWithoutCalls = host;
+        setPartitioned(true);
+        setPartitioned(false);
     }
 
     static Path copyDisk(TestHost host) throws IOException {

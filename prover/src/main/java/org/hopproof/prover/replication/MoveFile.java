@@ -100,12 +100,16 @@ public final class MoveFile {
                 .toList();
         store.saveNetworks(merged);
         Set<Integer> asns = merged.stream().map(StoredNetwork::asn).collect(Collectors.toSet());
-        settings.mergeFetched(
-                waitForResponse(client.call(
-                        Method.MERGE_SETTINGS,
-                        SharedSettings.encodeNetworks(Map.of()),
-                        response -> Binary.readFixed(response, response.readableBytes()))),
-                asns);
+        byte[] fetchedSettings = waitForResponse(client.call(
+                Method.MERGE_SETTINGS,
+                SharedSettings.encodeNetworks(Map.of()),
+                response -> Binary.readFixed(response, response.readableBytes())));
+        if (fetchedSettings.length == 0) {
+            // Version 0.3.0 sends its settings only to a host that is listed, and logs no generation to compare with.
+            settings.markLost(asns, 0);
+        } else {
+            settings.mergeFetched(fetchedSettings, asns);
+        }
     }
 
     private static <T> T waitForResponse(CompletableFuture<T> response)

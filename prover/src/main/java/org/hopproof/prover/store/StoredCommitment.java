@@ -33,6 +33,10 @@ public record StoredCommitment(
         }));
     }
 
+    public StoredCommitment withCustomerEdits(CustomerEdits edits) {
+        return new StoredCommitment(policy, epoch, leafCount, seed, root, metadata.withCustomerEdits(edits));
+    }
+
     StoredCommitment withBaseSeed(byte[] baseSeed) {
         return new StoredCommitment(policy, epoch, leafCount, seed, root, metadata.withBaseSeed(baseSeed));
     }
