@@ -3,7 +3,6 @@ package org.hopproof.verifier.watch;
 import static org.hopproof.verifier.watch.WatchedPaths.DECIDED;
 import static org.hopproof.verifier.watch.WatchedPaths.DEFERRED;
 import static org.hopproof.verifier.watch.WatchedPaths.EVALUATING;
-import static org.hopproof.verifier.watch.WatchedPaths.EXPIRING;
 import static org.hopproof.verifier.watch.WatchedPaths.FREE;
 import static org.hopproof.verifier.watch.WatchedPaths.LACKS_TOKEN;
 import static org.hopproof.verifier.watch.WatchedPaths.POSTPONED;
@@ -35,11 +34,11 @@ import org.jspecify.annotations.Nullable;
  * answers as this session. Both windows use public data only. The work is a scan of the paths in small slices.
  *
  * <p>Retries have queues of their own. The scan for changes never waits for a prover: when too many requests are
- * open, it evaluates a path from the cache and leaves the questions to a retry. It also ends the verdicts that have
- * expired, so no other member can delay that.
+ * open, it evaluates a path from the cache and leaves the questions to a retry.
  *
- * <p>Scans share one cursor that wraps around, so a change does not wait for the scan of an earlier one. A verdict expires
- * earlier by the time that a scan takes, so that the last path of a large table is also in time.
+ * <p>Scans share one cursor that wraps around, so a change does not wait for the scan of an earlier one. The expiry scan
+ * has its own cursor and asks nothing, so neither a change nor another member can stall it. A verdict expires earlier by
+ * the estimated time of that scan, which depends on the verdicts that await a refresh, so that the last one is in time.
  */
 final class RouteRefresher {
     @FunctionalInterface
@@ -70,16 +69,13 @@ final class RouteRefresher {
     /** A scan that has run this long gets most of its event loop. */
     private static final int OVERDUE_SCAN_MILLIS = 3_000;
 
-    /** The time that a scan is assumed to need until a longer one has been measured. */
-    private static final int ASSUMED_ROUTES_PER_MILLI = 100;
-
-    private static final int MAX_SCAN_ESTIMATE_MILLIS = 21_000;
     private static final int MAX_TRACKED_CHANGES = 4_096;
     /** The refused paths that are retried in each tick even without spare capacity, so that no load starves them. */
     private static final int MIN_POSTPONED_COUNT = 8;
 
     private static final int SCAN_COST = 1;
     private static final int EVALUATION_COST = 16;
+    private static final int PUSH_COST = 8;
 
     /** A time at which a scan is due. */
     private static final class Timer {
@@ -119,26 +115,25 @@ final class RouteRefresher {
         }
     }
 
-    /** One pass over all paths, for new changes or for the paths with one of {@code flags}. */
+    /** One pass over all paths, for new changes or for the deferred paths. */
     private static final class Scan {
         final @Nullable Changes changes;
-        final int flags;
+        final boolean refreshesDeferred;
         final int startMillis;
         long endPosition;
 
         @Nullable
         LongSet deferredLinks;
 
-        Scan(@Nullable Changes changes, int flags, int startMillis, long endPosition) {
+        Scan(@Nullable Changes changes, boolean refreshesDeferred, int startMillis, long endPosition) {
             this.changes = changes;
-            this.flags = flags;
+            this.refreshesDeferred = refreshesDeferred;
             this.startMillis = startMillis;
             this.endPosition = endPosition;
         }
     }
 
     private final WatchedPaths paths;
-    private final WatchScheduler watcher;
     private final OwnPolicy ownPolicy;
     private final AnswerCache cache;
     private final LogReader log;
@@ -147,6 +142,7 @@ final class RouteRefresher {
     private final RetryQueue failedPaths;
     private final RetryQueue tokenlessPaths;
     private final RetryQueue postponedPaths;
+    private final ScanEstimator estimator = new ScanEstimator();
     private final Timer changeTimer = new Timer();
     private final Timer deferredTimer = new Timer();
     private final Timer expiryTimer = new Timer();
@@ -160,7 +156,6 @@ final class RouteRefresher {
     private OwnPolicy.@Nullable Snapshot lastSnapshot;
     private int lastOutcomeCount;
     private boolean wasLogUsable;
-    private int lastScanMillis;
     private int scanEstimateMillis;
     private boolean prefersTokenless;
 
@@ -169,6 +164,10 @@ final class RouteRefresher {
 
     private long lapCount;
 
+    private boolean isExpiryScanRunning;
+    private int expiryScanStartMillis;
+    private int expiryCursor;
+
     RouteRefresher(
             WatchedPaths paths,
             OwnPolicy ownPolicy,
@@ -176,7 +175,6 @@ final class RouteRefresher {
             WatchScheduler watcher,
             PathRefresher pathRefresher) {
         this.paths = paths;
-        this.watcher = watcher;
         this.ownPolicy = ownPolicy;
         this.cache = cache;
         log = watcher.log;
@@ -241,22 +239,29 @@ final class RouteRefresher {
         return paths.getExpiryMillis(pathId) - getScanEndMillis() <= 0;
     }
 
-    /** Returns when a scan that starts now is expected to have ended. */
+    /** Returns when an expiry scan that starts now is expected to have ended. */
     private int getScanEndMillis() {
         return getNowMillis() + scanEstimateMillis;
     }
 
     boolean hasOverdueScan() {
-        return getRunningMillis() >= OVERDUE_SCAN_MILLIS;
+        int nowMillis = getNowMillis();
+        return (!scans.isEmpty() && nowMillis - scans.get(0).startMillis >= OVERDUE_SCAN_MILLIS)
+                || (isExpiryScanRunning && nowMillis - expiryScanStartMillis >= OVERDUE_SCAN_MILLIS);
     }
 
-    private int getRunningMillis() {
-        return scans.isEmpty() ? 0 : getNowMillis() - scans.get(0).startMillis;
+    /** Returns the work units of an expiry scan if every outstanding refresh fails, including the pushes. */
+    long getExpiryWorkUnits() {
+        return getExpiryPathUnits() + PUSH_COST * paths.getExpiringRouteCount();
     }
 
-    /** Starts the scans and retries that are due. */
+    private long getExpiryPathUnits() {
+        return SCAN_COST * paths.getPathCount() + EVALUATION_COST * paths.getExpiringPathCount();
+    }
+
+    /** Starts the scans and retries that are due. {@code eventLoopUnits} is the expiry work of all tables of the event loop. */
     @SuppressWarnings("ReferenceEquality")
-    void startScanIfDue() {
+    void startScanIfDue(long eventLoopUnits) {
         int nowMillis = getNowMillis();
         OwnPolicy.Snapshot snapshot = ownPolicy.findSnapshot(log.getDirectory());
         if (snapshot != lastSnapshot || (wasLogUsable && !log.isUsable())) {
@@ -264,21 +269,24 @@ final class RouteRefresher {
         }
         lastSnapshot = snapshot;
         wasLogUsable = log.isUsable();
-        // Twice the measured time, since a scan that pushes results is slower than one that keeps them.
-        long measuredMillis = 2L * Math.max(lastScanMillis, getRunningMillis());
-        scanEstimateMillis = (int) Math.min(
-                Math.max(measuredMillis, watcher.watchedRouteCount / ASSUMED_ROUTES_PER_MILLI),
-                MAX_SCAN_ESTIMATE_MILLIS);
+        estimator.recordTick(nowMillis, isExpiryScanRunning || !scans.isEmpty());
+        int estimateMillis = estimator.estimateMillis(getExpiryPathUnits(), eventLoopUnits);
+        // The progress of an expiry scan lowers the estimate, which must not make it skip the remaining paths.
+        scanEstimateMillis = isExpiryScanRunning ? Math.max(scanEstimateMillis, estimateMillis) : estimateMillis;
+        if (!isExpiryScanRunning && expiryTimer.resetIfDue(getScanEndMillis())) {
+            isExpiryScanRunning = true;
+            expiryScanStartMillis = nowMillis;
+            expiryCursor = WatchedPaths.FIRST_ID;
+        }
         if (scans.isEmpty() || nowMillis - scans.get(scans.size() - 1).startMillis >= SCAN_INTERVAL_MILLIS) {
             Changes changes = null;
             if (changeTimer.resetIfDue(nowMillis)) {
                 changes = waitingChanges;
                 waitingChanges = null;
             }
-            int flags = (deferredTimer.resetIfDue(nowMillis) ? DEFERRED : 0)
-                    | (expiryTimer.resetIfDue(getScanEndMillis()) ? EXPIRING : 0);
-            if (changes != null || flags != 0) {
-                scans.add(new Scan(changes, flags, nowMillis, getPosition(lapCount + 1)));
+            boolean refreshesDeferred = deferredTimer.resetIfDue(nowMillis);
+            if (changes != null || refreshesDeferred) {
+                scans.add(new Scan(changes, refreshesDeferred, nowMillis, getPosition(lapCount + 1)));
             }
         }
         if (wasLogUsable && failedPaths.getDueCount() == 0 && retryTimer.resetIfDue(nowMillis)) {
@@ -297,11 +305,12 @@ final class RouteRefresher {
     void handleCompaction() {
         List.of(failedPaths, tokenlessPaths, postponedPaths).forEach(RetryQueue::rebuildQueue);
         cursor = WatchedPaths.FIRST_ID;
+        expiryCursor = WatchedPaths.FIRST_ID;
         scans.forEach(scan -> scan.endPosition = getPosition(lapCount + 1));
     }
 
     boolean isScanning() {
-        return !scans.isEmpty() || findDueQueue() != null;
+        return isExpiryScanRunning || !scans.isEmpty() || findDueQueue() != null;
     }
 
     /** The failed paths and those that lack a token take turns, so that neither can starve the other. */
@@ -317,7 +326,8 @@ final class RouteRefresher {
 
     /** Continues a scan for about {@code workUnits} paths. Returns false if it must wait for open requests to end. */
     boolean continueScan(int workUnits) {
-        if (!scans.isEmpty()) {
+        if (isExpiryScanRunning || !scans.isEmpty()) {
+            scanExpiries(workUnits);
             scanChanges(workUnits);
             return true;
         }
@@ -357,6 +367,21 @@ final class RouteRefresher {
                 finishScan(scans.remove(0));
             }
         }
+        estimator.recordWork(workUnits - remainingUnits);
+    }
+
+    private void scanExpiries(int workUnits) {
+        int remainingUnits = workUnits;
+        while (remainingUnits > 0 && isExpiryScanRunning) {
+            if (expiryCursor < paths.getEndId()) {
+                int pathId = expiryCursor;
+                expiryCursor = paths.getNextId(pathId);
+                remainingUnits -= expirePathIfDue(pathId) ? SCAN_COST + EVALUATION_COST : SCAN_COST;
+            } else {
+                isExpiryScanRunning = false;
+            }
+        }
+        estimator.recordWork(workUnits - remainingUnits);
     }
 
     /** Returns whether the path was submitted for an evaluation. */
@@ -366,12 +391,12 @@ final class RouteRefresher {
             return false;
         }
         boolean isDue = false;
-        int scannedFlags = 0;
+        boolean refreshesDeferred = false;
         for (int index = 0; index < scans.size(); index++) {
             isDue |= markIfChanged(pathId, scans.get(index));
-            scannedFlags |= scans.get(index).flags;
+            refreshesDeferred |= scans.get(index).refreshesDeferred;
         }
-        if (isDue || paths.hasFlag(pathId, scannedFlags & DEFERRED)) {
+        if (isDue || (refreshesDeferred && paths.hasFlag(pathId, DEFERRED))) {
             // Paths that wait for a silent prover must not occupy the requests of the others.
             boolean isRetry = paths.hasFlag(pathId, RETRY);
             boolean mayAsk = isRetry ? scheduler.acceptsRetry() : scheduler.acceptsBackgroundPath();
@@ -379,7 +404,12 @@ final class RouteRefresher {
                     pathId, !mayAsk ? Evaluation.CACHE_ONLY : isRetry ? Evaluation.RETRY : Evaluation.BACKGROUND);
             return true;
         }
-        if (!paths.hasFlag(pathId, scannedFlags & EXPIRING) || !paths.hasFlag(pathId, DECIDED)) {
+        return false;
+    }
+
+    /** Returns whether the path was submitted for an evaluation. A running evaluation checks the expiry when it ends. */
+    private boolean expirePathIfDue(int pathId) {
+        if (!paths.hasExpiringVerdict(pathId) || paths.hasFlag(pathId, EVALUATING)) {
             return false;
         }
         if (!hasExpired(pathId)) {
@@ -420,8 +450,6 @@ final class RouteRefresher {
     }
 
     private void finishScan(Scan scan) {
-        // A short scan may have touched few paths, so it lowers the estimate only by an eighth.
-        lastScanMillis = Math.max(getNowMillis() - scan.startMillis, lastScanMillis / 8 * 7);
         if (scan.changes != null && scan.deferredLinks != null) {
             // A running window is kept, so that a network that changes every second is refreshed once per window.
             if (!deferredTimer.isSet) {

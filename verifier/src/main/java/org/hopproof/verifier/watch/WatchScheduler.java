@@ -120,9 +120,13 @@ public final class WatchScheduler {
             addChanges(IntArrayList.wrap(newest.findChangedCustomers(aspaRecords)), log.getNowMillis());
             aspaRecords = newest;
         }
+        long expiryWorkUnits = 0;
+        for (RouteTable table : tables) {
+            expiryWorkUnits += table.refresher.getExpiryWorkUnits();
+        }
         for (RouteTable table : tables) {
             table.compactIfNeeded();
-            table.refresher.startScanIfDue();
+            table.refresher.startScanIfDue(expiryWorkUnits);
             if (table.refresher.isScanning()) {
                 scanningTables.add(table);
             }

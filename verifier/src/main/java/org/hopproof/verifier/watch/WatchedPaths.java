@@ -66,6 +66,27 @@ final class WatchedPaths extends PathStore {
     private final Int2IntOpenHashMap freeIds = new Int2IntOpenHashMap(0);
 
     private long freeIntCount;
+    private long pathCount;
+    private long expiringPathCount;
+    private long expiringRouteCount;
+
+    long getPathCount() {
+        return pathCount;
+    }
+
+    /** Returns the number of paths for which {@link #hasExpiringVerdict} holds. */
+    long getExpiringPathCount() {
+        return expiringPathCount;
+    }
+
+    /** Returns the number of routes on the paths for which {@link #hasExpiringVerdict} holds. */
+    long getExpiringRouteCount() {
+        return expiringRouteCount;
+    }
+
+    boolean hasExpiringVerdict(int id) {
+        return (readField(id, STATE) & (EXPIRING | DECIDED)) == (EXPIRING | DECIDED);
+    }
 
     /** Returns the id of {@code path} with the tokens that {@code key} covers, or {@link #NO_PATH}. */
     int findPath(NormalizedPath path, long key) {
@@ -97,6 +118,7 @@ final class WatchedPaths extends PathStore {
         }
         setFirstRoute(id, NO_ROUTE);
         idsByKey.putId(key, id);
+        pathCount++;
         return id;
     }
 
@@ -105,6 +127,7 @@ final class WatchedPaths extends PathStore {
         if (getFirstRoute(id) == NO_ROUTE && getEvaluationSlot(id) == 0) {
             idsByKey.removeId(getKey(id));
             resetState(id, FREE);
+            pathCount--;
             setFirstRoute(id, freeIds.put(getNextId(id) - id, id));
             freeIntCount += getNextId(id) - id;
         }
@@ -144,6 +167,7 @@ final class WatchedPaths extends PathStore {
 
     void addRouteCount(int id, int difference) {
         writeField(id, ROUTE_COUNT, getRouteCount(id) + difference);
+        expiringRouteCount += hasExpiringVerdict(id) ? difference : 0;
     }
 
     boolean hasFlag(int id, int flags) {
@@ -186,7 +210,16 @@ final class WatchedPaths extends PathStore {
         writeField(id, CITED_ENDS, citedEnds);
     }
 
+    /** Adds the path to the expiring counts ({@code sign} 1) or removes it (-1), if its verdict is expiring. */
+    private void updateExpiringCounts(int id, int sign) {
+        if (hasExpiringVerdict(id)) {
+            expiringPathCount += sign;
+            expiringRouteCount += (long) sign * getRouteCount(id);
+        }
+    }
+
     private void resetState(int id, int state) {
+        updateExpiringCounts(id, -1);
         writeField(id, STATE, (readField(id, STATE) & QUEUED_FLAGS) | state);
     }
 
@@ -199,6 +232,7 @@ final class WatchedPaths extends PathStore {
         if (!hasFlag(id, EXPIRING)) {
             setFlags(id, EXPIRING, true);
             writeField(id, EXPIRY, expiryMillis);
+            updateExpiringCounts(id, 1);
         }
     }
 

@@ -1,0 +1,80 @@
+package org.hopproof.verifier;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.function.IntFunction;
+import org.hopproof.core.path.Update;
+import org.hopproof.core.policy.Policy;
+import org.hopproof.verifier.SimulatedProver.Behavior;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A leak whose refresh fails stands for about 23 s, whatever else its event loop watches. */
+class VerdictExpiryTest extends SimulationTestBase {
+    private static final long LEAK_ID = -2;
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 500_000})
+    void unaffectedRoutesDoNotShortenTheLifetimeOfALeak(int pathCount) {
+        announceRoutes(500_000, route -> createPath(EAST, STUB, 100_000 + route % pathCount));
+        announceLeak();
+
+        changeAndStopWitness();
+
+        assertLeakExpiresAfter(21_000);
+    }
+
+    @Test
+    void pauseDuringAScanDoesNotShortenTheLifetimeOfALeak() {
+        announceRoutes(5_000, route -> createPath(EAST, STUB, 100_000 + route));
+        announceLeak();
+        federation.clockReadMicros = 250;
+        federation.commitPolicy(new Policy(STUB, listAsns(EAST), NONE, NONE));
+        federation.advanceTime(100);
+        federation.nowMillis += 10_000;
+        federation.advanceTime(5_000);
+
+        changeAndStopWitness();
+
+        assertLeakExpiresAfter(20_000);
+    }
+
+    @Test
+    void longScanForAnotherChangeDoesNotDelayAnExpiry() {
+        announceRoutes(150_000, route -> createPath(EAST, STUB, 100_000 + route));
+        announceLeak();
+        changeAndStopWitness();
+        federation.advanceTime(21_000);
+
+        federation.clockReadMicros = 250;
+        federation.commitPolicy(new Policy(STUB, listAsns(EAST), NONE, NONE));
+
+        waitUntil(7_000, () -> !router.results.get(LEAK_ID).leakProven);
+    }
+
+    private void announceRoutes(int routeCount, IntFunction<Update> pathsByRouteId) {
+        federation.recordsQuestions = false;
+        for (int route = 0; route < routeCount; route++) {
+            router.session.announce(route, pathsByRouteId.apply(route));
+            federation.advanceTime(route % 200 == 0 ? 1 : 0);
+        }
+        federation.advanceTime(3_000);
+    }
+
+    private void announceLeak() {
+        assertThat(router.announceRoute(LEAK_ID, createPath(EAST, LEAKER, WEST, NON_MEMBER)).leakProven)
+                .isTrue();
+    }
+
+    private void changeAndStopWitness() {
+        federation.provers.get(WEST).behavior = Behavior.DOWN;
+        federation.commitPolicy(new Policy(WEST, listAsns(LEAKER), NONE, NONE));
+    }
+
+    private void assertLeakExpiresAfter(int minLifetimeMillis) {
+        federation.advanceTime(minLifetimeMillis);
+        assertThat(router.results.get(LEAK_ID).leakProven).isTrue();
+        waitUntil(25_000 - minLifetimeMillis, () -> !router.results.get(LEAK_ID).leakProven);
+    }
+}
