@@ -170,8 +170,14 @@ final class RelayLinks {
     /** Sends a message that {@code relayIndex} bounces. The target slot, which returns as the source slot, holds the time. */
     void probeRelay(int relayIndex, int nowMillis) {
         RelayLink best = findLinkTo(relayIndex);
-        // A slow link would add its delay to the round trip of every relay.
+        // Questions avoid a slow link, also to its own relay, so its delay belongs in no relay's round trip.
         int firstPosition = isSlow(0) ? 1 : 0;
+        // It is still probed while its relay cannot be reached through the other one.
+        if (best != null
+                && isSlow(best.equals(links[0]) ? 0 : 1)
+                && context.peers.getRelayRoundTrip(relayIndex).isCurrent()) {
+            best = null;
+        }
         for (int step = 0; step < relayIndexes.length && (best == null || best.isSuspect()); step++) {
             RelayLink link = findReadyLink(firstPosition ^ step);
             best = link != null ? link : best;

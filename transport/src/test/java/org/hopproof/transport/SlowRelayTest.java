@@ -12,36 +12,29 @@ import org.hopproof.net.Polling;
 import org.hopproof.relay.link.Frames;
 import org.hopproof.transport.TransportFixture.TestHost;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Relay 0, which both hosts prefer, delivers everything to one of them late. */
+/** Both hosts prefer relay 0 to relay 1. A relay delivers everything to one of them late. */
 class SlowRelayTest {
     private static final int PROVER = 2;
     private static final int DELAY_MILLIS = 240;
 
+    /** The parameters are the index of each host's slow relay, or -1. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void questionsLeaveTheSlowRelay(boolean isProverDelayed) throws Exception {
+    @CsvSource({"0, -1", "-1, 0", "0, 1"})
+    void questionsLeaveTheSlowRelay(int querierSlowRelay, int proverSlowRelay) throws Exception {
         ScheduledExecutorService delayer = Executors.newSingleThreadScheduledExecutor();
         try (TransportFixture fixture = new TransportFixture(2)) {
             TestHost querier = fixture.startHost(1, 0, 1);
             TestHost prover = fixture.startHost(PROVER, 0, 1);
             querier.endpoint.startMonitor();
             querier.warmUp(PROVER);
-            TestHost delayed = isProverDelayed ? prover : querier;
             AtomicInteger slowMessageCount = new AtomicInteger();
-            delayed.filter = (relay, frame) -> {
-                if (relay != 0) {
-                    return List.of(frame);
-                }
-                int type = frame[Frames.TYPE];
-                slowMessageCount.addAndGet(type == Frames.QUESTIONS || type == Frames.REPLIES ? 1 : 0);
-                delayer.schedule(() -> delayed.injectFrames(0, List.of(frame)), DELAY_MILLIS, TimeUnit.MILLISECONDS);
-                return List.of();
-            };
+            delayRelay(querier, querierSlowRelay, delayer, slowMessageCount);
+            delayRelay(prover, proverSlowRelay, delayer, slowMessageCount);
             Polling.waitUntil(() -> {
                 querier.endpoint.peers.getRelayRoundTrip(0).requestSample();
-                return delayed.endpoint.getRelayStatuses().get(0).roundTripMillis() >= DELAY_MILLIS;
+                return hasMeasuredDelay(querier, querierSlowRelay) && hasMeasuredDelay(prover, proverSlowRelay);
             });
 
             Polling.waitUntil(() -> {
@@ -55,11 +48,29 @@ class SlowRelayTest {
                 }
                 return slowMessageCount.get() == 0;
             });
-            delayed.filter = (relay, frame) -> List.of(frame);
+            querier.filter = (relay, frame) -> List.of(frame);
+            prover.filter = querier.filter;
             delayer.shutdown();
             delayer.awaitTermination(60, TimeUnit.SECONDS);
         } finally {
             delayer.shutdownNow();
         }
+    }
+
+    private static void delayRelay(
+            TestHost host, int slowRelay, ScheduledExecutorService delayer, AtomicInteger slowMessageCount) {
+        host.filter = (relay, frame) -> {
+            if (relay != slowRelay) {
+                return List.of(frame);
+            }
+            int type = frame[Frames.TYPE];
+            slowMessageCount.addAndGet(type == Frames.QUESTIONS || type == Frames.REPLIES ? 1 : 0);
+            delayer.schedule(() -> host.injectFrames(slowRelay, List.of(frame)), DELAY_MILLIS, TimeUnit.MILLISECONDS);
+            return List.of();
+        };
+    }
+
+    private static boolean hasMeasuredDelay(TestHost host, int slowRelay) {
+        return slowRelay < 0 || host.endpoint.getRelayStatuses().get(slowRelay).roundTripMillis() >= DELAY_MILLIS;
     }
 }
