@@ -2,7 +2,7 @@
 
 A model found it while testing 72a28ff1 on real routers. The neighbor sends a link-local next hop with a global one that is off the link or IPv4-mapped. FRR forwards on the former, and sends the node only the latter.
 
-**Fixed:** the rejection took the leaker's global address, which FRR found inaccessible. An IPv6 rejection now always has the node's address. It costs nothing. Test: `AlternativesTest.anIpv6RejectionHasTheNodesAddressAndNotTheLeakersNextHop`.
+**Fixed:** the rejection took the leaker's global address, which FRR found inaccessible. An IPv6 rejection now has the node's address, unless that is a loopback address. It costs nothing. Test: `AlternativesTest.anIpv6RejectionHasTheNodesAddressAndNotTheLeakersNextHop`.
 
 **Fixed:** FRR selected the copy of an eBGP route with an IPv4-mapped next hop and could not install it, and FRR 10.3 kept the leak in the kernel. Such a route now needs an alias, and the node warns if it has none.
 Test: `AlternativesTest.anEbgpRouteWithAnIpv4MappedNextHopIsAnAlternativeOnlyWithAnAlias`.

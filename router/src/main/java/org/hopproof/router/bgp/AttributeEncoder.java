@@ -99,13 +99,11 @@ final class AttributeEncoder {
         PathAttributes attributes = parseAttributes(received);
         Update route = parser.getRoute();
         boolean isInternal = isReflected(attributes) || parser.hasConfederationSegment();
-        // Another router's alias means nothing here, so an internal route keeps a usable next hop.
-        byte[] nextHop =
-                isInternal ? nextHops.findForwardingNextHop(received.copyNextHop(), RouterCommunities.NO_VALUE) : null;
-        if (nextHop == null) {
-            nextHop = nextHops.findForwardingNextHop(
-                    received.copyNextHop(), RouterCommunities.findValue(route, asn, RouterCommunities.ALIAS_FUNCTION));
-        }
+        // An alias belongs to the router that has the neighbor.
+        long alias = isInternal
+                ? RouterCommunities.NO_VALUE
+                : RouterCommunities.findValue(route, asn, RouterCommunities.ALIAS_FUNCTION);
+        byte[] nextHop = nextHops.findForwardingNextHop(received.copyNextHop(), alias);
         // An eBGP route with an IPv4-mapped next hop is forwarded on its link-local one, which the copy would lack.
         if (nextHop == null || (!isInternal && NextHops.isIpv4Mapped(nextHop))) {
             return null;
@@ -177,13 +175,19 @@ final class AttributeEncoder {
     }
 
     /**
-     * Returns the attributes of a rejection. They copy nothing that the neighbor chose, so no
+     * Returns the attributes of a rejection. They copy only the MED of what the neighbor chose, so no
      * route can be built whose rejection is too long or is dropped, and no export policy can announce them.
      */
-    ReceivedAttributes encodeRejection(byte[] nextHop, int pathHash) {
+    ReceivedAttributes encodeRejection(ReceivedAttributes rejected, byte[] nextHop, int pathHash) {
+        PathAttributes attributes = parseAttributes(rejected);
         UpdateWriter.writeAttributeHeader(output.clear(), AttributeType.ORIGIN, 1);
         output.writeByte(0);
         UpdateWriter.writeAttributeHeader(output, AttributeType.AS_PATH, 0);
+        if (attributes.contains(AttributeType.MULTI_EXIT_DISC)) {
+            // FRR counts a rejection as a route of an aggregate that requires equal MEDs.
+            writeIntAttribute(
+                    AttributeType.MULTI_EXIT_DISC, (int) readUnsignedInt(attributes, AttributeType.MULTI_EXIT_DISC, 0));
+        }
         writeIntAttribute(AttributeType.LOCAL_PREF, 0);
         writeIntAttribute(AttributeType.COMMUNITIES, NO_ADVERTISE);
         writeIntAttribute(AttributeType.CLUSTER_LIST, clusterId);

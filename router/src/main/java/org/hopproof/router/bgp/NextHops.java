@@ -62,12 +62,15 @@ final class NextHops {
         if (ownAddress.length == (family == Family.IPV4 ? IPV4_LENGTH : IPV6_LENGTH)) {
             return ownAddress;
         }
-        if (family == Family.IPV6) {
+        if (family == Family.IPV6 && !nodeAddress.isLoopbackAddress()) {
             // A leaker can choose a global address that does not resolve, since FRR forwards on the link-local one.
             return mapToIpv6(ownAddress);
         }
         byte[] forwarding = findForwardingNextHop(received, RouterCommunities.NO_VALUE);
-        return forwarding != null ? forwarding : ownAddress;
+        if (forwarding != null) {
+            return forwarding;
+        }
+        return family == Family.IPV4 ? ownAddress : mapToIpv6(ownAddress);
     }
 
     private static byte[] mapToIpv6(byte[] address) {

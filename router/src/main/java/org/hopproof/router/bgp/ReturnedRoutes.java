@@ -490,7 +490,8 @@ final class ReturnedRoutes {
             byte[] nextHop = target.nextHops.getRejectionNextHop(
                     Family.ofIpVersion(prefix.ipVersion),
                     routes.getAttributes(index).copyNextHop());
-            ReceivedAttributes rejection = routes.encoder.encodeRejection(nextHop, routes.getPathHash(index));
+            ReceivedAttributes rejection =
+                    routes.encoder.encodeRejection(routes.getAttributes(index), nextHop, routes.getPathHash(index));
             sendRoute(index, rejection.entry, rejection.getLength(), code, target);
         }
     }

@@ -3,7 +3,9 @@ package org.hopproof.router.bgp;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.formats.bgp.TestMessages.*;
 
+import java.net.InetAddress;
 import java.util.List;
+import org.hopproof.formats.bgp.Family;
 import org.junit.jupiter.api.Test;
 
 class AlternativesTest extends BgpSessionTestBase {
@@ -99,14 +101,29 @@ class AlternativesTest extends BgpSessionTestBase {
     }
 
     @Test
-    void anIbgpRouteUsesItsAliasOnlyIfItsNextHopIsUnusable() {
+    void anIbgpRouteNeverUsesAnAliasWhichMayBeAnotherRouters() {
         String attributes =
                 ORIGIN + encodeAttribute(0x40, 2, encodeSegment(2, 7)) + REFLECTION + encodeCommunities(ASN, 9236, 10);
         TestRouter router = establish(ALL, ALL);
         assertThat(exchange(router, encodeRoute(1, attributes + NEXT_HOP) + LEAK))
                 .hasSize(2);
         assertThat(router.receivedHex).doesNotContain("fd007908");
-        exchange(router, encodeRoute(1, attributes + encodeAttribute(0x40, 3, "c0000008")));
-        assertThat(router.receivedHex).contains("fd007908" + "00".repeat(11) + "0a");
+        assertThat(exchange(router, encodeRoute(1, attributes + encodeAttribute(0x40, 3, "c0000008"))))
+                .containsExactly("-1 192.0.2.0/24");
+    }
+
+    @Test
+    void aRejectionHasTheDiscriminatorOfItsLeak() {
+        TestRouter router = establish(ALL, ALL);
+        assertThat(exchange(router, encodeRoute(6, encodePath(LEAKER) + encodeDiscriminator(10))))
+                .containsExactly(REJECTION);
+        assertThat(router.receivedHex).contains("8004040000000a");
+    }
+
+    @Test
+    void anIpv6RejectionKeepsTheReceivedNextHopIfTheNodeListensOnLoopback() {
+        byte[] received = decodeHex("20010db8" + "00".repeat(11) + "01");
+        NextHops nextHops = new NextHops(InetAddress.getLoopbackAddress(), InetAddress.getLoopbackAddress());
+        assertThat(nextHops.getRejectionNextHop(Family.IPV6, received)).isEqualTo(received);
     }
 }

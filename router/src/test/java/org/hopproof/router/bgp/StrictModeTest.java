@@ -3,10 +3,13 @@ package org.hopproof.router.bgp;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.formats.bgp.TestMessages.*;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.core.verdict.Verdict;
+import org.hopproof.net.KnownIssue;
 import org.hopproof.router.enforcement.Mode;
 import org.hopproof.router.enforcement.RejectedRoute.Action;
 import org.hopproof.router.session.ManualVerifier;
@@ -59,5 +62,29 @@ class StrictModeTest extends BgpSessionTestBase {
         assertThat(reportReason(Reason.STALE_LOG)).isEmpty();
         assertThat(applyRules(verdicts, Mode.REPORT_ONLY, 9)).containsExactly(describeVerdict(3));
         assertThat(applyRules(verdicts, Mode.ENFORCE, 9)).containsExactly("-5 192.0.2.0/24");
+    }
+
+    @Test
+    void aRefusedRouteIsVerifiedAgainWhenTheRouterRepeatsIt() {
+        candidates.send(ROUTE);
+        reportReason(Reason.OVERLOADED);
+        candidates.send(ROUTE);
+        assertThat(verifier.announcements).hasSize(2);
+    }
+
+    @Test
+    @KnownIssue
+    void aRouteThatWasRefusedAtTheLimitIsRequestedAgain() {
+        candidates.send(ROUTE);
+        verifier.reportVerdicts(route -> Result.refuse(Reason.OVERLOADED, "the route is not watched"));
+        List<String> messages = new ArrayList<>();
+        for (int step = 0; step < 12; step++) {
+            candidates.send(KEEPALIVE);
+            candidates.channel.advanceTimeBy(5, TimeUnit.SECONDS);
+            messages.addAll(candidates.receiveMessages());
+        }
+        assertThat(verifier.announcements.size() > 1 || messages.contains("type 5"))
+                .as("a new announcement to the verifier, or a route refresh, within 60 s")
+                .isTrue();
     }
 }

@@ -397,4 +397,13 @@ class BmpSessionTest {
         sendLinkLocalMessage(2, CUSTOMER, 0, "04");
         assertThat(verifier.getWatchedRoutes()).containsExactly("192.0.2.0/24 64501 64500");
     }
+
+    @Test
+    void aPeerDownWithoutAnAddressEndsTheLinkLocalPeerWithItsAsnAndRouterId() {
+        sendLinkLocalMessage(0, 64501, 1, ROUTE);
+        sendLinkLocalMessage(0, CUSTOMER, 2, encodeUpdate("", encodePath(CUSTOMER, 7), PREFIX));
+        String body = "0000" + encodeInts(0, 0, 0, 0, 0, 0, CUSTOMER, 2, 0, 0) + "04";
+        send("03%08x02".formatted(6 + decodeHex(body).length) + body);
+        assertThat(verifier.getWatchedRoutes()).containsExactly("192.0.2.0/24 64501 64500");
+    }
 }
