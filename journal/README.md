@@ -118,6 +118,7 @@ the [manual](../docs/README.md) describes the present.
 - [behind-host-disables-sealing](bug-behind-host-disables-sealing.md): `policy set` on a host that was only behind turned sealing off and dropped the provider claim.
 - [blocked-committer](bug-blocked-committer.md): A host whose disk failed or hung ignored blocks, rotations, new epochs and its own removal, while it reported healthy.
 - [bmp-half-open-session](bug-bmp-half-open-session.md): After a BMP router's power loss, its old leaks stayed listed.
+- [bmp-interface-down](bug-bmp-interface-down.md): Over BMP the leaks of an unnumbered FRR neighbor stayed listed after its link failed.
 - [bmp-local-as](bug-bmp-local-as.md): Over BMP no leak of an FRR neighbor with `local-as` was reported.
 - [bmp-missing-path-ids](bug-bmp-missing-path-ids.md): Over BMP, a router that omits ADD-PATH identifiers causes missing and stale leaks (partly open).
 - [bmp-shared-link-local-address](bug-bmp-shared-link-local-address.md): Over BMP the second of two neighbors with one link-local address got no verdicts.
@@ -137,6 +138,7 @@ the [manual](../docs/README.md) describes the present.
 - [descriptor-exhaustion](bug-descriptor-exhaustion.md): A few seconds without file descriptors stopped log syncs and replication until a restart.
 - [earlier-mode-wins](bug-earlier-mode-wins.md): An earlier `enforce` on another host overrode a later acknowledged `report-only`.
 - [early-replica-list](bug-early-replica-list.md): Hosts and the operator abandoned the running voters as soon as a new replica list was published.
+- [early-verdict-expiry](bug-early-verdict-expiry.md): Beside a large table, a proven leak whose refresh failed was dropped after 2 s in place of 23 s.
 - [eased-tests](bug-eased-tests.md): Several tests had been eased when the code that they cover was rewritten.
 - [empty-configuration](bug-empty-configuration.md): An empty `node.toml` loaded as the defaults, which dropped its privacy limits.
 - [empty-list-argument](bug-empty-list-argument.md): `policy set --providers ""`, as from an unset shell variable, emptied the list.
@@ -161,7 +163,7 @@ the [manual](../docs/README.md) describes the present.
 - [host-key-rotation-drops-changes](bug-host-key-rotation-drops-changes.md): Rotating one host's key dropped the changes that its partner had acknowledged meanwhile.
 - [incident-save-limit](bug-incident-save-limit.md): At most 500 incidents a second were saved, so a crash lost incidents that had been listed.
 - [inherited-prefix](bug-inherited-prefix.md): A route in the output of Junos or BIRD could be reported under the previous route's prefix.
-- [internal-alias-ignored](bug-internal-alias-ignored.md): In FRR a leak removed a valid IPv4 route from an IPv6 iBGP session, despite its alias.
+- [internal-alias-ignored](bug-internal-alias-ignored.md): In FRR a leak removes a valid IPv4 route from an IPv6 iBGP session, despite its alias (open).
 - [interrupted-replacement](bug-interrupted-replacement.md): A replacement never completed if the leader changed while only the new replica had the entry that adds it.
 - [lagging-follower](bug-lagging-follower.md): A lagging follower stopped the log for one round trip for each entry that it lacked.
 - [late-append-after-old-disk](bug-late-append-after-old-disk.md): An append from before a restart on an old disk replaced a later acknowledged policy.
@@ -175,7 +177,9 @@ the [manual](../docs/README.md) describes the present.
 - [lookup-blocks-api](bug-lookup-blocks-api.md): Four bad look-ups with the router credential blocked the operator's API for minutes.
 - [lossy-datagram-path](bug-lossy-datagram-path.md): A UDP path between relays stayed in use however many datagrams it lost.
 - [lost-listing](bug-lost-listing.md): After a forced recovery that lost a listing, no member could change its policy.
+- [matching-med-aggregate](bug-matching-med-aggregate.md): In FRR one rejection withdrew an aggregate with `matching-MED-only`.
 - [missed-replacement](bug-missed-replacement.md): A replica that was down during `log replace` denied the new replicas.
+- [move-drops-old-standby-settings](bug-move-drops-old-standby-settings.md): A `move` silently dropped the enforcement settings that a standby of 0.3.0 had acknowledged.
 - [move-evicts-current-hosts](bug-move-evicts-current-hosts.md): `move` from an outdated backup stopped the only hosts that had the commitment.
 - [move-refills-budget](bug-move-refills-budget.md): After a `move`, an old backup refilled the privacy budget.
 - [no-start-on-full-disk](bug-no-start-on-full-disk.md): A node that worked on a full disk could not restart on it.
@@ -209,17 +213,22 @@ the [manual](../docs/README.md) describes the present.
 - [readded-replica](bug-readded-replica.md): A replica that was removed and added again exited at every start, while it counted as a voter.
 - [readmission-accepts-old-secrets](bug-readmission-accepts-old-secrets.md): After a second admission or a forced recovery, old disks and removed hosts counted as current.
 - [readmission-enables-sealing](bug-readmission-enables-sealing.md): A second admission undid `sealing disable`.
+- [readmission-revives-first-secrets](bug-readmission-revives-first-secrets.md): After a second admission, an old disk with a network's first secrets kept the network.
 - [reads-ignore-standby](bug-reads-ignore-standby.md): With two profiles, `verify`, `routes`, `incidents` and `enforcement show` stayed on a first host that lacked the log.
 - [ready-before-warm](bug-ready-before-warm.md): A node reported itself ready about 20 s before it could meet deadlines, and drew routers from a warm standby.
 - [reconnection-without-backoff](bug-reconnection-without-backoff.md): Relays and hosts redialed a failing relay every 200 ms, each time with a TLS handshake.
 - [recovery-revives-lost-policy](bug-recovery-revives-lost-policy.md): A policy that a forced recovery had lost replaced a later acknowledged one.
 - [recovery-stops-intact-network](bug-recovery-stops-intact-network.md): A forced recovery that lost two epochs, or a key rotation, stopped a network whose disk was intact.
+- [refused-route-never-verified](bug-refused-route-never-verified.md): A router's route that was refused at the limit of watched routes was never verified again (partly open).
+- [rejection-behind-tunnel](bug-rejection-behind-tunnel.md): FRR behind a TCP forwarder keeps leaks that the node lists as rejected (open for IPv4).
 - [rejoin-waits-for-unshared-network](bug-rejoin-waits-for-unshared-network.md): A host with an empty disk hung if one of its networks had no standby.
 - [rejoined-host-enforces](bug-rejoined-host-enforces.md): A host that rejoined from an empty disk enforced in a report-only network.
 - [removal-order](bug-removal-order.md): `log replace` removed a running replica before a dead one, and lost the majority.
 - [removal-refills-share](bug-removal-refills-share.md): A removed standby's share of the charges and disclosures was refilled.
+- [removal-waits-for-unsent-copy](bug-removal-waits-for-unsent-copy.md): `standby remove` and `rotate all` never finished if the other host replied but could not call.
 - [removed-candidate-vote](bug-removed-candidate-vote.md): A replica whose log had removed it from the voters counted its own vote, and could lead without a majority.
 - [removed-host-takes-over](bug-removed-host-takes-over.md): After a successful `standby remove`, the removed host could evict the host that should stay.
+- [removed-host-wins-readmission](bug-removed-host-wins-readmission.md): A standby that a host of 0.3.0 had removed took the network at a second admission.
 - [replay-blocks-leader](bug-replay-blocks-leader.md): After a restart of all replicas, a large replay blocked the new leader until it was replaced.
 - [replica-hung-disk](bug-replica-hung-disk.md): One replica's hung disk blocked `log status` without end, and appends for 10 to 20 s.
 - [reset-repeats-with-clock-skew](bug-reset-repeats-with-clock-skew.md): After a reset on a host whose clock was ahead, each lost disk refilled the budget.
@@ -236,6 +245,7 @@ the [manual](../docs/README.md) describes the present.
 - [serving-while-behind](bug-serving-while-behind.md): A host kept serving a network that was behind its other hosts, so that network's routers got `no_commitment` and did not fail over.
 - [shared-cluster-id](bug-shared-cluster-id.md): FRR routers with one cluster id lose the valid route of a prefix with a leak (open).
 - [shared-failure-time](bug-shared-failure-time.md): After one failed question, the healthy neighbor of a stopped node was never asked again, and a provable leak was accepted.
+- [slow-link-hides-fast-route](bug-slow-link-hides-fast-route.md): Two slow links made every live question time out, although a route without delay existed.
 - [slow-relay-stays-in-use](bug-slow-relay-stays-in-use.md): One slow relay made every live question time out, without end, although the other relay was healthy.
 - [snapshot-offer-ignored](bug-snapshot-offer-ignored.md): A follower whose commit index was above the leader's snapshot could ignore the leader until the next snapshot.
 - [stale-alternative](bug-stale-alternative.md): In FRR a rejection beat a valid route with LLGR_STALE.
