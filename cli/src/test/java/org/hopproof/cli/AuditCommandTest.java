@@ -177,6 +177,19 @@ class AuditCommandTest {
         }
     }
 
+    @Test
+    void confirmsAnObservedPathOfOneAs() throws Exception {
+        for (String path : List.of("3", "3 3 3", "98")) {
+            ObjectNode result = fetchEvidence("--role", "observer", path);
+            assertThat(runAudit(result).out()).as(path).contains("1 results confirmed", "0 failed");
+            assertThat(runAudit(result.deepCopy().put("neighbor_role", "customer"))
+                            .out())
+                    .contains("the hop to the verifier is missing");
+            result.withArray("as_path").add(6);
+            assertThat(runAudit(result).out()).contains("the hops are not those of as_path");
+        }
+    }
+
     /** Edits and deletes fields, except those of the path, which no proof covers. Only AS4 leaks, on one path. */
     @Test
     void noEditMakesAFalseFinding() throws Exception {

@@ -206,9 +206,11 @@ public final class EvidenceAudit {
         require(problem == null, "the path is malformed: " + problem);
         int hopCount = path.getHopCount();
         boolean hasOwnHop = result.hopCount == hopCount + 1;
+        // A result names its ASNs only in its hops, and an observed path of one AS has none.
+        int asnCount = result.hopCount == 0 ? 0 : path.length;
         require(
                 (hasOwnHop || result.hopCount == hopCount)
-                        && Arrays.equals(result.asns, 0, path.length, path.asns, 0, path.length),
+                        && Arrays.equals(result.asns, 0, asnCount, path.asns, 0, asnCount),
                 "the hops are not those of as_path");
         if (hasOwnHop) {
             require(
