@@ -7,6 +7,7 @@ import org.hopproof.formats.bgp.ByteReader;
 import org.hopproof.formats.bgp.ByteWriter;
 import org.hopproof.formats.bgp.PathAttributes;
 import org.hopproof.formats.bgp.PeeringRoles;
+import org.hopproof.formats.bgp.Rejections;
 import org.hopproof.formats.bgp.UpdateParser;
 import org.hopproof.formats.bgp.UpdateWriter;
 import org.hopproof.router.bgp.Alternatives.Alternative;
@@ -192,7 +193,7 @@ final class AttributeEncoder {
         writeIntAttribute(AttributeType.COMMUNITIES, NO_ADVERTISE);
         writeIntAttribute(AttributeType.CLUSTER_LIST, clusterId);
         UpdateWriter.writeAttributeHeader(output, AttributeType.LARGE_COMMUNITY, 2 * 12);
-        output.writeInt(asn).writeInt(RouterCommunities.REJECTED_PATH_FUNCTION).writeInt(pathHash);
+        output.writeInt(asn).writeInt(Rejections.REJECTED_PATH_FUNCTION).writeInt(pathHash);
         output.writeInt(asn).writeInt(RouterCommunities.VERDICT_FUNCTION).writeInt(0);
         return finishEntry(nextHop);
     }

@@ -9,6 +9,7 @@ import org.hopproof.formats.bgp.ByteReader;
 import org.hopproof.formats.bgp.ByteWriter;
 import org.hopproof.formats.bgp.Family;
 import org.hopproof.formats.bgp.MessageHeader;
+import org.hopproof.formats.bgp.Rejections;
 import org.hopproof.formats.bgp.UpdateEncoding;
 import org.hopproof.formats.bgp.UpdateParser;
 import org.hopproof.router.session.MessageBatch;
@@ -114,7 +115,7 @@ final class BgpBatch extends MessageBatch {
             addAnnouncements(route, hasImportToken, encoder);
             return;
         }
-        long pathHash = RouterCommunities.findValue(route, asn, RouterCommunities.REJECTED_PATH_FUNCTION);
+        long pathHash = RouterCommunities.findValue(route, asn, Rejections.REJECTED_PATH_FUNCTION);
         boolean isRejection =
                 parser.getAttributeError() == null && route.pathLength == 0 && pathHash != RouterCommunities.NO_VALUE;
         while (parser.nextAnnouncement()) {

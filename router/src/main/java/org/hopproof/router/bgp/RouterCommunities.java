@@ -4,7 +4,6 @@ import org.hopproof.core.path.LinkTokens;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.formats.bgp.PeeringRoles;
-import org.hopproof.formats.bgp.Rejections;
 import org.hopproof.router.session.RouteVerdict;
 
 /** The large communities between a router and its node. Their first field is the network's own ASN. */
@@ -23,9 +22,6 @@ public final class RouterCommunities {
 
     /** The network originates the route as an aggregate, so its AS path only lists the ASNs of other routes. */
     static final int AGGREGATE_PROPERTY = 7;
-
-    /** {@code asn:7910:hash} on a rejection is the hash of the rejected AS path, by which another node knows the route. */
-    static final int REJECTED_PATH_FUNCTION = Rejections.REJECTED_PATH_FUNCTION;
 
     /** {@code asn:9234:number} is the neighbor's role. The router may attach it and the next two on import. */
     public static final int ROLE_FUNCTION = 9234;
