@@ -27,7 +27,9 @@ final class RouteListingText {
     static final String DESTINATION = "(?:\\[[\\d.]+:\\d+]|[\\d.]+:\\d+:(?=\\d+\\.)|(?:\\d{5,}|\\d+\\.[\\d.]+):\\d+:)?("
             + RouteTableText.PREFIX + ")";
 
-    private static final String BIRD_ROUTE_TYPE = "(?:unicast|unreachable|blackhole|prohibit|multipath|via|dev)\\s";
+    /** Identifies a line of BIRD whose summary is wrapped or truncated. Before a whole summary, any type is accepted. */
+    private static final String BIRD_ROUTE_TYPE =
+            "(?:unicast|unreachable|blackhole|prohibit(?:ed)?|recursive|multipath|via|dev)\\s";
 
     private static final String UNWRAP_ADVICE =
             "; turn off the terminal's line wrapping, or give JSON or only the ASNs";
@@ -48,9 +50,23 @@ final class RouteListingText {
     private static final Pattern ROUTE_HEADER = Pattern.compile(
             "(?:\\* )?" + DESTINATION + "(?:\\s*[*+@#-]?\\[[A-Za-z]{3}|\\s+(?:\\(\\d+ entr|" + BIRD_ROUTE_TYPE + "))");
 
+    /** BIRD prints a space after a route distinguisher. */
+    private static final Pattern BIRD_HEADER = Pattern.compile("(?:\\* |[\\d.]++:\\d++ )?" + DESTINATION + "\\s");
+
     /** The start of a further route of the same prefix. Any other text there is a destination that is not understood. */
-    private static final Pattern FURTHER_ROUTE =
-            Pattern.compile("[*+@#-]?(?:\\[[A-Za-z_]|\\w+ +Preference: )|" + BIRD_ROUTE_TYPE);
+    private static final Pattern FURTHER_JUNOS_ROUTE = Pattern.compile("[*+@#-]?(?:\\[[A-Za-z_]|\\w+ +Preference: )");
+
+    /** As {@link #FURTHER_JUNOS_ROUTE}. No destination of BIRD consists of letters only, so such a word is a route type. */
+    private static final Pattern FURTHER_BIRD_ROUTE = Pattern.compile("[a-z?]*+\\s*+\\[|" + BIRD_ROUTE_TYPE);
+
+    /**
+     * A line that starts with an address and a length, or a single word. The attributes that are a single word, such as
+     * {@code Discard}, {@code Flags:} and {@code (64500,1)}, are excluded.
+     */
+    private static final Pattern DESTINATION_LINE =
+            Pattern.compile("[^\\s/]*+(?<=[\\d:])/\\d|(?!(?:[A-Z][a-z]++){1,3}$|\\()\\S++(?<!:)$");
+
+    private static final Pattern JUNOS_ENTRY_COUNT = Pattern.compile("\\s\\(\\d++ entr");
 
     private static final Pattern BIRD_ROUTE = Pattern.compile(
             "\\[[A-Za-z_][\\w.:-]* [^\\[\\]]*].{0,24}\\(\\d[/\\d?-]*\\)(?: (\\[(?:AS(\\d{1,10}))?[ie?]]))?");
@@ -59,7 +75,7 @@ final class RouteListingText {
             Pattern.compile("\\S+ .{0,60}from \\S+ \\(\\d+\\.|Nexthop \\S+ \\(via ");
     private static final Pattern ATTRIBUTE = Pattern.compile(
             "BGP\\.\\w+:|bgp_\\w+:|Type: |Origin (?:IGP|EGP|(?i:incomplete))|Paths: |Last update|Refresh Epoch|Path #\\d"
-                    + "|Not advertised|Advertised |TSI:|(?:> +)?to \\S+ via |via \\S+ on ");
+                    + "|Not advertised|Advertised |TSI:|(?:> +)?to \\S+ via |> +via |via \\S+ on ");
 
     private final RouteQueue routes;
     private final CommunityLines communities = new CommunityLines();
@@ -69,7 +85,7 @@ final class RouteListingText {
     /** The line that stands where the entry's prefix should, if it has none that can be read. Its routes are refused. */
     private @Nullable String unreadDestination;
 
-    /** An unknown line since the prefix that is no attribute, and so may have named another destination. */
+    /** An unknown line since the last path or known attribute, which may have named another destination. */
     private @Nullable String possibleDestination;
 
     private int prefixIndentation;
@@ -180,11 +196,11 @@ final class RouteListingText {
             startEntry(entry.group(1), Integer.MAX_VALUE);
             return true;
         }
-        Matcher header = ROUTE_HEADER.matcher(content);
         Matcher bird = BIRD_ROUTE.matcher(content);
         Matcher junos = JUNOS_ROUTE.matcher(content);
-        boolean hasPrefix = header.lookingAt();
         boolean isBirdRoute = bird.find();
+        Matcher header = (isBirdRoute ? BIRD_HEADER : ROUTE_HEADER).matcher(content);
+        boolean hasPrefix = header.lookingAt();
         boolean isJunosRoute = !isBirdRoute && junos.find();
         if (!hasPrefix && !isBirdRoute && !isJunosRoute) {
             return false;
@@ -192,7 +208,8 @@ final class RouteListingText {
         if (hasPrefix) {
             startPrefix(header.group(1), indentation);
         } else {
-            String destination = !FURTHER_ROUTE.matcher(content).lookingAt()
+            Pattern furtherRoute = isBirdRoute ? FURTHER_BIRD_ROUTE : FURTHER_JUNOS_ROUTE;
+            String destination = !furtherRoute.matcher(content).lookingAt()
                     ? content
                     : possibleDestination != null ? possibleDestination : unreadDestination;
             startEntry(prefix, 0);
@@ -284,6 +301,7 @@ final class RouteListingText {
     private InputRecord addPath(Consumer<Update> parser) {
         finishRoute();
         hasPath = true;
+        possibleDestination = null;
         return routes.addRoute(record -> parser.accept(record.update));
     }
 
@@ -308,6 +326,7 @@ final class RouteListingText {
             return false;
         }
         isInAdvertisements |= content.equals("TSI:");
+        possibleDestination = null;
         skipLine();
         return true;
     }
@@ -324,10 +343,14 @@ final class RouteListingText {
         }
     }
 
-    /** Skips a line that is no known attribute. */
+    /** Skips a line that is no known attribute. A listing may have lost its indentation, so the line's form counts too. */
     void skipUnknownLine(String content, int indentation) {
         if (indentation <= prefixIndentation && hasRouteSummaries()) {
-            possibleDestination = content;
+            if (JUNOS_ENTRY_COUNT.matcher(content).find()) {
+                unreadDestination = content;
+            } else if (DESTINATION_LINE.matcher(content).lookingAt()) {
+                possibleDestination = content;
+            }
         }
         skipLine();
     }

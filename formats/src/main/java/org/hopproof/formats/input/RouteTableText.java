@@ -69,9 +69,15 @@ final class RouteTableText {
     /** The metric, the preference and a default weight, in a row that has lost its spacing. */
     private static final Pattern COLLAPSED_COLUMNS = Pattern.compile("^(?:\\d+ ){0,2}(?:0(?: |$)|32768$)");
 
+    /** The cells of the metric and the preference, which may be empty, of the weight 0 and of the path. */
+    private static final Pattern TAB_SEPARATED_CELLS = Pattern.compile("(?:\\t\\d*+){2}\\t0\\t[^\\t]*+");
+
     private final RouteQueue routes;
     private Layout layout = Layout.UNKNOWN;
     private boolean hasHeader;
+
+    /** Whether the header has a tab between the weight and the path, where a router prints one space. */
+    private boolean hasTabAfterWeight;
 
     /** The prefix of the last row that had one. Further paths and wrapped rows omit it. */
     private @Nullable String prefix;
@@ -93,6 +99,7 @@ final class RouteTableText {
         }
         finishTable();
         hasHeader = true;
+        hasTabAfterWeight = line.contains("Weight\t");
         layout = line.startsWith("flags")
                 ? Layout.TWO_NUMBERS
                 : line.startsWith("A ")
@@ -117,6 +124,7 @@ final class RouteTableText {
     void finishTable() {
         finishPrefix();
         hasHeader = false;
+        hasTabAfterWeight = false;
         layout = Layout.UNKNOWN;
     }
 
@@ -251,15 +259,14 @@ final class RouteTableText {
                 .orElse(0);
     }
 
-    private static String selectPath(String numbers, Layout rowLayout) {
+    private String selectPath(String numbers, Layout rowLayout) {
         if (rowLayout == Layout.TWO_NUMBERS) {
             return removeFields(numbers, 2);
         }
         String[] columns = COLUMN_GAP.split(numbers, -1);
         String lastColumn = columns[columns.length - 1].strip();
         boolean isAligned = columns.length > 1;
-        boolean isTabSeparated = numbers.endsWith("\t" + columns[columns.length - 1]);
-        if (isAligned && (rowLayout == Layout.OWN_COLUMN || isTabSeparated)) {
+        if (isAligned && (rowLayout == Layout.OWN_COLUMN || hasPathCell(numbers, columns[columns.length - 1]))) {
             return lastColumn;
         }
         if (isAligned && rowLayout == Layout.WEIGHT_FIRST) {
@@ -272,6 +279,18 @@ final class RouteTableText {
                     + "'; paste the table with its header and spacing, or only the path");
         }
         return weight.replaceFirst("");
+    }
+
+    /** Returns whether a tab separates the weight from the path. A tab may also replace the spaces before the weight. */
+    private boolean hasPathCell(String numbers, String lastColumn) {
+        if (!numbers.endsWith("\t" + lastColumn)) {
+            return false;
+        }
+        String precedingColumns = numbers.substring(0, numbers.length() - lastColumn.length());
+        // Only the metric and the preference can precede the weight.
+        return hasTabAfterWeight
+                || !removeFields(precedingColumns, 2).isEmpty()
+                || (!hasHeader && TAB_SEPARATED_CELLS.matcher(numbers).matches());
     }
 
     private static String removeFields(String text, int count) {

@@ -59,6 +59,97 @@ class MisreadRouteTest {
                 """)).containsExactly("192.0.2.0/24 7", "refused");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"unicast", "unreachable", "blackhole", "prohibited", "recursive", "???", "", "unlisted"})
+    void readsARouteOfBirdWithAnyType(String type) {
+        String text = """
+                192.0.2.0/24         TYPE [r1 13:43:56.991] * (100) [AS7i]
+                \tBGP.as_path: 7
+                                     TYPE [r2 13:43:56.991] (100) [AS8i]
+                \tBGP.as_path: 8
+                203.0.113.0/24       TYPE [static1 13:43:56.991] * (200)
+                                     unicast [r1 13:43:56.991] (100) [AS9i]
+                \tBGP.as_path: 9
+                64510:1 10.0.0.0/8   TYPE [r1 13:43:56.991] * (100) [AS6i]
+                \tBGP.as_path: 6
+                """.replace("TYPE", type);
+        assertThat(parseRoutes(text))
+                .containsExactly("192.0.2.0/24 7", "192.0.2.0/24 8", "203.0.113.0/24 9", "10.0.0.0/8 6");
+    }
+
+    private static String replaceIndentation(String text, String indentation) {
+        return text.replaceAll("(?m)^[ \t]*", indentation);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", " "})
+    void readsFurtherRoutesWithoutIndentation(String indentation) {
+        for (String text : List.of("""
+                192.0.2.0/24         unicast [r1 13:43:56.991] * (100) [AS7i]
+                    dev lo
+                    preference: 100
+                    bgp_path: 7
+                    bgp_community: (64501,7)
+                    Internal route handling values: 0L 3G 0S id 1
+                                     unicast [r2 13:43:56.991] (100) [AS8i]
+                    bgp_path: 8
+                """, """
+                192.0.2.0/24       *[Static/5] 1d 02:03:04
+                                      Discard
+                                    [BGP/170] 1d 02:03:04, localpref 100
+                                      AS path: 7 I, validation-state: unverified
+                                    >  via gr-0/0/0.0
+                                    [BGP/170] 1d 02:03:04, localpref 90
+                                      AS path: 8 I, validation-state: unverified
+                """, """
+                192.0.2.0/24 (2 entries, 1 announced)
+                        *BGP    Preference: 170/-101
+                                AS path: 7 I
+                                Accepted
+                                Router ID: 10.0.0.1
+                         BGP    Preference: 170/-91
+                                AS path: 8 I
+                """)) {
+            assertThat(parseRoutes(replaceIndentation(text, indentation)))
+                    .as(text)
+                    .containsExactly("192.0.2.0/24 7", "192.0.2.0/24 8");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"customer-prefix\n", "fd00:2000::/48,*\n", "default (2 entries, 1 announced)\nTSI:\n"})
+    void refusesAnUnknownDestinationWithoutIndentation(String destination) {
+        assertThat(parseRoutes(replaceIndentation(JUNOS_ROUTE + destination + JUNOS_ATTRIBUTES, " ")))
+                .containsExactly("fd00:1000::/32 7", "refused", "refused");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\t", "\t0\t", "\t0\t100\t", "\t\t\t100\t", "\t\t 0\t\t", "\t0\t0\t"})
+    void separatesTheWeightAfterATabFromThePath(String columns) {
+        String header = TABLE_HEADER.replaceAll(" {2,}", "\t");
+        String rowStart = "*> 192.0.2.0/24\t198.51.100.1" + columns;
+        assertThat(parseRoutes(header + rowStart + "0 7 8 i")).containsExactly("192.0.2.0/24 7 8");
+        assertThat(parseRoutes(header + rowStart + "200 7 8 i")).containsExactly("192.0.2.0/24 7 8");
+        assertThat(parseRoutes(header + rowStart + "0 0 8 i")).containsExactly("192.0.2.0/24 0 8");
+        assertThat(parseRoutes(rowStart + "0 7 8 i")).containsExactly("192.0.2.0/24 7 8");
+        assertThat(parseRoutes(rowStart + "200 7 8 i")).containsExactly("refused");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"7 8", "0 8"})
+    void readsThePathCellOfATabSeparatedTable(String path) {
+        String header = "Network\tNext Hop\tMetric\tLocPrf\tWeight\tPath\n";
+        String row = "*> 192.0.2.0/24\t198.51.100.1%s" + path + " i";
+        for (String text : List.of(
+                header + row.formatted("\t\t\t200\t"),
+                header + row.formatted("\t0\t"),
+                TABLE_HEADER + row.formatted("\t0\t100\t200\t"),
+                row.formatted("\t0\t100\t200\t"),
+                row.formatted("\t5\t\t0\t"))) {
+            assertThat(parseRoutes(text)).as(text).containsExactly("192.0.2.0/24 " + path);
+        }
+    }
+
     @Test
     void takesNoLabelForARow() {
         assertThat(parseRoutes("""
