@@ -18,6 +18,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.hopproof.core.path.Asn;
@@ -353,38 +354,61 @@ public final class ProverGroup implements QuestionHandler, Closeable {
                         && directory.getCommitterIndex(index) >= 0
                         && !directory.isHostedBy(index, hostIndex))
                 .toArray();
-        HostCheckpoint logged = hostIndex >= 0
-                ? HostCheckpoint.read(directory, hostIndex)
+        long loggedCheckpoint = hostIndex >= 0
+                ? HostCheckpoint.read(directory, hostIndex).ledgerCheckpoint()
                 : findMovedCheckpoint(directory, movingIndexes);
-        hasLoggedLedger = logged.ledgerCheckpoint() > 0;
+        hasLoggedLedger = loggedCheckpoint > 0;
         BudgetGroup group = BudgetGroup.open(
-                dataDirectory.resolve(LEDGER_DIRECTORY),
-                clock,
-                specs,
-                logged.ledgerCheckpoint(),
-                this::updateBudgetState);
+                dataDirectory.resolve(LEDGER_DIRECTORY), clock, specs, loggedCheckpoint, this::updateBudgetState);
         if (hostIndex >= 0) {
             // A network that returns to a former host finds an account that lacks what it paid elsewhere.
             IntStream.of(movingIndexes)
                     .forEach(index -> group.getBudget(directory.getAsn(index)).markLost());
-        } else if (!logged.equals(HostCheckpoint.NONE)) {
+        } else if (hasLoggedLedger) {
             group.repeatCheckpoint();
         }
-        provers.forEach(prover -> prover.setBudget(group.getBudget(prover.getAsn())));
-        settingsCoordinator.setBudgets(group, logged.settingsGeneration());
+        for (Prover prover : provers) {
+            int index = directory.findIndex(prover.getAsn());
+            if (index >= 0 && prover.isOutdated()) {
+                group.getBudget(prover.getAsn()).reduceShare(countHosts(directory, index));
+            }
+            prover.setBudget(group.getBudget(prover.getAsn()));
+        }
+        Map<Integer, Long> movedGenerations = IntStream.of(movingIndexes)
+                .boxed()
+                .collect(Collectors.toMap(directory::getAsn, index -> findLatestGeneration(directory, index)));
+        settingsCoordinator.setBudgets(
+                group,
+                new SettingsCoordinator.LoggedGenerations(
+                        hostIndex < 0,
+                        HostCheckpoint.read(directory, hostIndex).settingsGeneration(),
+                        movedGenerations));
         budgets = group;
         group.startCheckpoints(mirror, host, this::findSigner, settingsCoordinator::getGeneration);
     }
 
+    private static int countHosts(Directory directory, int networkIndex) {
+        return (int) IntStream.range(0, Directory.SLOT_COUNT)
+                .filter(slot -> directory.getHostIndex(networkIndex, slot) >= 0)
+                .count();
+    }
+
+    private static long findLatestGeneration(Directory directory, int networkIndex) {
+        return IntStream.range(0, Directory.SLOT_COUNT)
+                .mapToLong(slot -> HostCheckpoint.read(directory, directory.getHostIndex(networkIndex, slot))
+                        .settingsGeneration())
+                .reduce(0, Math::max);
+    }
+
     /**
-     * A host with a new key continues the files of the host that it replaces, so an old copy of those must not pass. The
-     * settings must be as new as any host's. So must the ledger, unless it names its host.
+     * A host with a new key continues the ledger of the host that it replaces, so an old copy must not pass. It must be as
+     * new as any host's, unless it names its host.
      */
-    private HostCheckpoint findMovedCheckpoint(Directory directory, int[] movingIndexes) throws IOException {
+    private long findMovedCheckpoint(Directory directory, int[] movingIndexes) throws IOException {
         Map<Integer, Integer> ledgerSlots = movingIndexes.length == 0
                 ? Map.of()
                 : BudgetGroup.readHostSlots(dataDirectory.resolve(LEDGER_DIRECTORY));
-        HostCheckpoint latest = HostCheckpoint.NONE;
+        long latest = 0;
         for (int index : movingIndexes) {
             int asn = directory.getAsn(index);
             List<HostRecord> hosts = proverByAsn.get(asn).getNetwork().secrets().hosts();
@@ -396,8 +420,7 @@ public final class ProverGroup implements QuestionHandler, Closeable {
                 int hostIndex = directory.getHostIndex(index, slot);
                 HostCheckpoint logged = HostCheckpoint.read(directory, hostIndex);
                 boolean isOtherLedger = hostIndex != ledgerHostIndex && directory.isHostedBy(index, ledgerHostIndex);
-                latest =
-                        latest.mergeLatest(isOtherLedger ? new HostCheckpoint(logged.settingsGeneration(), 0) : logged);
+                latest = Math.max(latest, isOtherLedger ? 0 : logged.ledgerCheckpoint());
             }
         }
         return latest;

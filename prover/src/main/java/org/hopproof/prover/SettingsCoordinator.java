@@ -2,6 +2,7 @@ package org.hopproof.prover;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.hopproof.log.client.LogMirror;
@@ -22,9 +23,19 @@ public final class SettingsCoordinator {
     private static final Logger LOGGER = LoggerFactory.getLogger(SettingsCoordinator.class);
     private static final long LOG_TIMEOUT_MILLIS = 1000;
 
+    /**
+     * What the log held at the start.
+     *
+     * @param isNewHost whether it lacked this host
+     * @param hostGeneration that of this host, or 0
+     * @param movedGenerations by ASN, the latest among the former hosts of each network that moves here
+     */
+    record LoggedGenerations(boolean isNewHost, long hostGeneration, Map<Integer, Long> movedGenerations) {}
+
     private final LogMirror mirror;
     private final List<Prover> provers;
     private volatile @Nullable SharedSettings settings;
+    private volatile LoggedGenerations logged = new LoggedGenerations(true, 0, Map.of());
     private volatile long startGeneration;
     private @Nullable BudgetGroup budgets;
     private long requestedGeneration;
@@ -46,13 +57,14 @@ public final class SettingsCoordinator {
         startCheckpoints(newSettings);
     }
 
-    /** @param loggedGeneration what the log held for this host, or for the one that it replaces, at the start */
-    void setBudgets(BudgetGroup newBudgets, long loggedGeneration) {
+    void setBudgets(BudgetGroup newBudgets, LoggedGenerations generations) {
         SharedSettings known;
         synchronized (this) {
             budgets = newBudgets;
-            startGeneration = loggedGeneration;
-            requestedGeneration = loggedGeneration;
+            logged = generations;
+            startGeneration =
+                    generations.movedGenerations().values().stream().reduce(generations.hostGeneration(), Math::max);
+            requestedGeneration = generations.hostGeneration();
             known = settings;
         }
         if (known != null) {
@@ -61,11 +73,19 @@ public final class SettingsCoordinator {
     }
 
     private void startCheckpoints(SharedSettings known) {
-        if (known.getGeneration() < startGeneration) {
+        List<Integer> lostAsns = provers.stream()
+                .map(Prover::getAsn)
+                .filter(asn -> known.getGeneration() < logged.hostGeneration()
+                        || known.getMovedGeneration(asn, logged.isNewHost())
+                                < logged.movedGenerations().getOrDefault(asn, 0L))
+                .toList();
+        if (!lostAsns.isEmpty()) {
             LOGGER.warn("the enforcement settings are older than the log records, so no route is rejected until another"
                     + " host restores them, or the operator runs 'hopproof enforcement mode'");
+        }
+        if (!lostAsns.isEmpty() || known.getGeneration() < startGeneration) {
             try {
-                known.markLost(provers.stream().map(Prover::getAsn).toList(), startGeneration);
+                known.markLost(lostAsns, startGeneration);
             } catch (IOException e) {
                 LOGGER.warn("cannot save the enforcement settings: {}", e.getMessage());
             }

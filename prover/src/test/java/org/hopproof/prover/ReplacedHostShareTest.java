@@ -27,6 +27,18 @@ class ReplacedHostShareTest extends StandbyTestBase {
                 .isPositive();
     }
 
+    @Test
+    void aDiskFromBeforeAStandbyCountsItsShareAsSpent() throws IOException {
+        second.stop();
+        restartOn(first, diskWithoutStandby);
+
+        assertThat(first.getProver(1).getBudget().createReport().spentGuessCount())
+                .isZero();
+        first.getProver(1).getBudget().setShare(0, 1);
+        assertThat(first.getProver(1).getBudget().createReport().spentGuessCount())
+                .isPositive();
+    }
+
     private HostRecord addAbsentHost() throws IOException {
         HostRecord host = new HostRecord(
                 TestAddresses.reserveAddress(), Identity.generate().getFingerprint());

@@ -196,6 +196,11 @@ public final class Budget {
         }
     }
 
+    /** Accounts for hosts that this host's files lack, so that their shares count as spent if they are removed. */
+    public void reduceShare(int hostCount) {
+        limiter.reduceShare(hostCount);
+    }
+
     /** Adopts a state that is durable in the network's store. */
     public synchronized void setState(BudgetState newState) {
         settings = newState.settingsOverride == null ? configuredSettings : newState.settingsOverride;

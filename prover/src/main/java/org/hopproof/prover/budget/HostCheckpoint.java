@@ -10,18 +10,13 @@ import org.hopproof.log.directory.Directory;
  * @param ledgerCheckpoint that of its budget ledger
  */
 public record HostCheckpoint(long settingsGeneration, long ledgerCheckpoint) {
-    public static final HostCheckpoint NONE = new HostCheckpoint(0, 0);
-
-    /** Returns {@link #NONE} for a negative {@code hostIndex}. */
+    /** Both numbers are 0 for a negative {@code hostIndex}. */
     public static HostCheckpoint read(Directory directory, int hostIndex) {
-        long sequence = hostIndex < 0 ? 0 : directory.getLedgerSequence(hostIndex);
-        return new HostCheckpoint(sequence >>> Integer.SIZE, Integer.toUnsignedLong((int) sequence));
+        return decode(hostIndex < 0 ? 0 : directory.getLedgerSequence(hostIndex));
     }
 
-    public HostCheckpoint mergeLatest(HostCheckpoint other) {
-        return new HostCheckpoint(
-                Math.max(settingsGeneration, other.settingsGeneration),
-                Math.max(ledgerCheckpoint, other.ledgerCheckpoint));
+    static HostCheckpoint decode(long sequence) {
+        return new HostCheckpoint(sequence >>> Integer.SIZE, Integer.toUnsignedLong((int) sequence));
     }
 
     long encode() {

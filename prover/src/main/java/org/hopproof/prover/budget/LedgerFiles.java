@@ -39,7 +39,12 @@ final class LedgerFiles implements Closeable {
     private static final SecureRandom RANDOM = new SecureRandom();
 
     /** Entries in order, with the ledger's clock and checkpoint number after the last of them. */
-    record Content(long timeMillis, long checkpoint, List<LedgerEntry> entries) {}
+    record Content(long timeMillis, long checkpoint, List<LedgerEntry> entries) {
+        Content {
+            // Version 0.3.0 continues from the log's whole sequence number, settings generation included.
+            checkpoint = HostCheckpoint.decode(checkpoint).ledgerCheckpoint();
+        }
+    }
 
     /** {@code firstPageIndex} is where the commit that wrote this block began. */
     private record Block(long snapshotId, int firstPageIndex, Content content) {}

@@ -302,8 +302,21 @@ final class Limiter {
             recordEntry(EntryType.BUCKET, 0, ALL_QUERIERS, nowMillis + newSpentMillis);
         }
         recordEntry(share.toEntry(EntryType.SHARE, account.asn, 0));
+        if (hostCount < previous.hostCount() && canInherit()) {
+            // Each other host gave up 1 / (n * (n - 1)) of the limit, but one that never replied may have paid that
+            // part.
+            int divisor = previous.hostCount() * (previous.hostCount() - 1) / partnerSnapshots.size();
+            replaceAccount(partnerSnapshots.values(), new Share(previous.hostSlot(), divisor, 0));
+        }
         refreshBuckets();
         return true;
+    }
+
+    /** Reduces the share to one of {@code hostCount}, unless it is smaller already. */
+    synchronized void reduceShare(int hostCount) {
+        if (hostCount > account.share.hostCount()) {
+            setShare(account.share.hostSlot(), hostCount);
+        }
     }
 
     /** {@code sortedAsns} become the neighbors. Returns whether a former neighbor was added to the free subjects. */
@@ -351,7 +364,7 @@ final class Limiter {
     /** Replaces a lost account with a current snapshot of it, unless that is lost too. */
     synchronized void restoreAccount(List<LedgerEntry> snapshot) {
         if (account.isLost && !isLost(snapshot)) {
-            replaceAccount(List.of(snapshot));
+            replaceAccount(List.of(snapshot), account.share);
         }
     }
 
@@ -374,22 +387,31 @@ final class Limiter {
         }
         partnerSnapshots = new HashMap<>(partnerSnapshots);
         partnerSnapshots.put(partner, entries);
+        if (canInherit()) {
+            replaceAccount(partnerSnapshots.values(), account.share);
+        }
+    }
+
+    private boolean canInherit() {
         boolean hasAccount = partnerSnapshots.values().stream()
                 .flatMap(List::stream)
                 .anyMatch(entry -> entry.type() == EntryType.RESET);
-        if (hasAccount && partnerSnapshots.size() >= account.share.hostCount() - 1) {
-            replaceAccount(partnerSnapshots.values());
-        }
+        return account.isLost && hasAccount && partnerSnapshots.size() >= account.share.hostCount() - 1;
     }
 
     private static boolean isLost(List<LedgerEntry> snapshot) {
         return snapshot.stream().anyMatch(entry -> entry.type() == EntryType.LOST);
     }
 
-    /** Takes the most that any of {@code snapshots} has spent, and carries it over to the present share. */
-    private void replaceAccount(Collection<List<LedgerEntry>> snapshots) {
+    /**
+     * Takes the most that any of {@code snapshots} has spent, and carries it over to the present share.
+     *
+     * @param maxShare the largest share of which the unspent fraction is kept
+     */
+    private void replaceAccount(Collection<List<LedgerEntry>> snapshots, Share maxShare) {
+        partnerSnapshots = Map.of();
         Share present = account.share;
-        Share saved = present.withForfeitedParts(0);
+        Share saved = maxShare.withForfeitedParts(0);
         long resetMillis = 0;
         recordEntry(EntryType.CLEAR, 0, 0, 0);
         for (LedgerEntry entry : snapshots.stream().flatMap(List::stream).toList()) {
@@ -407,7 +429,6 @@ final class Limiter {
         setShare(present.hostSlot(), present.hostCount());
         // RESTORED comes last, so that a torn commit leaves the account lost.
         recordEntry(EntryType.RESTORED, 0, 0, resetMillis);
-        partnerSnapshots = Map.of();
         publishFreeSubjects();
     }
 

@@ -67,7 +67,8 @@ public final class SharedSettings {
             int version,
             Map<Long, Map<String, Entry>> networks,
             long generation,
-            @Nullable Set<Long> lostNetworks) {
+            @Nullable Set<Long> lostNetworks,
+            @Nullable Map<Long, Long> backupGenerations) {
         Set<Integer> getLostAsns() {
             return lostNetworks == null
                     ? Set.of()
@@ -84,6 +85,10 @@ public final class SharedSettings {
     private final Clock clock;
     private final Map<Integer, Snapshot> networks = new ConcurrentHashMap<>();
     private final List<IntConsumer> listeners = new CopyOnWriteArrayList<>();
+
+    /** For each network restored from a backup of it alone, the generation of the host that wrote the backup. */
+    private final Map<Long, Long> backupGenerations = new TreeMap<>();
+
     private volatile Set<Integer> lostAsns = Set.of();
     private volatile long generation;
     private long observedGeneration;
@@ -97,7 +102,8 @@ public final class SharedSettings {
                 checkNetworks(stored.version(), FILE_VERSION, stored.networks())
                         .forEach((asn, entries) -> networks.put(Asn.fromLong(asn), new Snapshot(1, entries)));
                 lostAsns = stored.getLostAsns();
-                generation = stored.generation();
+                generation = stored.version() == 1 ? computeGeneration(networks.values()) : stored.generation();
+                backupGenerations.putAll(Objects.requireNonNullElse(stored.backupGenerations(), Map.of()));
             } catch (BadInputException e) {
                 throw new BadInputException(
                         e.getMessage() + "; move " + file + " away to start with a standby's settings or without any",
@@ -152,6 +158,23 @@ public final class SharedSettings {
         return generation;
     }
 
+    /**
+     * Returns the generation of its former host that the values of a moving network are known to have reached.
+     *
+     * @param isNewHost whether the log lacks this host, so that {@link #getGeneration} is that of the host it replaces
+     */
+    public synchronized long getMovedGeneration(int asn, boolean isNewHost) {
+        return Math.max(isNewHost ? generation : 0, backupGenerations.getOrDefault(Asn.toLong(asn), generation));
+    }
+
+    private static long computeGeneration(Collection<Snapshot> snapshots) {
+        return snapshots.stream()
+                .flatMap(snapshot -> snapshot.entries().values().stream())
+                .mapToLong(
+                        entry -> Math.min(Integer.MAX_VALUE, (entry.changedMillis() - GENERATION_START_MILLIS) / 1000))
+                .reduce(0, Math::max);
+    }
+
     /** Dates this host's next changes after all that a host had saved at {@code otherGeneration}. */
     public synchronized void observeGeneration(long otherGeneration) {
         observedGeneration = Math.max(observedGeneration, otherGeneration);
@@ -169,7 +192,7 @@ public final class SharedSettings {
         lostAsns = Stream.concat(lostAsns.stream(), asns.stream()).collect(Collectors.toSet());
         generation = Math.max(generation, loggedGeneration);
         notifyListeners(asns);
-        DurableFiles.writeSecret(file, encodeStored(networks, generation, lostAsns));
+        DurableFiles.writeSecret(file, encodeStored(networks, generation, lostAsns, backupGenerations));
     }
 
     /**
@@ -209,11 +232,7 @@ public final class SharedSettings {
     private synchronized void mergeEntries(Map<Long, Map<String, Entry>> changes, Set<Integer> confirmedAsns)
             throws IOException {
         Map<Integer, Snapshot> changed = computeSnapshots(changes);
-        long newGeneration = changed.values().stream()
-                .flatMap(snapshot -> snapshot.entries().values().stream())
-                .mapToLong(
-                        entry -> Math.min(Integer.MAX_VALUE, (entry.changedMillis() - GENERATION_START_MILLIS) / 1000))
-                .reduce(generation, Math::max);
+        long newGeneration = Math.max(generation, computeGeneration(changed.values()));
         Set<Integer> stillLost = new HashSet<>(lostAsns);
         if (stillLost.removeAll(confirmedAsns) || !changed.isEmpty()) {
             saveState(changed, newGeneration, stillLost);
@@ -240,7 +259,7 @@ public final class SharedSettings {
             throws IOException {
         Map<Integer, Snapshot> all = new HashMap<>(networks);
         all.putAll(changed);
-        DurableFiles.writeSecret(file, encodeStored(all, newGeneration, newLostAsns));
+        DurableFiles.writeSecret(file, encodeStored(all, newGeneration, newLostAsns, backupGenerations));
         Set<Integer> affectedAsns = new HashSet<>(changed.keySet());
         lostAsns.stream().filter(asn -> !newLostAsns.contains(asn)).forEach(affectedAsns::add);
         networks.putAll(changed);
@@ -259,11 +278,12 @@ public final class SharedSettings {
         return entries;
     }
 
-    private static byte[] encodeStored(Map<Integer, Snapshot> snapshots, long generation, Set<Integer> lostAsns)
+    private static byte[] encodeStored(
+            Map<Integer, Snapshot> snapshots, long generation, Set<Integer> lostAsns, Map<Long, Long> backupGenerations)
             throws IOException {
         Set<Long> lostNetworks = lostAsns.stream().map(Asn::toLong).collect(Collectors.toSet());
         return Json.MAPPER.writeValueAsBytes(
-                new StoredDocument(FILE_VERSION, mapEntries(snapshots), generation, lostNetworks));
+                new StoredDocument(FILE_VERSION, mapEntries(snapshots), generation, lostNetworks, backupGenerations));
     }
 
     /** Returns all that is stored about {@code asns}, for {@link #restoreBackup}. */
@@ -271,7 +291,7 @@ public final class SharedSettings {
         Map<Integer, Snapshot> selected = new HashMap<>(networks);
         selected.keySet().retainAll(asns);
         return encodeStored(
-                selected, generation, lostAsns.stream().filter(asns::contains).collect(Collectors.toSet()));
+                selected, generation, lostAsns.stream().filter(asns::contains).collect(Collectors.toSet()), Map.of());
     }
 
     /**
@@ -291,6 +311,11 @@ public final class SharedSettings {
         Set<Integer> newLostAsns = new HashSet<>(lostAsns);
         newLostAsns.removeIf(asn -> isNewer && asns.contains(asn));
         newLostAsns.addAll(stored.getLostAsns());
+        if (isNewer) {
+            asns.forEach(asn -> backupGenerations.remove(Asn.toLong(asn)));
+        } else if (!isWholeHost) {
+            asns.forEach(asn -> backupGenerations.merge(Asn.toLong(asn), stored.generation(), Math::max));
+        }
         saveState(
                 computeSnapshots(checkNetworks(stored.version(), FILE_VERSION, stored.networks())),
                 isNewer ? stored.generation() : generation,

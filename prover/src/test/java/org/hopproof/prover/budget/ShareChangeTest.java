@@ -86,6 +86,22 @@ class ShareChangeTest {
     }
 
     @Test
+    void aReplacementInheritsOnceTheFailedHostIsRemoved() throws IOException {
+        addHosts(2);
+        int chargeCount = hosts.get(1).spendBudget();
+        BudgetFixture replacement = addLostHost();
+        replacement
+                .group
+                .inheritLedger(new Fingerprint("0".repeat(64)), exportLedger(hosts.get(0)))
+                .join();
+        assertThat(replacement.budget.createReport().parseStatus()).isEqualTo(BudgetReport.Status.LEDGER_LOST);
+        removeHost(1);
+
+        assertThat(replacement.sendQuestion(QUERIER, PROVIDER).isAnswered()).isTrue();
+        assertThat(chargeCount + spendAllShares()).isLessThanOrEqualTo(CHARGE_LIMIT);
+    }
+
+    @Test
     void resetFromAClockThatIsAheadIsNotRepeatedAfterALoss() throws IOException {
         addHosts(2);
         BudgetFixture first = hosts.get(0);
@@ -164,20 +180,26 @@ class ShareChangeTest {
     /** The later hosts reply first. */
     private void addHosts(int count) throws IOException {
         for (int index = 0; index < count; index++) {
-            BudgetFixture added = new BudgetFixture(root.resolve("host" + started.size()));
-            started.add(added);
-            added.start(BudgetSettings.DEFAULT);
-            if (!hosts.isEmpty()) {
-                restartWithoutLedger(added);
-            }
-            hosts.add(added);
-            assignShares();
+            BudgetFixture added = addLostHost();
             for (int slot = hosts.size() - 2; slot >= 0; slot--) {
                 added.group
                         .inheritLedger(new Fingerprint("%064x".formatted(slot)), exportLedger(hosts.get(slot)))
                         .join();
             }
         }
+    }
+
+    /** The account of the network's first host is not lost. */
+    private BudgetFixture addLostHost() throws IOException {
+        BudgetFixture added = new BudgetFixture(root.resolve("host" + started.size()));
+        started.add(added);
+        added.start(BudgetSettings.DEFAULT);
+        if (!hosts.isEmpty()) {
+            restartWithoutLedger(added);
+        }
+        hosts.add(added);
+        assignShares();
+        return added;
     }
 
     private void removeHost(int slot) {

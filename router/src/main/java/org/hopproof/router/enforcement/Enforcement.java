@@ -37,6 +37,13 @@ public final class Enforcement implements AutoCloseable {
 
     private static final String MODE_KEY = "enforcement/mode";
     private static final String ROUTER_MODE_KEY_PREFIX = "enforcement/router-mode/";
+
+    /**
+     * Written with each router's mode, whose time is then comparable with that of {@link #MODE_KEY}. Version 0.3.0 writes
+     * none, and may date a router's mode before a mode that it has already applied.
+     */
+    private static final String ORDER_MARKER_KEY_PREFIX = "enforcement/router-mode-ordered/";
+
     private static final String LIMIT_KEY = "enforcement/max-unrouted-prefixes";
     private static final String EXEMPTION_KEY_PREFIX = "enforcement/exemption/";
     private static final SharedSettings.Entry UNSET = new SharedSettings.Entry(0, null);
@@ -100,11 +107,14 @@ public final class Enforcement implements AutoCloseable {
             }
             if (key.startsWith(EXEMPTION_KEY_PREFIX)) {
                 exemptions.add(parseExemption(value));
-            } else if (key.startsWith(ROUTER_MODE_KEY_PREFIX)
-                    && !isLost
-                    && entry.changedMillis() >= modeEntry.changedMillis()) {
+            } else if (key.startsWith(ROUTER_MODE_KEY_PREFIX) && !isLost) {
+                String router = key.substring(ROUTER_MODE_KEY_PREFIX.length());
+                SharedSettings.Entry marker = entries.getOrDefault(ORDER_MARKER_KEY_PREFIX + router, UNSET);
                 // The host that set the mode of all routers may not have known of an earlier entry.
-                routerModes.put(key.substring(ROUTER_MODE_KEY_PREFIX.length()), Labels.parse(Mode.class, key, value));
+                if (entry.changedMillis() >= modeEntry.changedMillis()
+                        || entry.changedMillis() != marker.changedMillis()) {
+                    routerModes.put(router, Labels.parse(Mode.class, key, value));
+                }
             }
         });
         exemptions.removeIf(this::isExpired);
@@ -160,7 +170,8 @@ public final class Enforcement implements AutoCloseable {
     }
 
     private static void putMode(Map<String, String> values, Mode mode) {
-        values.keySet().removeIf(key -> key.startsWith(ROUTER_MODE_KEY_PREFIX));
+        values.keySet()
+                .removeIf(key -> key.startsWith(ROUTER_MODE_KEY_PREFIX) || key.startsWith(ORDER_MARKER_KEY_PREFIX));
         values.put(MODE_KEY, mode.getLabel());
     }
 
@@ -171,12 +182,14 @@ public final class Enforcement implements AutoCloseable {
             throw new BadInputException("router '" + JsonValues.abbreviate(router) + "' is not an IP address");
         }
         String key = ROUTER_MODE_KEY_PREFIX + NetUtil.toAddressString(address);
-        settings.confirmValues(asn, Set.of(key), values -> {
+        String markerKey = ORDER_MARKER_KEY_PREFIX + NetUtil.toAddressString(address);
+        settings.confirmValues(asn, Set.of(key, markerKey), values -> {
             if (settings.isLost(asn)) {
                 // The other routers keep the mode that is in effect.
                 putMode(values, Mode.REPORT_ONLY);
             }
             values.put(key, mode.getLabel());
+            values.put(markerKey, "");
             checkCount(values, ROUTER_MODE_KEY_PREFIX, MAX_ROUTER_MODE_COUNT, "routers with a mode of their own");
         });
     }

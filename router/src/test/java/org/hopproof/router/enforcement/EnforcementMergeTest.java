@@ -3,6 +3,7 @@ package org.hopproof.router.enforcement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Set;
@@ -36,6 +37,18 @@ class EnforcementMergeTest {
 
             local.setRouterMode(ASN, ROUTER, Mode.ENFORCE);
             assertThat(local.readRules(ASN).getRouterModes()).isEqualTo(Map.of(ROUTER, Mode.ENFORCE));
+        }
+    }
+
+    @Test
+    void aRouterModeFromVersion03AppliesWhateverItsTime() throws IOException {
+        try (Enforcement enforcement = openEnforcement(directory)) {
+            String document = """
+                    {"version": 1, "networks": {"%d": {"enforcement/router-mode/%s":
+                        {"changed_millis": %d, "value": "report_only"}}}}""".formatted(ASN, ROUTER, wallMillis.get());
+            enforcement.setMode(ASN, Mode.ENFORCE);
+            enforcement.getSettings().restoreBackup(document.getBytes(StandardCharsets.UTF_8), Set.of(ASN), false);
+            assertThat(enforcement.readRules(ASN).getRouterModes()).isEqualTo(Map.of(ROUTER, Mode.REPORT_ONLY));
         }
     }
 
