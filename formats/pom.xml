@@ -27,5 +27,12 @@
       <version>1.10</version>
       <scope>runtime</scope>
     </dependency>
+    <dependency>
+      <groupId>org.hopproof</groupId>
+      <artifactId>hopproof-net</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

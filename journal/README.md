@@ -110,12 +110,14 @@ the [manual](../docs/README.md) describes the present.
 - [aspa-record-of-new-member](bug-aspa-record-of-new-member.md): A public ASPA record kept rejecting a new member's route if the same sync also brought a revocation.
 - [aspa-unchanged-tag](bug-aspa-unchanged-tag.md): A healthy validator's ASPA records went stale while its payload did not change.
 - [audit-ineffective-block](bug-audit-ineffective-block.md): `audit` accepted an appended empty block or a replayed listing, which no replica would store.
+- [audit-single-as](bug-audit-single-as.md): `audit` failed true evidence of an observed path of one AS.
 - [audit-unproven-claims](bug-audit-unproven-claims.md): `audit` confirmed edited evidence and named an innocent leaker, and failed some true evidence.
 - [backup-omits-enforcement](bug-backup-omits-enforcement.md): Backups omitted the enforcement settings, so a restored report-only node rejected routes.
 - [backup-omits-queued-requests](bug-backup-omits-queued-requests.md): A backup omitted queued rotations, so a restore revived the replaced credential.
 - [backup-outdated-by-recommit](bug-backup-outdated-by-recommit.md): A backup stopped restoring the policy once the node had committed again by itself.
 - [backup-passphrase-changes](bug-backup-passphrase-changes.md): After a restore, `backup` drew a new passphrase without saying so.
 - [behind-host-disables-sealing](bug-behind-host-disables-sealing.md): `policy set` on a host that was only behind turned sealing off and dropped the provider claim.
+- [bird-route-type](bug-bird-route-type.md): BIRD's routes were refused after the route type `prohibited` or `recursive`.
 - [blocked-committer](bug-blocked-committer.md): A host whose disk failed or hung ignored blocks, rotations, new epochs and its own removal, while it reported healthy.
 - [bmp-half-open-session](bug-bmp-half-open-session.md): After a BMP router's power loss, its old leaks stayed listed.
 - [bmp-interface-down](bug-bmp-interface-down.md): Over BMP the leaks of an unnumbered FRR neighbor stayed listed after its link failed.
@@ -260,6 +262,7 @@ the [manual](../docs/README.md) describes the present.
 - [suggest-route-server-peers](bug-suggest-route-server-peers.md): `policy suggest` made each peer behind a transparent route server a provider.
 - [summary-only-leak](bug-summary-only-leak.md): In FRR a leak inside a `summary-only` aggregate was neither rejected nor listed.
 - [suppress-fib-pending](bug-suppress-fib-pending.md): With FRR's `bgp suppress-fib-pending`, a rejection outlasts its leak (open).
+- [tab-before-weight](bug-tab-before-weight.md): A tab before a table's weight made the weight the path's first AS.
 - [takeover-voids-acknowledged-customer](bug-takeover-voids-acknowledged-customer.md): A concurrent change at a standby deleted an acknowledged customer.
 - [test-port-races](bug-test-port-races.md): Five test classes bound a port that they had probed and released, so another socket could take it.
 - [tests-fail-on-stalls](bug-tests-fail-on-stalls.md): A stalled process fails `BenchTest` and `StandbyLabTest` without a product bug (open).
@@ -268,6 +271,7 @@ the [manual](../docs/README.md) describes the present.
 - [token-search-livelock](bug-token-search-livelock.md): After a hub revoked its tokens, leaks that carried its new tokens stayed unproven.
 - [token-waits-for-tokenless-question](bug-token-waits-for-tokenless-question.md): A route with its link token timed out behind a question without one.
 - [unbound-host-signs-with-old-keys](bug-unbound-host-signs-with-old-keys.md): `move`, or a standby's first start, during a key rotation locked the host out.
+- [unindented-listing](bug-unindented-listing.md): In a listing of BIRD or Junos without indentation, a prefix's further routes were refused.
 - [unindexed-leak-stays-hidden](bug-unindexed-leak-stays-hidden.md): A leak that started while the index of leaks was full was never listed or notified, even when the index had emptied.
 - [unknown-parameters](bug-unknown-parameters.md): `GET policy`, `status`, `metrics-credential`, `/status` and `/metrics` accepted unknown parameters.
 - [unresolvable-alternative](bug-unresolvable-alternative.md): BIRD blackholed a prefix with a leak after another border router failed.

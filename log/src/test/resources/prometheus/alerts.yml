@@ -16,7 +16,7 @@ tests:
           - exp_labels: {instance: a, job: hopproof, severity: critical}
             exp_annotations:
               summary: a does not respond
-              description: Without a standby, its routers accept routes unverified and other members cannot prove its hops.
+              description: Without a standby, its routers accept routes unverified and other members can prove its hops only from sealed answers.
 
   - name: HopproofLogStale
     interval: 1m

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.hopproof.formats.bgp.TestMessages.describeRoute;
 
 import java.util.List;
+import org.hopproof.net.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -212,5 +213,12 @@ class MisreadRouteTest {
         String message =
                 "{\"path\": [7], \"announcements\": [{\"prefixes\": [" + "\"::/0\",".repeat(1000) + "\"::/0\"]}]}";
         assertThatThrownBy(() -> PastedText.parseRecord(message)).hasMessageContaining("over 32 routes");
+    }
+
+    @Test
+    @KnownIssue
+    void refusesTheRoutesOfAJunosHostNameThatLooksLikeAnAttribute() {
+        assertThat(parseRoutes(JUNOS_ROUTE + "Customer\n                   " + JUNOS_ATTRIBUTES))
+                .containsExactly("fd00:1000::/32 7", "refused", "refused");
     }
 }
