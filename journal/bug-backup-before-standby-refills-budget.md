@@ -4,4 +4,4 @@
 - **Cause:** The restored ledger had the whole share, so the removal of a host that only the log knew changed nothing.
 - **Fix:** A host that starts with outdated secrets reduces its share to the number of hosts in the log. Their removal then counts their shares as spent. A checkpoint at each change of the share was considered, but a disk lost before the standby had its copy would then need a reset.
 - **Cost:** None known. A standby that was both added and removed after the backup is still not counted.
-- **Test:** `ReplacedHostShareTest.aDiskFromBeforeAStandbyCountsItsShareAsSpent`.
+- **Test:** `ReplacedHostShareTest.aDiskFromBeforeAStandbyCountsItsShareAsSpent` and `ForgottenChargeTest.revocationOnADiskFromBeforeTheStandbyCountsItsShareAsSpent`.

@@ -18,7 +18,7 @@ import org.hopproof.prover.budget.BudgetSettings;
 import org.hopproof.prover.store.SecretsRequest;
 import org.junit.jupiter.api.Test;
 
-/** Known cases in which a network can spend a part of its budget twice. */
+/** Cases in which a network must not spend a part of its budget twice. */
 class ForgottenChargeTest extends StandbyTestBase {
     /** The first move has appended its binding, but not its checkpoint. */
     @Test
@@ -45,7 +45,6 @@ class ForgottenChargeTest extends StandbyTestBase {
     }
 
     @Test
-    @KnownIssue
     void revocationOnADiskFromBeforeTheStandbyCountsItsShareAsSpent() throws IOException {
         waitUntilProves(second, first.getProver(1).getPolicy());
         MovedLedgerTest.payCharge(second);
