@@ -112,6 +112,7 @@ the [manual](../docs/README.md) describes the present.
 - [audit-ineffective-block](bug-audit-ineffective-block.md): `audit` accepted an appended empty block or a replayed listing, which no replica would store.
 - [audit-single-as](bug-audit-single-as.md): `audit` failed true evidence of an observed path of one AS.
 - [audit-unproven-claims](bug-audit-unproven-claims.md): `audit` confirmed edited evidence and named an innocent leaker, and failed some true evidence.
+- [backup-before-standby-refills-budget](bug-backup-before-standby-refills-budget.md): A backup from before `standby add` refilled what the standby had paid.
 - [backup-omits-enforcement](bug-backup-omits-enforcement.md): Backups omitted the enforcement settings, so a restored report-only node rejected routes.
 - [backup-omits-queued-requests](bug-backup-omits-queued-requests.md): A backup omitted queued rotations, so a restore revived the replaced credential.
 - [backup-outdated-by-recommit](bug-backup-outdated-by-recommit.md): A backup stopped restoring the policy once the node had committed again by itself.
@@ -184,6 +185,8 @@ the [manual](../docs/README.md) describes the present.
 - [move-drops-old-standby-settings](bug-move-drops-old-standby-settings.md): A `move` silently dropped the enforcement settings that a standby of 0.3.0 had acknowledged.
 - [move-evicts-current-hosts](bug-move-evicts-current-hosts.md): `move` from an outdated backup stopped the only hosts that had the commitment.
 - [move-refills-budget](bug-move-refills-budget.md): After a `move`, an old backup refilled the privacy budget.
+- [network-move-revives-enforcement](bug-network-move-revives-enforcement.md): Moving one network to a running member's host with an old backup turned `report-only` back into `enforce`.
+- [network-move-stops-enforcement](bug-network-move-stops-enforcement.md): Moving one network to a new host with a current backup turned its enforcement off.
 - [no-start-on-full-disk](bug-no-start-on-full-disk.md): A node that worked on a full disk could not restart on it.
 - [old-disk-drops-customers](bug-old-disk-drops-customers.md): An old disk or backup of a network's only host drops changes of customers, unnoticed.
 - [old-disk-enforces](bug-old-disk-enforces.md): An old disk turned report-only back into enforce, unnoticed.
@@ -231,6 +234,7 @@ the [manual](../docs/README.md) describes the present.
 - [removed-candidate-vote](bug-removed-candidate-vote.md): A replica whose log had removed it from the voters counted its own vote, and could lead without a majority.
 - [removed-host-takes-over](bug-removed-host-takes-over.md): After a successful `standby remove`, the removed host could evict the host that should stay.
 - [removed-host-wins-readmission](bug-removed-host-wins-readmission.md): A standby that a host of 0.3.0 had removed took the network at a second admission.
+- [replacement-standby-stays-lost](bug-replacement-standby-stays-lost.md): A standby that replaced a failed host stayed `ledger_lost` after that host was removed.
 - [replay-blocks-leader](bug-replay-blocks-leader.md): After a restart of all replicas, a large replay blocked the new leader until it was replaced.
 - [replica-hung-disk](bug-replica-hung-disk.md): One replica's hung disk blocked `log status` without end, and appends for 10 to 20 s.
 - [reset-repeats-with-clock-skew](bug-reset-repeats-with-clock-skew.md): After a reset on a host whose clock was ahead, each lost disk refilled the budget.
@@ -238,10 +242,12 @@ the [manual](../docs/README.md) describes the present.
 - [restore-keeps-outdated-files](bug-restore-keeps-outdated-files.md): `restore --replace` kept outdated profiles and an outdated ledger.
 - [returning-host-refuses-new-partner](bug-returning-host-refuses-new-partner.md): A returning host never caught up from a host that was added in its absence.
 - [revoked-tokens-open-bundle](bug-revoked-tokens-open-bundle.md): Revoked tokens still opened sealed answers if the rotating host lacked the current commitment.
+- [rollback-disables-ledger-check](bug-rollback-disables-ledger-check.md): After a rollback to 0.3.0 and a second upgrade, an old ledger refilled the budget, and restarts turned enforcement off.
 - [rotate-all-drops-limits](bug-rotate-all-drops-limits.md): `rotate all` replaced `disclosure_limit` and the other limits of `node.toml` with the defaults.
 - [rotate-all-evicts-own-host](bug-rotate-all-evicts-own-host.md): The standby that `rotate all` removed got the new token key and evicted the host that ran the command.
 - [rotation-without-replication-warning](bug-rotation-without-replication-warning.md): `rotate` and `standby` gave no warning when their change was on one disk.
 - [route-memory-never-released](bug-route-memory-never-released.md): Once watched routes had reached their memory limit, every new route was refused, even with none watched.
+- [router-mode-of-older-host-ignored](bug-router-mode-of-older-host-ignored.md): A router's mode that a host of 0.3.0 had acknowledged was ignored by upgraded hosts.
 - [search-passes-snapshot](bug-search-passes-snapshot.md): An upgraded leader never caught up a lagging follower of 0.3.0.
 - [second-key-rotation-ignored](bug-second-key-rotation-ignored.md): `rotate keys` during an unfinished rotation reported new keys and kept the old ones.
 - [serving-while-behind](bug-serving-while-behind.md): A host kept serving a network that was behind its other hosts, so that network's routers got `no_commitment` and did not fail over.
@@ -278,6 +284,7 @@ the [manual](../docs/README.md) describes the present.
 - [unresolved-global-next-hop](bug-unresolved-global-next-hop.md): In FRR a leak stayed, or a valid route is lost, if only the link-local next hop resolves (partly open).
 - [upgrade-suspends-sealing](bug-upgrade-suspends-sealing.md): After an upgrade from 0.2.0, a standby suspended sealing for an old host that did not exist.
 - [upgrade-test-shallow-clone](bug-upgrade-test-shallow-clone.md): The upgrade test failed in a shallow clone, and covered only 0.2.0.
+- [upgraded-settings-lost-at-move](bug-upgraded-settings-lost-at-move.md): Current enforcement settings that 0.3.0 had written counted as lost at a `move`, once a standby was added.
 - [verify-paused-node](bug-verify-paused-node.md): `verify --input` on a paused node refused about nine routes a second instead of giving up.
 - [warm-up-test-core-count](bug-warm-up-test-core-count.md): `WarmUpTest` always failed on fewer than 4 cores.
 - [webhook-neighbor-role](bug-webhook-neighbor-role.md): Webhook notifications stated the verifier's relationship with its neighbor.
