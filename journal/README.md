@@ -124,6 +124,7 @@ the [manual](../docs/README.md) describes the present.
 - [bmp-interface-down](bug-bmp-interface-down.md): Over BMP the leaks of an unnumbered FRR neighbor stayed listed after its link failed.
 - [bmp-local-as](bug-bmp-local-as.md): Over BMP no leak of an FRR neighbor with `local-as` was reported.
 - [bmp-missing-path-ids](bug-bmp-missing-path-ids.md): Over BMP, a router that omits ADD-PATH identifiers causes missing and stale leaks (partly open).
+- [bmp-parallel-links](bug-bmp-parallel-links.md): Over BMP the failure of one unnumbered link ended the leaks of a parallel link.
 - [bmp-shared-link-local-address](bug-bmp-shared-link-local-address.md): Over BMP the second of two neighbors with one link-local address got no verdicts.
 - [bounce-at-orderly-stop](bug-bounce-at-orderly-stop.md): An orderly stop of a host left live questions from a distant site undecided.
 - [bundle-offer-dropped](bug-bundle-offer-dropped.md): After a `move`, `status` reported the bundle on none of its relays, although both held it.
@@ -135,6 +136,7 @@ the [manual](../docs/README.md) describes the present.
 - [crlf-lookahead](bug-crlf-lookahead.md): A truncated JSON line with CRLF aborted a whole batch, and a valid CRLF file could fail.
 - [customers-ordered-by-clock](bug-customers-ordered-by-clock.md): An earlier list of customers from a host whose clock was ahead replaced a later one.
 - [damaged-history-blocks](bug-damaged-history-blocks.md): One damaged block on each replica, at different heights, lost all later history.
+- [damaged-history-index](bug-damaged-history-index.md): `force-recovery` blames an intact `history.log` for a damaged `history.index` (open).
 - [damaged-incident](bug-damaged-incident.md): One flipped bit in `incidents.db` kept the node from starting.
 - [dampened-alternative](bug-dampened-alternative.md): With FRR's `bgp dampening`, a prefix with a leak uses a suppressed route, even after its withdrawal (open).
 - [dead-threads](bug-dead-threads.md): A thread or periodic task that failed stayed dead, often without a log line and with a healthy status.
@@ -174,6 +176,7 @@ the [manual](../docs/README.md) describes the present.
 - [late-prover-narrows-admission](bug-late-prover-narrows-admission.md): One late prover could narrow the admission window for all provers of an event loop.
 - [late-retraction](bug-late-retraction.md): In a large table with a stopped node on the paths, an outdated `leak_proven` lasted 38 s.
 - [late-window-recovery](bug-late-window-recovery.md): After a round trip grows by 35 ms with jitter, the lookup window collapses late, and loses 22% in the fourth second (open).
+- [leaker-next-hop-behind-tunnel](bug-leaker-next-hop-behind-tunnel.md): Behind a TCP forwarder, an IPv6 leak with an off-link next hop stays in use in FRR (open).
 - [live-answer-hides-peer-key](bug-live-answer-hides-peer-key.md): A cached live answer kept sealed answers from proving a peering while a peer's node was down.
 - [log-sync-gap](bug-log-sync-gap.md): On 2 cores a node once had no log sync for 30 s, and the cause is unknown.
 - [longer-route-holds-window](bug-longer-route-holds-window.md): A round trip that grew by 35 to 60 ms held lookups at a quarter of their rate until the load paused.

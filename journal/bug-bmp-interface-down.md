@@ -2,6 +2,6 @@
 
 A model found it while testing the fixes of 0.4.0 on real routers. Release 0.3.0 has it too.
 
-**Cause.** FRR clears the address before it sends Peer Down. **Fix.** A Peer Down without an address ends the link-local peers with its ASN and router id.
+**Cause.** FRR clears the address before it sends Peer Down. **Fix.** A Peer Down without an address ends the link-local peer with its ASN and router id.
 
-**Cost.** Of parallel links to one router, all lose their routes until FRR reports them again. **Test:** `BmpSessionTest.aPeerDownWithoutAnAddressEndsTheLinkLocalPeerWithItsAsnAndRouterId`.
+**Cost.** None, except with [parallel links](bug-bmp-parallel-links.md). **Test:** `BmpSessionTest.aPeerDownWithoutAnAddressEndsTheLinkLocalPeerWithItsAsnAndRouterId`.

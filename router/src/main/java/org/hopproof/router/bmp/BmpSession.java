@@ -74,10 +74,15 @@ final class BmpSession extends RouterConnection {
     }
 
     void removePeer(PeerKey key) {
-        for (PeerKey removedKey : peers.containsKey(key)
+        List<PeerKey> matchingKeys = peers.containsKey(key)
                 ? List.of(key)
-                : peers.keySet().stream().filter(key::coversPeer).toList()) {
-            Objects.requireNonNull(peers.remove(removedKey)).close();
+                : peers.keySet().stream().filter(key::coversPeer).toList();
+        if (matchingKeys.size() > 1) {
+            // The router sends the remaining peers' routes again in its next session.
+            endSession(
+                    "a Peer Down message matches " + matchingKeys.size() + " link-local peers", Unpooled.EMPTY_BUFFER);
+        } else if (!matchingKeys.isEmpty()) {
+            Objects.requireNonNull(peers.remove(matchingKeys.get(0))).close();
         }
     }
 }

@@ -406,4 +406,17 @@ class BmpSessionTest {
         send("03%08x02".formatted(6 + decodeHex(body).length) + body);
         assertThat(verifier.getWatchedRoutes()).containsExactly("192.0.2.0/24 64501 64500");
     }
+
+    @Test
+    void aPeerDownThatMatchesParallelLinksEndsTheSession() {
+        sendLinkLocalMessage(0, CUSTOMER, 2, ROUTE);
+        for (String header :
+                List.of("0080" + encodeInts(0, 0, 0xFE800000, 0, 0, 2), "0000" + encodeInts(0, 0, 0, 0, 0, 0))) {
+            boolean isPeerDown = header.startsWith("0000");
+            assertThat(channel.isOpen()).isTrue();
+            String body = header + encodeInts(CUSTOMER, 2, 0, 0) + (isPeerDown ? "04" : ROUTE);
+            send("03%08x%02x".formatted(6 + decodeHex(body).length, isPeerDown ? 2 : 0) + body);
+        }
+        assertThat(channel.isOpen()).isFalse();
+    }
 }
