@@ -69,8 +69,11 @@ final class RouteTableText {
     /** The metric, the preference and a default weight, in a row that has lost its spacing. */
     private static final Pattern COLLAPSED_COLUMNS = Pattern.compile("^(?:\\d+ ){0,2}(?:0(?: |$)|32768$)");
 
-    /** The cells of the metric and the preference, which may be empty, of the weight 0 and of the path. */
-    private static final Pattern TAB_SEPARATED_CELLS = Pattern.compile("(?:\\t\\d*+){2}\\t0\\t[^\\t]*+");
+    /** The cells of the metric and the preference, which may be empty, of the weight and of the path. */
+    private static final Pattern TAB_SEPARATED_CELLS =
+            Pattern.compile("(?: *+\\t *+\\d*+){2} *+\\t *+(?<weight>\\d++) *+\\t[^\\t]*+");
+
+    private static final Pattern TAB_AFTER_WEIGHT = Pattern.compile("Weight *+\\t");
 
     private final RouteQueue routes;
     private Layout layout = Layout.UNKNOWN;
@@ -78,6 +81,9 @@ final class RouteTableText {
 
     /** Whether the header has a tab between the weight and the path, where a router prints one space. */
     private boolean hasTabAfterWeight;
+
+    /** Whether the header has any tab. Without one, nothing shows that tabs replaced the gaps between columns. */
+    private boolean hasTabInHeader;
 
     /** The prefix of the last row that had one. Further paths and wrapped rows omit it. */
     private @Nullable String prefix;
@@ -99,7 +105,8 @@ final class RouteTableText {
         }
         finishTable();
         hasHeader = true;
-        hasTabAfterWeight = line.contains("Weight\t");
+        hasTabAfterWeight = TAB_AFTER_WEIGHT.matcher(line).find();
+        hasTabInHeader = line.contains("\t");
         layout = line.startsWith("flags")
                 ? Layout.TWO_NUMBERS
                 : line.startsWith("A ")
@@ -125,6 +132,7 @@ final class RouteTableText {
         finishPrefix();
         hasHeader = false;
         hasTabAfterWeight = false;
+        hasTabInHeader = false;
         layout = Layout.UNKNOWN;
     }
 
@@ -266,31 +274,43 @@ final class RouteTableText {
         String[] columns = COLUMN_GAP.split(numbers, -1);
         String lastColumn = columns[columns.length - 1].strip();
         boolean isAligned = columns.length > 1;
-        if (isAligned && (rowLayout == Layout.OWN_COLUMN || hasPathCell(numbers, columns[columns.length - 1]))) {
+        if (isAligned && rowLayout == Layout.OWN_COLUMN) {
             return lastColumn;
         }
-        if (isAligned && rowLayout == Layout.WEIGHT_FIRST) {
+        String precedingColumns = numbers.substring(0, numbers.length() - columns[columns.length - 1].length());
+        boolean isWeightCertain = isAligned && rowLayout == Layout.WEIGHT_FIRST;
+        if (precedingColumns.indexOf('\t', precedingColumns.stripTrailing().length()) >= 0) {
+            // The tab before lastColumn either follows the weight or replaces the spaces before it.
+            // Only the metric and the preference can precede the weight.
+            if (hasTabAfterWeight || !removeFields(precedingColumns, 2).isEmpty()) {
+                return lastColumn;
+            }
+            Matcher cells = TAB_SEPARATED_CELLS.matcher(numbers);
+            boolean hasAllCells = cells.matches();
+            if (hasAllCells && !hasTabInHeader) {
+                if (cells.group("weight").equals("0")) {
+                    return lastColumn;
+                }
+                if (hasHeader) {
+                    throw createAmbiguousRowError(numbers);
+                }
+            }
+            isWeightCertain &= precedingColumns.isBlank() || (hasTabInHeader && !hasAllCells);
+        }
+        if (isWeightCertain) {
             return removeFields(lastColumn, 1);
         }
         Matcher weight = (isAligned ? DEFAULT_WEIGHT : COLLAPSED_COLUMNS).matcher(lastColumn);
         if (!weight.find() && !lastColumn.isEmpty()) {
-            throw new BadInputException("cannot tell the path from the metric, preference and weight in '"
-                    + JsonValues.abbreviate(numbers.strip())
-                    + "'; paste the table with its header and spacing, or only the path");
+            throw createAmbiguousRowError(numbers);
         }
         return weight.replaceFirst("");
     }
 
-    /** Returns whether a tab separates the weight from the path. A tab may also replace the spaces before the weight. */
-    private boolean hasPathCell(String numbers, String lastColumn) {
-        if (!numbers.endsWith("\t" + lastColumn)) {
-            return false;
-        }
-        String precedingColumns = numbers.substring(0, numbers.length() - lastColumn.length());
-        // Only the metric and the preference can precede the weight.
-        return hasTabAfterWeight
-                || !removeFields(precedingColumns, 2).isEmpty()
-                || (!hasHeader && TAB_SEPARATED_CELLS.matcher(numbers).matches());
+    private static BadInputException createAmbiguousRowError(String numbers) {
+        return new BadInputException("cannot tell the path from the metric, preference and weight in '"
+                + JsonValues.abbreviate(numbers.strip())
+                + "'; paste the table with its header and spacing, or only the path");
     }
 
     private static String removeFields(String text, int count) {

@@ -130,7 +130,10 @@ class MisreadRouteTest {
         String header = TABLE_HEADER.replaceAll(" {2,}", "\t");
         String rowStart = "*> 192.0.2.0/24\t198.51.100.1" + columns;
         assertThat(parseRoutes(header + rowStart + "0 7 8 i")).containsExactly("192.0.2.0/24 7 8");
-        assertThat(parseRoutes(header + rowStart + "200 7 8 i")).containsExactly("192.0.2.0/24 7 8");
+        // This row is also one of four cells, with the weight 100 and the path 200 7 8.
+        boolean isAmbiguous = columns.equals("\t\t\t100\t");
+        assertThat(parseRoutes(header + rowStart + "200 7 8 i"))
+                .containsExactly(isAmbiguous ? "refused" : "192.0.2.0/24 7 8");
         assertThat(parseRoutes(header + rowStart + "0 0 8 i")).containsExactly("192.0.2.0/24 0 8");
         assertThat(parseRoutes(rowStart + "0 7 8 i")).containsExactly("192.0.2.0/24 7 8");
         assertThat(parseRoutes(rowStart + "200 7 8 i")).containsExactly("refused");
@@ -149,6 +152,28 @@ class MisreadRouteTest {
                 row.formatted("\t5\t\t0\t"))) {
             assertThat(parseRoutes(text)).as(text).containsExactly("192.0.2.0/24 " + path);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\t", " \t", "\t ", " \t "})
+    void keepsTheFirstAsOfARowWithAnEmptyCell(String separator) {
+        String cellHeader = "Network|Next Hop|Metric|LocPrf|Weight|Path\n";
+        for (String header : List.of(TABLE_HEADER, cellHeader, "")) {
+            for (String cells : List.of("|0||0|", "||100|0|", "|||0|")) {
+                for (String path : List.of("7 8", "7", "0 8", "7 0 8")) {
+                    String text =
+                            (header + "*> 192.0.2.0/24|198.51.100.1" + cells + path + " i").replace("|", separator);
+                    assertThat(parseRoutes(text)).as(text).containsExactly("192.0.2.0/24 " + path);
+                }
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\t0\t7 8", "\t0\t0\t7 8", "\t0 \t 0 \t 7 8", "\t0\t\t200\t7 8", "\t0\t\t200\t0 8"})
+    void refusesARowWhoseLastCellMayStartWithTheWeight(String cells) {
+        assertThat(parseRoutes(TABLE_HEADER + "*> 192.0.2.0/24\t198.51.100.1" + cells + " i"))
+                .containsExactly("refused");
     }
 
     @Test
