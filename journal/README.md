@@ -147,6 +147,7 @@ the [manual](../docs/README.md) describes the present.
 - [eased-tests](bug-eased-tests.md): Several tests had been eased when the code that they cover was rewritten.
 - [empty-configuration](bug-empty-configuration.md): An empty `node.toml` loaded as the defaults, which dropped its privacy limits.
 - [empty-list-argument](bug-empty-list-argument.md): `policy set --providers ""`, as from an unset shell variable, emptied the list.
+- [empty-table-cell](bug-empty-table-cell.md): A tab-separated table row with an empty metric or preference lost its first AS, so a leak was `valid`.
 - [enforcement-status-500](bug-enforcement-status-500.md): An enforcement change on a full disk got status 500.
 - [enhanced-route-refresh](bug-enhanced-route-refresh.md): The node offered enhanced route refresh, but purged no stale route.
 - [even-voter-quorum](bug-even-voter-quorum.md): Four voters committed on two, so growing from three replicas to five could lose an acknowledged commitment.
@@ -185,6 +186,7 @@ the [manual](../docs/README.md) describes the present.
 - [lost-listing](bug-lost-listing.md): After a forced recovery that lost a listing, no member could change its policy.
 - [matching-med-aggregate](bug-matching-med-aggregate.md): In FRR one rejection withdrew an aggregate with `matching-MED-only`.
 - [missed-replacement](bug-missed-replacement.md): A replica that was down during `log replace` denied the new replicas.
+- [move-after-customer-changes](bug-move-after-customer-changes.md): A `move` ends in `commitment_lost` after two changes of customers at the other host (open).
 - [move-drops-old-standby-settings](bug-move-drops-old-standby-settings.md): A `move` silently dropped the enforcement settings that a standby of 0.3.0 had acknowledged.
 - [move-evicts-current-hosts](bug-move-evicts-current-hosts.md): `move` from an outdated backup stopped the only hosts that had the commitment.
 - [move-refills-budget](bug-move-refills-budget.md): After a `move`, an old backup refilled the privacy budget.
@@ -237,6 +239,7 @@ the [manual](../docs/README.md) describes the present.
 - [removed-candidate-vote](bug-removed-candidate-vote.md): A replica whose log had removed it from the voters counted its own vote, and could lead without a majority.
 - [removed-host-takes-over](bug-removed-host-takes-over.md): After a successful `standby remove`, the removed host could evict the host that should stay.
 - [removed-host-wins-readmission](bug-removed-host-wins-readmission.md): A standby that a host of 0.3.0 had removed took the network at a second admission.
+- [repeated-change-skips-epoch](bug-repeated-change-skips-epoch.md): A failed change of customers that is repeated at a standby commits no epoch, so a partitioned host keeps the other list (open).
 - [replacement-standby-stays-lost](bug-replacement-standby-stays-lost.md): A standby that replaced a failed host stayed `ledger_lost` after that host was removed.
 - [replay-blocks-leader](bug-replay-blocks-leader.md): After a restart of all replicas, a large replay blocked the new leader until it was replaced.
 - [replica-hung-disk](bug-replica-hung-disk.md): One replica's hung disk blocked `log status` without end, and appends for 10 to 20 s.
@@ -244,6 +247,7 @@ the [manual](../docs/README.md) describes the present.
 - [restore-drops-other-networks](bug-restore-drops-other-networks.md): `restore --replace` of one network's backup stopped the host's other networks.
 - [restore-keeps-outdated-files](bug-restore-keeps-outdated-files.md): `restore --replace` kept outdated profiles and an outdated ledger.
 - [returning-host-refuses-new-partner](bug-returning-host-refuses-new-partner.md): A returning host never caught up from a host that was added in its absence.
+- [returning-network-enforces](bug-returning-network-enforces.md): `move --as` back to a former host turns report-only into enforce, unnoticed (open).
 - [revoked-tokens-open-bundle](bug-revoked-tokens-open-bundle.md): Revoked tokens still opened sealed answers if the rotating host lacked the current commitment.
 - [rollback-disables-ledger-check](bug-rollback-disables-ledger-check.md): After a rollback to 0.3.0 and a second upgrade, an old ledger refilled the budget, and restarts turned enforcement off.
 - [rotate-all-drops-limits](bug-rotate-all-drops-limits.md): `rotate all` replaced `disclosure_limit` and the other limits of `node.toml` with the defaults.

@@ -246,4 +246,12 @@ class MisreadRouteTest {
         assertThat(parseRoutes(JUNOS_ROUTE + "Customer\n                   " + JUNOS_ATTRIBUTES))
                 .containsExactly("fd00:1000::/32 7", "refused", "refused");
     }
+
+    @Test
+    @KnownIssue
+    void keepsTheFirstAsOfARowThatOmitsCellsUnderAHeaderWithTabsAndSpaces() {
+        assertThat(parseRoutes("Network\tNext Hop\tMetric LocPrf Weight Path\n*> 192.0.2.0/24\t198.51.100.1\t0\t7 8 i"))
+                .singleElement()
+                .isIn("192.0.2.0/24 7 8", "refused");
+    }
 }

@@ -28,7 +28,8 @@ enum PlantedFault {
     EARLY_ACKNOWLEDGEMENT(
             "prover",
             "prover/NetworkState",
-            "requests.activate(change.request(), change.epoch(), change.tree(), hasNewPending ? pending : null, round);",
+            "pendingSinceNanos = requests.activate(\n"
+                    + "                    change.request(), change.epoch(), change.tree(), hasNewPending ? pending : null, round);",
             "change.request().result().complete(change.tree() == null ? prover.getStatus().epoch() : change.tree().getEpoch());"),
     SKIPPED_USABILITY_CHECK("log", "log/client/LogView", "getAgeMillis(clock) < USABLE_MILLIS", "isSynced()"),
     MIXED_EPOCHS("verifier", "verifier/cache/LinkEnd", "directory.getEpoch(index) ^ getEpoch(word)", "0"),
