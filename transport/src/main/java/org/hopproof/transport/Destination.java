@@ -96,6 +96,7 @@ final class Destination {
         int lowestPenalty = Integer.MAX_VALUE;
         for (int remote = 0; remote < remoteRelays.length; remote++) {
             int remotePenalty = isSlowRemote(remote, nowMillis) ? SLOW_PENALTY : 0;
+            int slowLocal = links.findSlowPosition(remoteRelays[remote]);
             for (int local = 0; local < links.getRelayCount(); local++) {
                 RelayLinks.RelayLink link = links.findReadyLink(local);
                 if (link == null) {
@@ -108,7 +109,7 @@ final class Destination {
                         + (links.isSuspect(remoteRelays[remote]) ? SUSPECT_PENALTY : 0)
                         + (link.relayIndex == avoidedLocalRelay ? AVOIDED_PENALTY : 0)
                         + (remoteRelays[remote] == avoidedRemoteRelay ? AVOIDED_PENALTY : 0)
-                        + (links.isSlow(local) ? SLOW_PENALTY : 0)
+                        + (local == slowLocal ? SLOW_PENALTY : 0)
                         + remotePenalty
                         + (isOneRelay ? 0 : SECOND_RELAY_PENALTY);
                 if (penalty < lowestPenalty) {

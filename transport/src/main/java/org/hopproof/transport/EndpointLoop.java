@@ -315,6 +315,20 @@ final class EndpointLoop implements RelayLinks.LinkListener {
         int source = frame.getInt(Frames.SOURCE_HOST);
         int remoteRelay = frame.getInt(Frames.SOURCE_RELAY);
         boolean isHostAbsent = frame.getByte(Frames.CODE) == Frames.CAUSE_HOST_ABSENT;
+        int localRelay = frame.getInt(Frames.TARGET_RELAY);
+        int probeMillis = (nowMillis - frame.getShort(Frames.SOURCE_SLOT)) & 0xFFFF;
+        if (source == Frames.NO_HOST && peers.getDirectory().findRelay(remoteRelay) != null) {
+            boolean isComparison = links.isComparisonProbe(localRelay, remoteRelay);
+            RoundTripEstimator routeRoundTrip = peers.getRouteRoundTrip(localRelay, remoteRelay);
+            if (isHostAbsent) {
+                routeRoundTrip.addSample(probeMillis);
+            } else {
+                routeRoundTrip.markUnreachable();
+            }
+            if (isComparison) {
+                return;
+            }
+        }
         if (isHostAbsent) {
             recordReceipt(frame, nowMillis);
         } else if (peers.getDirectory().findRelay(remoteRelay) != null) {
@@ -325,9 +339,9 @@ final class EndpointLoop implements RelayLinks.LinkListener {
             roundTrip.markUnreachable();
         }
         if (source != Frames.NO_HOST) {
-            sender.receiveBounce(source, frame.getInt(Frames.TARGET_RELAY), remoteRelay, isHostAbsent, nowMillis);
+            sender.receiveBounce(source, localRelay, remoteRelay, isHostAbsent, nowMillis);
         } else if (isHostAbsent && roundTrip != null) {
-            roundTrip.addSample((nowMillis - frame.getShort(Frames.SOURCE_SLOT)) & 0xFFFF);
+            roundTrip.addSample(probeMillis);
         }
     }
 }

@@ -21,6 +21,9 @@ final class PeerTable {
     /** By relay index, the round trip to each relay. */
     final Map<Integer, RoundTripEstimator> relayRoundTrips = new ConcurrentHashMap<>();
 
+    private record RelayPair(int localRelay, int remoteRelay) {}
+
+    private final Map<RelayPair, RoundTripEstimator> routeRoundTrips = new ConcurrentHashMap<>();
     private final Map<Integer, Peer> peers = new ConcurrentHashMap<>();
     private final Supplier<Directory> directorySupplier;
     private final Fingerprint fingerprint;
@@ -45,6 +48,12 @@ final class PeerTable {
 
     RoundTripEstimator getRelayRoundTrip(int relayIndex) {
         return relayRoundTrips.computeIfAbsent(relayIndex, unused -> new RoundTripEstimator());
+    }
+
+    /** Returns the round trip to {@code remoteRelay} over this host's link to {@code localRelay}. */
+    RoundTripEstimator getRouteRoundTrip(int localRelay, int remoteRelay) {
+        return routeRoundTrips.computeIfAbsent(
+                new RelayPair(localRelay, remoteRelay), unused -> new RoundTripEstimator());
     }
 
     /** Returns whether the host's last question or probe was answered or, if it has had none, one of its relays replies. */

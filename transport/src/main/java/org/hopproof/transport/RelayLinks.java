@@ -20,6 +20,7 @@ import org.hopproof.relay.link.ConnectBackoff;
 import org.hopproof.relay.link.Frames;
 import org.hopproof.relay.link.Link;
 import org.hopproof.relay.link.QueueBudget;
+import org.hopproof.relay.link.RoundTripEstimator;
 import org.hopproof.relay.link.Timing;
 import org.jspecify.annotations.Nullable;
 
@@ -86,13 +87,32 @@ final class RelayLinks {
     }
 
     /** Returns whether the link at {@code position} has a much longer round trip than the other one. */
-    boolean isSlow(int position) {
+    private boolean isSlow(int position) {
         RelayLink link = findReadyLink(position);
         RelayLink other = findReadyLink(position ^ 1);
         return link != null
                 && other != null
                 && other.hasRoundTrip()
                 && link.getRoundTripMillis() > other.getRoundTripMillis() + Timing.RETRY_MILLIS;
+    }
+
+    /**
+     * Returns the position of the link to avoid for {@code remoteRelay}, or -1 if neither link is slow. That is the slow
+     * link, unless the probes show that the whole route over the other link has a longer round trip.
+     */
+    int findSlowPosition(int remoteRelay) {
+        int position = isSlow(0) ? 0 : 1;
+        RelayLink link = findReadyLink(position);
+        if (link == null || !isSlow(position)) {
+            return -1;
+        }
+        RoundTripEstimator route = context.peers.getRouteRoundTrip(link.relayIndex, remoteRelay);
+        RoundTripEstimator detour = context.peers.getRouteRoundTrip(relayIndexes[position ^ 1], remoteRelay);
+        // Pings are more frequent than probes, so the link's round trip rises first.
+        int routeMillis = Math.max(route.getMillis(), link.getRoundTripMillis());
+        boolean isDetourSlower =
+                route.isCurrent() && detour.isCurrent() && detour.getMillis() > routeMillis + Timing.NEAR_MILLIS;
+        return isDetourSlower ? position ^ 1 : position;
     }
 
     @Nullable
@@ -167,26 +187,48 @@ final class RelayLinks {
         }
     }
 
-    /** Sends a message that {@code relayIndex} bounces. The target slot, which returns as the source slot, holds the time. */
+    /**
+     * Sends a message that {@code relayIndex} bounces, over both links if one is slow. The target slot, which returns as
+     * the source slot, holds the time.
+     */
     void probeRelay(int relayIndex, int nowMillis) {
+        RelayLink best = chooseProbeLink(relayIndex);
+        for (RelayLink link : links) {
+            if (link != null && (link.equals(best) || hasSlowLink())) {
+                ByteBuf probe = Frames.createHeader(Frames.QUESTIONS);
+                Frames.setTarget(probe, Frames.QUESTIONS, slot, Frames.NO_HOST, nowMillis, relayIndex);
+                link.sendFrame(eventLoop, Frames.NO_HOST, probe);
+            }
+        }
+    }
+
+    /** Returns whether a probe of {@code remoteRelay} through {@code localRelay} only measures a route that questions avoid. */
+    boolean isComparisonProbe(int localRelay, int remoteRelay) {
+        RelayLink best = chooseProbeLink(remoteRelay);
+        return hasSlowLink() && best != null && best.relayIndex != localRelay;
+    }
+
+    private boolean hasSlowLink() {
+        return isSlow(0) || isSlow(1);
+    }
+
+    /** Returns the link whose probes determine the round trip to {@code relayIndex} and whether it is reachable. */
+    private @Nullable RelayLink chooseProbeLink(int relayIndex) {
         RelayLink best = findLinkTo(relayIndex);
-        // Questions avoid a slow link, also to its own relay, so its delay belongs in no relay's round trip.
-        int firstPosition = isSlow(0) ? 1 : 0;
-        // It is still probed while its relay cannot be reached through the other one.
+        int slowPosition = findSlowPosition(relayIndex);
+        // A direct link that questions avoid still counts while its relay cannot be reached through the other one.
         if (best != null
-                && isSlow(best.equals(links[0]) ? 0 : 1)
+                && slowPosition >= 0
+                && best.equals(links[slowPosition])
                 && context.peers.getRelayRoundTrip(relayIndex).isCurrent()) {
             best = null;
         }
+        int firstPosition = slowPosition == 0 ? 1 : 0;
         for (int step = 0; step < relayIndexes.length && (best == null || best.isSuspect()); step++) {
             RelayLink link = findReadyLink(firstPosition ^ step);
             best = link != null ? link : best;
         }
-        if (best != null) {
-            ByteBuf probe = Frames.createHeader(Frames.QUESTIONS);
-            Frames.setTarget(probe, Frames.QUESTIONS, slot, Frames.NO_HOST, nowMillis, relayIndex);
-            best.sendFrame(eventLoop, Frames.NO_HOST, probe);
-        }
+        return best;
     }
 
     /** Follows this host's route in the directory, opens missing links and probes the suspects. */

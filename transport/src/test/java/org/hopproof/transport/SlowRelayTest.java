@@ -2,7 +2,9 @@ package org.hopproof.transport;
 
 import static org.hopproof.transport.TransportFixture.answered;
 
+import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -14,10 +16,11 @@ import org.hopproof.transport.TransportFixture.TestHost;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Both hosts prefer relay 0 to relay 1. A relay delivers everything to one of them late. */
+/** The querier prefers relay 0 to relay 1. A relay delivers frames to a host late. */
 class SlowRelayTest {
     private static final int PROVER = 2;
     private static final int DELAY_MILLIS = 240;
+    private static final int DETOUR_DELAY_MILLIS = 900;
 
     /** The parameters are the index of each host's slow relay, or -1. */
     @ParameterizedTest
@@ -50,6 +53,49 @@ class SlowRelayTest {
             });
             querier.filter = (relay, frame) -> List.of(frame);
             prover.filter = querier.filter;
+            delayer.shutdown();
+            delayer.awaitTermination(60, TimeUnit.SECONDS);
+        } finally {
+            delayer.shutdownNow();
+        }
+    }
+
+    /** The link to {@code slowRelay} is slow, but the route from the other relay to {@code proverRelay} is slower. */
+    @ParameterizedTest
+    @CsvSource({"0, 0", "1, 1", "0, 2", "1, 2"})
+    void slowLinkIsPreferredToASlowerDetour(int slowRelay, int proverRelay) throws Exception {
+        ScheduledExecutorService delayer = Executors.newSingleThreadScheduledExecutor();
+        try (TransportFixture fixture = new TransportFixture(3)) {
+            TestHost querier = fixture.startHost(1, 0, 1);
+            TestHost prover = fixture.startHost(PROVER, proverRelay);
+            Peer peer = querier.endpoint.peers.findPeer(prover.getHostIndex());
+            querier.filter = (relay, frame) -> {
+                boolean isFromProverRelay = frame[Frames.TYPE] == Frames.BOUNCE
+                        && ByteBuffer.wrap(frame).getInt(Frames.SOURCE_RELAY) == proverRelay;
+                if (relay != slowRelay && !isFromProverRelay) {
+                    return List.of(frame);
+                }
+                int delayMillis = relay == slowRelay ? DELAY_MILLIS : DETOUR_DELAY_MILLIS;
+                delayer.schedule(() -> querier.injectFrames(relay, List.of(frame)), delayMillis, TimeUnit.MILLISECONDS);
+                return List.of();
+            };
+            Polling.waitUntil(() -> hasMeasuredDelay(querier, slowRelay));
+
+            Polling.waitUntil(() -> {
+                CompletableFuture<Integer> localRelay = new CompletableFuture<>();
+                querier.endpoint.executeOnFirstLoop(loop -> {
+                    loop.links.probeRelay(proverRelay, loop.readMillis());
+                    // A new destination avoids no route, so only the round trips decide.
+                    Destination destination = new Destination(peer, 0, 0);
+                    destination.chooseRoute(loop.links, loop.readMillis());
+                    localRelay.complete(destination.localRelay);
+                });
+                int roundTripMillis = peer.getRoundTripMillis();
+                return localRelay.join() == slowRelay
+                        && roundTripMillis >= DELAY_MILLIS
+                        && roundTripMillis < DETOUR_DELAY_MILLIS;
+            });
+            querier.filter = (relay, frame) -> List.of(frame);
             delayer.shutdown();
             delayer.awaitTermination(60, TimeUnit.SECONDS);
         } finally {
