@@ -260,6 +260,7 @@ the [manual](../docs/README.md) describes the present.
 - [serving-while-behind](bug-serving-while-behind.md): A host kept serving a network that was behind its other hosts, so that network's routers got `no_commitment` and did not fail over.
 - [shared-cluster-id](bug-shared-cluster-id.md): FRR routers with one cluster id lose the valid route of a prefix with a leak (open).
 - [shared-failure-time](bug-shared-failure-time.md): After one failed question, the healthy neighbor of a stopped node was never asked again, and a provable leak was accepted.
+- [slow-detour-hides-direct-link](bug-slow-detour-hides-direct-link.md): A slow link between two relays made every live question time out, although a direct link of 50 ms worked.
 - [slow-link-hides-fast-route](bug-slow-link-hides-fast-route.md): Two slow links made every live question time out, although a route without delay existed.
 - [slow-relay-stays-in-use](bug-slow-relay-stays-in-use.md): One slow relay made every live question time out, without end, although the other relay was healthy.
 - [snapshot-offer-ignored](bug-snapshot-offer-ignored.md): A follower whose commit index was above the leader's snapshot could ignore the leader until the next snapshot.

@@ -472,3 +472,13 @@ The runs on one machine were not repeated, so this commit's new field in a quest
 - 110 changes were not atomic. 106 were sent to a host of 0.2.0, and 4 to one around its upgrade. One read at a host of 0.2.0 violated the order of changes.
 - Seven periods were under 99.9%. The worst, with 97.0%, followed the restart of everything. The overload is the likely cause, but that is not shown.
 - No update was `unreachable` while hosts of 0.2.0 ran.
+
+## The fixes of 0.4.0
+
+Models that wrote none of the product checked them on one shared machine. The independent client of `promises/` has not run on this code.
+
+| Check | Commit | Result |
+|---|---|---|
+| 200 reproductions of bugs, on real processes | 1e2caa1a | 182 passed. Four of the others passed after later fixes, and 14 show known issues |
+| A recorded history with its own checker: 34 faults, 629 acknowledged changes, 82,051 results | 10edc0c0 | No violation |
+| The same with partial partitions: 49 faults, 1,154 acknowledged changes, 91,882 results | 2f1903e8 | No violation |
