@@ -120,7 +120,7 @@ class Federation:
 
     def start(self, policies, listed_asns="64496-64511", relay_count=2, config_suffixes=None):
         """`policies` maps each member's ASN to its lists. Customers default to the members that name it as a provider."""
-        replicas, self.relays = ["log0", "log", "log"], [f"relay{index}" for index in range(relay_count)]
+        replicas, self.relays = ["log0", "log1", "log2"], [f"relay{index}" for index in range(relay_count)]
         run_command("--version")
         run_parallel(lambda name: run_command("log", "init", "--directory", self.directory / name, "--address",
                                               self.allocate_address()), replicas)

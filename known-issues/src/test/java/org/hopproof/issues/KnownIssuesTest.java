@@ -28,6 +28,14 @@ class KnownIssuesTest {
     private static final Path SCRIPTS = ROOT.resolve("known-issues/scripts");
     private static final int TIMEOUT_MINUTES = 10;
 
+    /** A JVM names a file after its process id, which JVMs in other PID namespaces have too. */
+    private static final String NAMESPACE_SCRIPT = """
+            mkdir -p /tmp/hsperfdata_root && mount -t tmpfs -o mode=755 none /tmp/hsperfdata_root || exit 2
+            ip link set lo up || exit 2
+            python3 -B -u "$@"
+            exit $?
+            """;
+
     static List<String> listCommands() throws IOException {
         return Files.readAllLines(SCRIPTS.resolve("cases.txt"));
     }
@@ -59,7 +67,7 @@ class KnownIssuesTest {
     void thePromiseHolds(String command, @TempDir Path directory) throws Exception {
         // The end of a PID namespace's first process ends all that the script has started.
         List<String> arguments = new ArrayList<>(List.of("unshare", "--net", "--pid", "--mount-proc", "--kill-child"));
-        arguments.addAll(List.of("sh", "-c", "ip link set lo up || exit 2; python3 -B -u \"$@\"; exit $?", "sh"));
+        arguments.addAll(List.of("sh", "-c", NAMESPACE_SCRIPT, "sh"));
         arguments.addAll(List.of((ROOT.relativize(SCRIPTS) + "/" + command).split(" ", -1)));
         Path outputFile = directory.resolve("output.txt");
         ProcessBuilder builder = new ProcessBuilder(arguments)
