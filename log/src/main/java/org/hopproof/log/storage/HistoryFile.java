@@ -22,13 +22,17 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Every block since height 1, in {@code history.log}, with each block's offset in {@code history.index}. Always a
- * prefix of the chain. A damaged block is overwritten with another replica's copy, and the later ones stay. It is synced before each
- * snapshot; later blocks can be rebuilt from the Raft log. Opening reads only its end. Thread-safe.
+ * prefix of the chain. A damaged block is overwritten with another replica's copy, and the later ones stay. A damaged
+ * index entry is rebuilt from the records. It is synced before each snapshot; later blocks can be rebuilt from the Raft
+ * log. Opening reads only its end. Thread-safe.
  */
 public final class HistoryFile implements Closeable {
     public static final String FILE_NAME = "history.log";
     private static final Logger LOGGER = LoggerFactory.getLogger(HistoryFile.class);
     private static final int MAX_READ_LENGTH = 1 << 20;
+
+    /** A block's head, and the offset after its record. */
+    private record Position(ChainHead head, long endOffset) {}
 
     private final Path path;
     private final FileChannel blocks;
@@ -127,9 +131,12 @@ public final class HistoryFile implements Closeable {
     private long writeRecord(Block block, long offset) throws IOException {
         byte[] record = HistoryFormat.encodeBlock(block);
         Records.writeBytes(blocks, offset, record);
-        Records.writeBytes(
-                index, (block.head().height() - 1) * Long.BYTES, Binary.encode(output -> output.writeLong(offset)));
+        writeOffset(block.head().height(), offset);
         return offset + record.length;
+    }
+
+    private void writeOffset(long height, long offset) throws IOException {
+        Records.writeBytes(index, (height - 1) * Long.BYTES, Binary.encode(output -> output.writeLong(offset)));
     }
 
     private void writeBlock(Block block) throws IOException {
@@ -167,13 +174,47 @@ public final class HistoryFile implements Closeable {
         if (height < 1 || height > head.height() || damagedHeights.contains(height)) {
             return null;
         }
-        Block block = readBlockAt(readOffset(height));
-        if (block == null || block.head().height() != height) {
+        Block block = readIndexedBlock(height);
+        if (block == null) {
+            rebuildIndex(height);
+            block = readIndexedBlock(height);
+        }
+        if (block == null) {
             LOGGER.warn("block {} in {} is damaged; it is fetched again", height, path);
             damagedHeights.add(height);
-            return null;
         }
         return block;
+    }
+
+    /** Returns the block at {@code height}, or null if its record or its index entry is damaged. */
+    private @Nullable Block readIndexedBlock(long height) throws IOException {
+        Block block = readBlockAt(readOffset(height));
+        return block != null && block.head().height() == height ? block : null;
+    }
+
+    /** Returns the newest block at or below {@code maxHeight} that its index entry leads to. */
+    private Position findIndexedPosition(long maxHeight) throws IOException {
+        for (long height = maxHeight; height > 0; height--) {
+            Block block = readIndexedBlock(height);
+            if (block != null) {
+                return new Position(block.head(), readOffset(height) + HistoryFormat.encodeBlock(block).length);
+            }
+        }
+        return new Position(genesis, header.length);
+    }
+
+    /** Indexes the records that follow the last indexed one, up to {@code maxHeight} or the first damaged record. */
+    private Position rebuildIndex(long maxHeight) throws IOException {
+        Position position = findIndexedPosition(maxHeight);
+        while (position.head().height() < maxHeight) {
+            Block block = readBlockAt(position.endOffset());
+            if (block == null || !block.isSuccessorOf(position.head())) {
+                break;
+            }
+            writeOffset(block.head().height(), position.endOffset());
+            position = new Position(block.head(), position.endOffset() + HistoryFormat.encodeBlock(block).length);
+        }
+        return position;
     }
 
     private long readOffset(long height) throws IOException {
@@ -208,16 +249,9 @@ public final class HistoryFile implements Closeable {
 
     /** Makes the newest readable block at or below {@code maxHeight} the last indexed one. */
     private void truncateAfter(long maxHeight) throws IOException {
-        ChainHead newHead = genesis;
-        endOffset = header.length;
-        for (long height = maxHeight; height > 0 && newHead.height() == 0; height--) {
-            Block block = readBlockAt(readOffset(height));
-            if (block != null && block.head().height() == height) {
-                newHead = block.head();
-                endOffset = readOffset(height) + HistoryFormat.encodeBlock(block).length;
-            }
-        }
-        head = newHead;
+        Position position = rebuildIndex(maxHeight);
+        head = position.head();
+        endOffset = position.endOffset();
         index.truncate(head.height() * Long.BYTES);
     }
 

@@ -174,6 +174,23 @@ class DiskFailureTest {
     }
 
     @Test
+    void forcedRecoveryKeepsTheBlocksWhoseIndexEntriesAreDamaged() throws IOException {
+        try (TestGroup group = new TestGroup(root, 1)) {
+            group.listAsns(1, 9);
+            group.stop(0);
+            Path directory = group.getConfig(0).dataDirectory();
+            flipBit(directory.resolve(RaftFile.FILE_NAME), length -> 40);
+            for (int height : new int[] {1, 2, 5, 6, 7}) {
+                flipBit(directory.resolve("history.index"), length -> height * Long.BYTES - 1);
+            }
+
+            assertThat(ForcedRecovery.forceRecovery(group.getConfig(0), group.federationKey)
+                            .getSize())
+                    .isEqualTo(9);
+        }
+    }
+
+    @Test
     void forcedRecoveryContinuesBeforeADamagedBlockOnceTheHistoryIsTruncated() throws IOException {
         try (TestGroup group = new TestGroup(root, 1)) {
             group.listAsns(1, 9);
