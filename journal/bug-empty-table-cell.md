@@ -5,11 +5,10 @@ Found by a model, testing d200b617. No release had the bug: 10edc0c0 introduced 
 **Cause.** Under a header without a tab directly after `Weight`, a row needed three numbers before its path. Otherwise its first AS was removed as the weight.
 
 **Fix.** Spaces may surround each tab, and a row with all four cells and the weight 0 is also read under a header with the router's spaces.
-After a number and a tab, a weight other than 0 is removed only if the header shows that tabs replaced the gaps, and the row does not have all four cells. Other such rows are refused.
+After a number and a tab, any other weight is refused. The first version trusted a header whose gaps had become tabs, and a row that omitted cells under it still lost its first AS.
 
-**Cost.** Some correct rows are refused, such as one with an empty cell and the weight 200 under a header with spaces.
+**Cost.** Some correct rows are refused, such as one with a metric, a tab and the weight 200.
 
-**Limit.** Unless the header has a tab after `Weight`, a row with an omitted or empty cell can still equal one whose gaps became tabs.
-A path that starts with AS 0 can then lose it. So can any path lose its first AS if the row omits cells and the header has tabs elsewhere.
+**Limit.** Unless the header has a tab after `Weight`, a path that starts with AS 0 can lose it: [no reader can tell it from the weight](bug-as0-in-table-row.md).
 
-**Tests.** `MisreadRouteTest.keepsTheFirstAsOfARowWithAnEmptyCell` and `refusesARowWhoseLastCellMayStartWithTheWeight`.
+**Tests.** `MisreadRouteTest.keepsTheFirstAsOfARowWithAnEmptyCell`, `refusesARowWhoseLastCellMayStartWithTheWeight` and `keepsTheFirstAsOfARowThatOmitsCellsUnderAHeaderWithTabsAndSpaces`.

@@ -6,6 +6,8 @@ Found by a model, testing afcdde39. No release had the bug.
 
 **Fix.** The line must also have the form of a destination, and no path or known attribute may follow it. Junos's `(2 entries` always marks a destination.
 
-**Limit.** A host name that Junos prints as a destination on its own line counts as an attribute if it looks like `Discard`: capitalized, and letters only.
+The first version took any capitalized word for an attribute, so the routes of a host name such as `Customer` got the previous prefix. Now only Junos's own keywords, such as `Discard`, are attributes.
 
-**Tests.** `MisreadRouteTest.readsFurtherRoutesWithoutIndentation`; `refusesAnUnknownDestinationWithoutIndentation` guards the refusal.
+**Cost.** In a listing without indentation, the routes after an unknown attribute of one word are refused.
+
+**Tests.** `MisreadRouteTest.readsFurtherRoutesWithoutIndentation`; `refusesAnUnknownDestinationWithoutIndentation` and `refusesTheRoutesOfAJunosHostNameThatLooksLikeAnAttribute` guard the refusal.

@@ -59,12 +59,16 @@ final class RouteListingText {
     /** As {@link #FURTHER_JUNOS_ROUTE}. No destination of BIRD consists of letters only, so such a word is a route type. */
     private static final Pattern FURTHER_BIRD_ROUTE = Pattern.compile("[a-z?]*+\\s*+\\[|" + BIRD_ROUTE_TYPE);
 
+    /** The next hop types and route states that Junos prints as a single word. Any other word may be a host name. */
+    private static final String JUNOS_KEYWORD =
+            "Accepted|Discard|Indirect|Local|Multipath|MultipathContrib|MultiRecv|Receive|Reject|Stale|Unusable";
+
     /**
      * A line that starts with an address and a length, or a single word. The attributes that are a single word, such as
      * {@code Discard}, {@code Flags:} and {@code (64500,1)}, are excluded.
      */
     private static final Pattern DESTINATION_LINE =
-            Pattern.compile("[^\\s/]*+(?<=[\\d:])/\\d|(?!(?:[A-Z][a-z]++){1,3}$|\\()\\S++(?<!:)$");
+            Pattern.compile("[^\\s/]*+(?<=[\\d:])/\\d|(?!(?:" + JUNOS_KEYWORD + ")$|\\()\\S++(?<!:)$");
 
     private static final Pattern JUNOS_ENTRY_COUNT = Pattern.compile("\\s\\(\\d++ entr");
 

@@ -286,8 +286,7 @@ final class RouteTableText {
                 return lastColumn;
             }
             Matcher cells = TAB_SEPARATED_CELLS.matcher(numbers);
-            boolean hasAllCells = cells.matches();
-            if (hasAllCells && !hasTabInHeader) {
+            if (cells.matches() && !hasTabInHeader) {
                 if (cells.group("weight").equals("0")) {
                     return lastColumn;
                 }
@@ -295,7 +294,7 @@ final class RouteTableText {
                     throw createAmbiguousRowError(numbers);
                 }
             }
-            isWeightCertain &= precedingColumns.isBlank() || (hasTabInHeader && !hasAllCells);
+            isWeightCertain &= precedingColumns.isBlank();
         }
         if (isWeightCertain) {
             return removeFields(lastColumn, 1);

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.hopproof.formats.bgp.TestMessages.describeRoute;
 
 import java.util.List;
-import org.hopproof.net.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -130,8 +129,8 @@ class MisreadRouteTest {
         String header = TABLE_HEADER.replaceAll(" {2,}", "\t");
         String rowStart = "*> 192.0.2.0/24\t198.51.100.1" + columns;
         assertThat(parseRoutes(header + rowStart + "0 7 8 i")).containsExactly("192.0.2.0/24 7 8");
-        // This row is also one of four cells, with the weight 100 and the path 200 7 8.
-        boolean isAmbiguous = columns.equals("\t\t\t100\t");
+        // A number before the last tab may also be the weight, of the path 200 7 8.
+        boolean isAmbiguous = !columns.isBlank();
         assertThat(parseRoutes(header + rowStart + "200 7 8 i"))
                 .containsExactly(isAmbiguous ? "refused" : "192.0.2.0/24 7 8");
         assertThat(parseRoutes(header + rowStart + "0 0 8 i")).containsExactly("192.0.2.0/24 0 8");
@@ -241,14 +240,12 @@ class MisreadRouteTest {
     }
 
     @Test
-    @KnownIssue
     void refusesTheRoutesOfAJunosHostNameThatLooksLikeAnAttribute() {
         assertThat(parseRoutes(JUNOS_ROUTE + "Customer\n                   " + JUNOS_ATTRIBUTES))
                 .containsExactly("fd00:1000::/32 7", "refused", "refused");
     }
 
     @Test
-    @KnownIssue
     void keepsTheFirstAsOfARowThatOmitsCellsUnderAHeaderWithTabsAndSpaces() {
         assertThat(parseRoutes("Network\tNext Hop\tMetric LocPrf Weight Path\n*> 192.0.2.0/24\t198.51.100.1\t0\t7 8 i"))
                 .singleElement()
