@@ -395,7 +395,7 @@ components:
     Incident: {name: incident, in: query, description: The id of one incident, schema: {type: integer}}
     Leaker: {name: leaker, in: query, schema: {$ref: "#/components/schemas/Asn"}}
     Neighbor: {name: neighbor, in: query, description: The first AS of the path, schema: {$ref: "#/components/schemas/Asn"}}
-    Prefix: {name: prefix, in: query, description: Matches present routes of this prefix and of more specific ones, schema: {type: string}}
+    Prefix: {name: prefix, in: query, description: "Matches this prefix and more specific ones, in present routes and in the example of an ended incident", schema: {type: string}}
     Cursor: {name: cursor, in: query, description: The next_cursor of the page before, schema: {type: string}}
     DryRun: {name: dry_run, in: query, description: Evaluates the change and commits nothing, schema: {type: boolean, default: false}}
     Limit: {name: limit, in: query, description: The most routes that a dry run lists, schema: {type: integer, minimum: 0, maximum: 10000, default: 100}}
@@ -515,7 +515,11 @@ components:
       description: Unknown fields are ignored.
       required: [as_path]
       properties:
-        as_path: {$ref: "#/components/schemas/Asns"}
+        as_path:
+          description: Neighbor first. A nested list is an AS_SET, and a string is a path as a router prints it.
+          oneOf:
+            - {type: array, items: {oneOf: [{$ref: "#/components/schemas/Asn"}, {$ref: "#/components/schemas/Asns"}]}}
+            - {type: string}
         prefix: {type: string, example: 192.0.2.0/24}
         neighbor_role: {$ref: "#/components/schemas/Role"}
         neighbor_asn: {$ref: "#/components/schemas/Asn"}
