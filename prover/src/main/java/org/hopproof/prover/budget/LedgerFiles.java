@@ -11,6 +11,7 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.zip.CRC32C;
 import org.hopproof.net.DurableFiles;
 import org.jspecify.annotations.Nullable;
@@ -50,16 +51,19 @@ final class LedgerFiles implements Closeable {
     private record Block(long snapshotId, int firstPageIndex, Content content) {}
 
     private final Path directory;
-    private final FileChannel journal;
     private final ByteBuffer page = ByteBuffer.allocate(PAGE_LENGTH);
+    private @Nullable FileChannel journal;
     private long snapshotId;
 
     /** The journal has no capacity before the first snapshot. */
     private int tailIndex = PAGE_COUNT;
 
-    /** Opens the journal for writing. The caller must write a snapshot before the first commit. */
-    LedgerFiles(Path directory) throws IOException {
+    /** Touches no file. The caller must write a snapshot before the first commit. */
+    LedgerFiles(Path directory) {
         this.directory = directory;
+    }
+
+    private FileChannel openJournal() throws IOException {
         DurableFiles.createSecretDirectory(directory);
         Path file = directory.resolve(JOURNAL_NAME);
         if (!hasJournal(directory)) {
@@ -67,7 +71,7 @@ final class LedgerFiles implements Closeable {
             Files.deleteIfExists(directory.resolve(SNAPSHOT_NAME));
             DurableFiles.writeSecret(file, new byte[PAGE_COUNT * PAGE_LENGTH]);
         }
-        journal = FileChannel.open(file, StandardOpenOption.WRITE);
+        return FileChannel.open(file, StandardOpenOption.WRITE);
     }
 
     private static boolean hasJournal(Path directory) throws IOException {
@@ -116,6 +120,7 @@ final class LedgerFiles implements Closeable {
 
     /** Writes and syncs. */
     void writeCommit(Content content) throws IOException {
+        FileChannel channel = Objects.requireNonNull(journal);
         List<LedgerEntry> entries = content.entries();
         int pageCount = countPages(entries.size());
         for (int index = 0; index < pageCount; index++) {
@@ -123,15 +128,18 @@ final class LedgerFiles implements Closeable {
             Arrays.fill(page.array(), (byte) 0);
             encodeBlock(page, content, entries.subList(start, Math.min(entries.size(), start + ENTRIES_PER_PAGE)));
             while (page.hasRemaining()) {
-                journal.write(page, (long) (tailIndex + index) * PAGE_LENGTH + page.position());
+                channel.write(page, (long) (tailIndex + index) * PAGE_LENGTH + page.position());
             }
         }
-        journal.force(false);
+        channel.force(false);
         tailIndex += pageCount;
     }
 
     /** Replaces the whole ledger with {@code content}. After a failure, only another snapshot may follow. */
     void writeSnapshot(Content content) throws IOException {
+        if (journal == null) {
+            journal = openJournal();
+        }
         snapshotId = RANDOM.nextLong();
         tailIndex = 0;
         ByteBuffer buffer =
@@ -178,6 +186,8 @@ final class LedgerFiles implements Closeable {
 
     @Override
     public void close() throws IOException {
-        journal.close();
+        if (journal != null) {
+            journal.close();
+        }
     }
 }
