@@ -117,7 +117,11 @@ final class NetworkTrees {
 
     void publish(LoggedNetwork logged, Round round, NetworkKeys keys) {
         followLog(logged, round);
-        epochs.getAll().forEach(tree -> tree.refreshKeys(round.keyDirectory(), keys));
+        for (CommittedPolicy tree : epochs.getAll()) {
+            tree.refreshKeys(round.keyDirectory(), keys);
+            tree.setPreviousTokenKey(new CommitmentPlanner(prover)
+                    .findPreviousTokenKey(tree.getMetadata().bundle()));
+        }
         CommittedPolicy current = epochs.getCurrent();
         if (current == null) {
             prover.publish(ProverStatus.of(describeMissingTree(logged), 0), null, epochs.getAll());

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -78,7 +79,10 @@ class SealingTest extends ProverTestBase implements BundlePublisher {
 
     /** Returns null if the current token finds no entry. */
     private byte[] decryptAnswer(int subject) throws IOException {
-        BudgetState state = prover.getBudget().getState();
+        return decryptAnswer(subject, prover.getBudget().getState());
+    }
+
+    private byte[] decryptAnswer(int subject, BudgetState state) throws IOException {
         SealedAnswerCipher cipher = new SealedAnswerCipher();
         ByteBuffer idAndKey = ByteBuffer.allocate(32);
         cipher.deriveIdAndKey(
@@ -140,12 +144,70 @@ class SealingTest extends ProverTestBase implements BundlePublisher {
     }
 
     @Test
+    void previousTokensOpenSealedAnswersUntilTheOverlapEnds() throws IOException {
+        prover.setPolicy(withProviders(1, 2)).join();
+        BudgetState previous = prover.getBudget().getState();
+        int entryCount = buildBundle().getEntryCount();
+        prover.getBudget().rotateTokenKey(Duration.ofDays(1)).join();
+        // AS4 is a former customer, whose token must not show that the link has ended.
+        for (int subject : asns(2, 4)) {
+            assertThat(decryptAnswer(subject, previous)).isNotNull().isEqualTo(decryptAnswer(subject));
+        }
+
+        int epoch = fixture.getLoggedEpoch(1);
+        fixture.wallOffsetMillis = Duration.ofDays(1).toMillis();
+        fixture.advanceClock(Duration.ofSeconds(5));
+        waitUntil(() -> prover.getStatus().epoch() == epoch + 1);
+        assertThat(decryptAnswer(2, previous)).isNull();
+        assertThat(decryptAnswer(2)).isNotNull();
+        assertThat(buildBundle().getEntryCount()).isEqualTo(entryCount);
+    }
+
+    @Test
+    void restoredHostEndsAnOverlapThatALaterEpochHadSealed() throws IOException {
+        prover.getBudget().rotateTokenKey(Duration.ofDays(8)).join();
+        byte[] backup = host.readStoreFile();
+        int epoch = fixture.getLoggedEpoch(1);
+        fixture.wallOffsetMillis = CommitmentPlanner.MAX_REFRESH_MILLIS;
+        fixture.advanceClock(Duration.ofSeconds(5));
+        waitUntil(() -> prover.getStatus().epoch() == epoch + 1);
+        host.stop();
+
+        fixture.wallOffsetMillis = Duration.ofDays(9).toMillis();
+        host.restartFrom(backup);
+        waitUntil(() -> host.getProver(1).getStatus().epoch() == epoch + 2);
+    }
+
+    /** Version 0.3.0 builds the bundle without the previous key, and a relay may get both. */
+    @Test
+    void bundleOfAnOverlapHoldsEveryEntryOfTheBundleWithoutIt() throws IOException {
+        prover.getBudget().rotateTokenKey(Duration.ofDays(1)).join();
+        Bundle whole = buildBundle();
+        Bundle half = BundleBuilder.buildBundle(
+                prover.getCurrent(),
+                null,
+                prover.getNetwork().keys(),
+                fixture.log.getFederation().publicKey());
+
+        assertThat(listSealedAnswers(whole))
+                .hasSize(2 * half.getEntryCount())
+                .doesNotHaveDuplicates()
+                .containsAll(listSealedAnswers(half));
+    }
+
+    private static List<ByteBuffer> listSealedAnswers(Bundle bundle) {
+        return IntStream.range(0, bundle.getEntryCount())
+                .mapToObj(entry -> ByteBuffer.wrap(bundle.copySealedAnswer(entry)))
+                .toList();
+    }
+
+    @Test
     void formerNeighborsStayUntilARotationAndTheSizeNeverShrinks() throws IOException {
         prover.setPolicy(new Policy(1, asns(2), NONE, IntStream.range(100, 200).toArray()))
                 .join();
         prover.setPolicy(withProviders(1, 6)).join();
         assertThat(decryptAnswer(2)).startsWith(host.sendQuestion(1, 2).opening());
-        prover.getBudget().rotateTokenKey(Duration.ofDays(1)).join();
+        prover.getBudget().rotateTokenKey(Duration.ZERO).join();
         assertThat(fixture.getLoggedEpoch(1)).isEqualTo(5);
         assertThat(decryptAnswer(2)).isNull();
         assertThat(decryptAnswer(6)).isNotNull();

@@ -175,6 +175,11 @@ public final class Budget {
                 : null;
     }
 
+    /** Returns whether the tokens under the previous key still work. */
+    public boolean isInOverlap() {
+        return isInOverlap(state);
+    }
+
     private boolean isInOverlap(BudgetState state) {
         return state.overlapEndMillis != 0 && group.getWallMillis() < state.overlapEndMillis;
     }
