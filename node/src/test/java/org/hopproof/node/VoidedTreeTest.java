@@ -18,6 +18,7 @@ import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.core.verdict.Verdict;
 import org.hopproof.log.client.LogClient;
+import org.hopproof.log.directory.Block;
 import org.hopproof.log.directory.Command;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.Federation;
@@ -215,6 +216,11 @@ class VoidedTreeTest {
         @Override
         public CompletableFuture<List<Outcome>> append(List<Command> commands) {
             return losesAppends ? new CompletableFuture<>() : log.append(commands);
+        }
+
+        @Override
+        public CompletableFuture<List<Block>> readBlocks(long height) {
+            return log.readBlocks(height);
         }
 
         @Override

@@ -56,6 +56,7 @@ final class Committer {
     /** The networks that the next round reconciles. */
     private final Set<NetworkState> active = new LinkedHashSet<>();
 
+    private final HistoryReader historyReader;
     private final NodeStore store;
     private final LogMirror mirror;
     private final Fingerprint host;
@@ -86,7 +87,8 @@ final class Committer {
         this.mirror = mirror;
         this.host = host;
         this.clock = clock;
-        provers.forEach(prover -> networks.put(prover.getAsn(), new NetworkState(prover)));
+        historyReader = new HistoryReader(mirror.getClient(), networks.keySet());
+        provers.forEach(prover -> networks.put(prover.getAsn(), new NetworkState(prover, historyReader)));
         Map<Integer, List<SecretsRequest.Queued>> requests = loadRequestsByAsn();
         networks.forEach(
                 (asn, network) -> network.getStoreRequests().setInitialQueue(requests.getOrDefault(asn, List.of())));
@@ -201,6 +203,9 @@ final class Committer {
         if (stopIfExcluded()) {
             return false;
         }
+        if (historyReader.advanceReplay(round)) {
+            active.addAll(networks.values());
+        }
         List<Task> tasks = reconcileNetworks(round);
         List<Command> commands = new ArrayList<>(signCommands(tasks, round));
         try {
@@ -217,7 +222,7 @@ final class Committer {
             // A full disk must not hold back roots that are already saved.
             appendCommands(commands);
         }
-        return !tasks.isEmpty();
+        return !tasks.isEmpty() || historyReader.hasResponse();
     }
 
     private Round startRound() {

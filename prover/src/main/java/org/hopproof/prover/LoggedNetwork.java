@@ -40,6 +40,18 @@ record LoggedNetwork(Directory directory, int index) {
         return directory.getSecuritySequence(index);
     }
 
+    int getAdmissionRevision() {
+        return directory.getAdmissionRevision(index);
+    }
+
+    /**
+     * Returns whether a revocation may have erased what shows {@code host} to be outdated or removed. The row is complete
+     * again once it has a sequence number, or binds that host and has a commitment.
+     */
+    boolean needsHistory(Fingerprint host) {
+        return getAdmissionRevision() > 1 && getSequence() == 0 && (getRoot().length == 0 || !isHostedBy(host));
+    }
+
     boolean isLogged(NetworkSecrets secrets) {
         return secrets.version().sequence() == getSequence();
     }
@@ -78,10 +90,10 @@ record LoggedNetwork(Directory directory, int index) {
         if (secrets.findHostPosition(committer) >= 0) {
             return isListed && (isLogged(secrets) || getSequence() == 0);
         }
-        // After a second admission, a host that missed its own removal has bound itself first, with older secrets.
-        // A committer of version 0.3.0 leaves the sequence number at 0, so one with a commitment is not replaced then.
+        // A forced recovery has restored a removed committer, or one of version 0.3.0 has bound itself after a second
+        // admission. That version leaves the sequence number at 0, so it is not replaced once it has a commitment.
         return isAhead(secrets)
-                && (getSequence() != 0 || getRoot().length == 0)
+                && (getSequence() != 0 || getRoot().length == 0 || getAdmissionRevision() == 1)
                 && (isListed || secrets.hosts().isEmpty());
     }
 
@@ -153,8 +165,12 @@ record LoggedNetwork(Directory directory, int index) {
 
     /** Makes the pending secrets current if the log holds them. Otherwise it returns the same object. */
     StoredNetwork promoteSecrets(StoredNetwork network) {
+        return promoteSecrets(network, getSequence());
+    }
+
+    static StoredNetwork promoteSecrets(StoredNetwork network, long loggedSequence) {
         NetworkSecrets pending = network.pendingSecrets();
-        return pending != null && isLogged(pending)
+        return pending != null && pending.version().sequence() == loggedSequence
                 ? network.withSecrets(mergeHistory(pending, network.secrets()), null)
                 : network;
     }
@@ -175,27 +191,30 @@ record LoggedNetwork(Directory directory, int index) {
                 : network;
     }
 
-    /** Returns the latest commitment if a forced recovery has set the log back to a root that preceded it. */
+    /** Returns the latest commitment if a forced recovery has set the log back to an earlier root, or to before all. */
     @Nullable
     StoredCommitment findLostRow(StoredNetwork network) {
         List<StoredCommitment> rows = network.commitments();
         StoredCommitment last = rows.isEmpty() ? null : rows.get(rows.size() - 1);
         return last != null
                         && last.epoch() > getLastEpoch()
-                        && network.history().hasRoot(getRoot())
+                        && (getLastEpoch() == 0 || network.history().hasRoot(getRoot()))
+                        && findPendingRow(network) == null
                         && findCurrentRow(network) == null
                 ? last
                 : null;
     }
 
-    /** Returns the keys from before the latest rotation if the log has been set back to them. */
+    /** Returns the keys from before a rotation if the log has been set back to them. */
     @Nullable
     NetworkKeys findRetiredKeys(StoredNetwork network) {
-        NetworkKeys previous = network.history().previousKeys();
-        return previous != null && directory.isCurrentKey(network.asn(), previous.getSigningKey()) ? previous : null;
+        return network.history().retiredKeys().stream()
+                .filter(keys -> directory.isCurrentKey(network.asn(), keys.getSigningKey()))
+                .findFirst()
+                .orElse(null);
     }
 
-    /** Puts the customer edits of    /** Puts the customer edits of the commitment that the log holds into effect. */
+    /** Puts the customer edits of the commitment that the log holds into effect. */
     StoredNetwork promoteCustomers(StoredNetwork network) {
         StoredCommitment row = findCurrentRow(network);
         return row == null

@@ -89,6 +89,7 @@ final class NetworkState {
     private final RecommitTimer recommitTimer = new RecommitTimer();
     private final StoreRequests storeRequests;
     private final CommitmentSearch search;
+    private final HistoryReader historyReader;
     private boolean isMoveRequested;
     private boolean isUnsaved;
 
@@ -104,14 +105,12 @@ final class NetworkState {
     /** Whether this host has saved a change of customers that another has not confirmed. */
     private boolean hasUnconfirmedCustomers;
 
-    /** Whether this process has seen the log bind other hosts under this host's secrets, which omit it. */
-    private boolean hasSeenRemoval;
-
     /** The first state of the log that this process saw, which an append of an earlier process may cite. */
     private @Nullable LogPosition startPosition;
 
-    NetworkState(Prover prover) {
+    NetworkState(Prover prover, HistoryReader historyReader) {
         this.prover = prover;
+        this.historyReader = historyReader;
         planner = new CommitmentPlanner(prover);
         trees = new NetworkTrees(prover);
         requests = new RequestQueue(prover);
@@ -139,7 +138,6 @@ final class NetworkState {
 
     void finishMove() {
         isMoveRequested = false;
-        hasSeenRemoval = false;
     }
 
     /** Returns whether the log has made a change current that the store still holds as pending. */
@@ -176,7 +174,11 @@ final class NetworkState {
     private void dropUnprovableRow(LoggedNetwork logged) {
         StoredNetwork network = prover.getNetwork();
         if (trees.getPending() == null && logged.findPendingRow(network) != null && logged.findKeys(network) != null) {
-            prover.setNetwork(logged.replacePending(network, null, logged.findPendingSecrets(network)));
+            // Without a current commitment, the row has the only copy of the policy, which is planned again.
+            prover.setNetwork(
+                    logged.findCurrentRow(network) == null
+                            ? network.withPendingFence(StoredNetwork.VOID_FENCE)
+                            : logged.replacePending(network, null, logged.findPendingSecrets(network)));
             isUnsaved = true;
         }
     }
@@ -203,6 +205,15 @@ final class NetworkState {
         }
     }
 
+    private void applyRevocation(RevokedNetwork revoked) {
+        StoredNetwork updated = revoked.applySequence(prover.getNetwork());
+        if (!updated.equals(prover.getNetwork())) {
+            prover.setNetwork(updated);
+            prover.copyToPartners();
+            isUnsaved = true;
+        }
+    }
+
     private static boolean isCommitter(LoggedNetwork logged, Round round) {
         return round.host().equals(logged.findCommitter());
     }
@@ -213,7 +224,15 @@ final class NetworkState {
         if (logged == null) {
             return stopAnswering(State.NOT_ADMITTED);
         }
+        RevokedNetwork revoked = RevokedNetwork.poll(historyReader, logged, round);
+        if (revoked == null) {
+            prover.applyLog(logged.findCommitter(), true);
+            prover.publish(ProverStatus.of(State.STARTING, 0), null, List.of());
+            return Step.WAIT;
+        }
+        applyRevocation(revoked);
         promoteChanges(logged);
+        storeRequests.pollHistory(historyReader, logged, round);
         startPosition = startPosition == null ? new LogPosition(logged) : startPosition;
         hasUnconfirmedCustomers = hasUnconfirmedCustomers && !prover.hasAllCopies();
         StoredNetwork network = prover.getNetwork();
@@ -222,7 +241,8 @@ final class NetworkState {
         boolean isHosted = logged.isHostedBy(round.host());
         prover.applyLog(logged.findCommitter(), isOutdated);
         if (isOutdated && (keys == null || storeRequests.findNext(logged) == null)) {
-            return stopAnswering(describeOutdated(keys != null, isHosted || isMoveRequested));
+            boolean mayBind = logged.findCommitter() == null && !revoked.excludesHost(network.secrets(), round.host());
+            return stopAnswering(describeOutdated(keys != null, isHosted || mayBind || isMoveRequested));
         }
         if (keys == null && logged.findRetiredKeys(network) != null) {
             prover.publish(ProverStatus.of(State.STARTING, 0), null, List.of());
@@ -233,7 +253,7 @@ final class NetworkState {
             return stopAnswering(State.KEYS_LOST);
         }
         if (!isHosted) {
-            return selectBinding(logged, round);
+            return selectBinding(logged, revoked, round);
         }
         if (logged.isLogged(network.secrets())
                 && !isCommitter(logged, round)
@@ -264,20 +284,14 @@ final class NetworkState {
         return isHosted ? State.SECRETS_OUTDATED : State.MOVED;
     }
 
-    private Step selectBinding(LoggedNetwork logged, Round round) {
+    private Step selectBinding(LoggedNetwork logged, RevokedNetwork revoked, Round round) {
         NetworkSecrets secrets = prover.getNetwork().secrets();
-        int position = secrets.findHostPosition(round.host());
         Fingerprint committer = logged.findCommitter();
-        if (committer != null
-                && !isMoveRequested
-                && !logged.admitsStandby(prover.getNetwork(), round.host(), committer)) {
-            hasSeenRemoval |= position < 0 && logged.isLogged(secrets);
-            return stopAnswering(State.MOVED);
-        }
-        if (position < 0
-                && !isMoveRequested
-                && (hasSeenRemoval || !secrets.hosts().isEmpty())) {
-            // A committer of version 0.3.0 sends a removed host the secrets that omit it.
+        // A committer of version 0.3.0 sends a removed host the secrets that omit it.
+        boolean isExcluded = (!secrets.hosts().isEmpty() && secrets.findHostPosition(round.host()) < 0)
+                || revoked.excludesHost(secrets, round.host())
+                || (committer != null && !logged.admitsStandby(prover.getNetwork(), round.host(), committer));
+        if (isExcluded && !isMoveRequested) {
             return stopAnswering(State.MOVED);
         }
         if (isMoveRequested && lacksCommitment(logged) && !hasReplacementRequest(logged)) {
@@ -288,8 +302,7 @@ final class NetworkState {
         if (isMoveRequested) {
             return Step.MOVE_NETWORK;
         }
-        // The first host to bind becomes the committer, so the standbys wait for it.
-        return (committer != null ? logged.hasEmptySlot() : position <= 0) ? Step.ADD_HOST : Step.NONE;
+        return logged.hasEmptySlot() ? Step.ADD_HOST : Step.NONE;
     }
 
     /** Returns whether the operator has asked to replace a lost commitment: with a whole policy, or by revoking all. */
@@ -672,9 +685,7 @@ final class NetworkState {
     }
 
     private Change prepareSecrets(NetworkSecrets secrets, LoggedNetwork logged, @Nullable ChangeRequest request) {
-        NetworkSecrets.Version version = secrets.version()
-                .createSuccessor(Math.max(
-                        logged.getSequence(), prover.getNetwork().history().missedSequence()));
+        NetworkSecrets.Version version = storeRequests.createVersion(secrets, logged);
         return new Change(
                 this,
                 logged.replacePending(prover.getNetwork(), null, secrets.withVersion(version)),

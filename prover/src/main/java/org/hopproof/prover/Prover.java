@@ -442,11 +442,6 @@ public final class Prover {
         return !partners.isEmpty();
     }
 
-    /** Returns whether some other host has not failed its last call. */
-    boolean hasLivePartner() {
-        return partners.stream().anyMatch(partner -> !partner.isDown());
-    }
-
     void copyToPartners() {
         partners.forEach(partner -> partner.markChanged(asn));
     }

@@ -209,7 +209,15 @@ public final class ProverGroup implements QuestionHandler, Closeable {
         LoggedNetwork logged = LoggedNetwork.find(view.directory(), prover.getAsn());
         return logged != null
                 && !logged.isOutdatedAfterPromotion(prover.getNetwork())
+                && (!logged.needsHistory(host) || isAdmissionApplied(logged, prover))
                 && (view.isUsable(clock) || !(prover.hasPartners() || mirror.isDenied()));
+    }
+
+    private boolean isAdmissionApplied(LoggedNetwork logged, Prover prover) {
+        LoggedNetwork applied = LoggedNetwork.find(committer.getAppliedView().directory(), prover.getAsn());
+        return applied != null
+                && applied.getAdmissionRevision() == logged.getAdmissionRevision()
+                && !prover.isOutdated();
     }
 
     public SettingsCoordinator getSettingsCoordinator() {
@@ -234,12 +242,9 @@ public final class ProverGroup implements QuestionHandler, Closeable {
         return ready.copy();
     }
 
-    /** Returns whether each prover is ready, or waits for its operator or for a host that is down. */
+    /** Returns whether each prover is ready, or lacks what the hosts that reply cannot give it. */
     public boolean isSettled() {
-        return provers.stream().noneMatch(prover -> {
-                    State state = prover.getStatus().state();
-                    return state == State.STARTING || (state == State.CATCHING_UP && prover.hasLivePartner());
-                })
+        return provers.stream().noneMatch(prover -> prover.getStatus().state() == State.STARTING)
                 && getPartners().stream().allMatch(partner -> partner.isUp() || partner.isDown())
                 && (getPartners().isEmpty() || catchUp.isCaughtUp(mirror.getView()));
     }

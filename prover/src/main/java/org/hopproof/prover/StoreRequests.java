@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.hopproof.log.directory.NetworkHistory;
 import org.hopproof.prover.store.NetworkSecrets;
 import org.hopproof.prover.store.SecretsRequest.Kind;
 import org.hopproof.prover.store.SecretsRequest.Queued;
@@ -17,6 +18,9 @@ final class StoreRequests {
 
     /** The ids of the requests that the store held at the start. On a copy of a disk, they may have run already. */
     private Set<Long> initialIds = Set.of();
+
+    /** The sequence numbers that the network has appended; null until they are read. */
+    private @Nullable Set<Long> loggedSequences;
 
     private List<Queued> queue = List.of();
     private List<Queued> finished = List.of();
@@ -39,13 +43,53 @@ final class StoreRequests {
         return queue.isEmpty();
     }
 
+    /** Has the log's history read if only that can show whether a request has run. */
+    void pollHistory(HistoryReader reader, LoggedNetwork logged, Round round) {
+        if (queue.stream().anyMatch(this::needsHistory)) {
+            NetworkHistory history = reader.pollHistory(logged, round);
+            loggedSequences = history == null ? null : history.sequences();
+        }
+    }
+
+    /** Secrets that have passed through a host of version 0.3.0 have lost their request ids. */
+    private boolean needsHistory(Queued queued) {
+        return loggedSequences == null
+                && prover.hasPartners()
+                && initialIds.contains(queued.computeId())
+                && !hasRun(queued);
+    }
+
+    /** Returns whether {@code queued} has run, or a later revocation has superseded it. */
+    private boolean hasRun(Queued queued) {
+        return queued.isIncludedIn(prover.getNetwork().secrets())
+                || isLogged(queued)
+                || queue.stream()
+                        .filter(later -> later.request().kind() == Kind.REVOKE_ALL && isLogged(later))
+                        .anyMatch(later -> listSuperseded(later).contains(queued));
+    }
+
+    private boolean isLogged(Queued queued) {
+        long id = queued.computeId();
+        return loggedSequences != null
+                && loggedSequences.stream().anyMatch(sequence -> NetworkSecrets.Version.isCreatedBy(sequence, id));
+    }
+
+    /** Returns the requests that lose their effect if {@code queued} overtakes them. */
+    private List<Queued> listSuperseded(Queued queued) {
+        return queue.subList(0, queue.indexOf(queued)).stream()
+                .filter(earlier -> earlier.request().kind() != Kind.KEY_ROTATION)
+                .toList();
+    }
+
     /** Returns the oldest request that the secrets lack and accept. */
     @Nullable
     Queued findNext(LoggedNetwork logged) {
         StoredNetwork network = prover.getNetwork();
         for (Queued queued : queue) {
-            if (!queued.isIncludedIn(network.secrets())
-                    && (!logged.isOutdated(network) || mayReplaceOutdated(queued, logged))) {
+            if (needsHistory(queued)) {
+                return null;
+            }
+            if (!hasRun(queued) && (!logged.isOutdated(network) || mayReplaceOutdated(queued, logged))) {
                 return queued;
             }
         }
@@ -62,19 +106,25 @@ final class StoreRequests {
     NetworkSecrets applyNext(LoggedNetwork logged) {
         Queued next = Objects.requireNonNull(findNext(logged));
         List<Long> ids = new ArrayList<>(List.of(next.computeId()));
-        queue.subList(0, queue.indexOf(next)).stream()
-                .filter(earlier -> earlier.request().kind() != Kind.KEY_ROTATION)
-                .forEach(earlier -> ids.add(earlier.computeId()));
+        listSuperseded(next).forEach(earlier -> ids.add(earlier.computeId()));
         return next.request()
                 .applyTo(prover.getNetwork().secrets(), prover.getBudget().getConfiguredSettings())
                 .withRequestIds(ids);
     }
 
+    /** Returns the version of the changed {@code secrets}. If they apply a request, its sequence number identifies that. */
+    NetworkSecrets.Version createVersion(NetworkSecrets secrets, LoggedNetwork logged) {
+        long otherSequence =
+                Math.max(logged.getSequence(), prover.getNetwork().history().missedSequence());
+        Queued next = findNext(logged);
+        return next != null && next.isIncludedIn(secrets)
+                ? secrets.version().createSuccessor(otherSequence, next.computeId())
+                : secrets.version().createSuccessor(otherSequence);
+    }
+
     /** Finishes the requests that the secrets include, once the hosts that reply have them. The secrets must be in effect. */
     void finishIncluded(Round round) {
-        List<Queued> included = queue.stream()
-                .filter(queued -> queued.isIncludedIn(prover.getNetwork().secrets()))
-                .toList();
+        List<Queued> included = queue.stream().filter(this::hasRun).toList();
         if (included.isEmpty()) {
             return;
         }

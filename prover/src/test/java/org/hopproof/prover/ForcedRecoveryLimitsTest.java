@@ -10,18 +10,20 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import org.hopproof.log.directory.Commands;
+import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.NetworkKeys;
-import org.hopproof.net.KnownIssue;
 import org.hopproof.prover.ProverFixture.TestHost;
 import org.hopproof.prover.ProverStatus.State;
+import org.hopproof.prover.store.NodeStore;
 import org.hopproof.prover.store.SecretsRequest;
 import org.hopproof.prover.store.StoredCommitment;
+import org.hopproof.prover.store.StoredNetwork;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Known losses of a forced recovery that a host does not repair. A second log stands for the recovered one. */
+/** A host repairs a forced recovery that has lost much of its history. A second log stands for the recovered one. */
 class ForcedRecoveryLimitsTest extends ProverTestBase {
     private ProverFixture recovered;
     private TestHost host;
@@ -50,7 +52,6 @@ class ForcedRecoveryLimitsTest extends ProverTestBase {
     }
 
     @Test
-    @KnownIssue
     void hostRepeatsTwoLostKeyRotations() throws IOException {
         for (int count = 0; count < 2; count++) {
             NetworkKeys keys = NetworkKeys.generate();
@@ -66,7 +67,6 @@ class ForcedRecoveryLimitsTest extends ProverTestBase {
     }
 
     @Test
-    @KnownIssue
     void hostCommitsItsPolicyAgainAfterMoreThan64LostEpochs() throws IOException {
         for (int provider = 3; provider < 73; provider++) {
             host.getProver(1).setPolicy(withProviders(1, provider)).join();
@@ -77,7 +77,6 @@ class ForcedRecoveryLimitsTest extends ProverTestBase {
     }
 
     @Test
-    @KnownIssue
     void hostCommitsItsPolicyAgainIfTheLogHasLostAllItsRoots() throws IOException {
         host.getProver(1).setPolicy(withProviders(1, 3)).join();
 
@@ -85,6 +84,27 @@ class ForcedRecoveryLimitsTest extends ProverTestBase {
         assertThat(restarted.getProver(1).getPolicy().providers())
                 .as("the providers")
                 .containsExactly(3);
+    }
+
+    @Test
+    void firstEpochOverALostListingKeepsItsPolicy() throws IOException {
+        host.stop();
+        TestHost other = fixture.provisionHost(withProviders(5, 2));
+        try (NodeStore store = NodeStore.open(other.dataDirectory)) {
+            StoredNetwork network = store.loadNetwork(5);
+            store.saveNetworks(List.of(StoredNetwork.create(5, network.keys(), "router", "operator", null)));
+        }
+        fixture.admitNetworks(5);
+        Directory admitted = fixture.log.getDirectory();
+        other.start();
+        fixture.log.listAsns(701);
+        other.mirror.syncNow().join();
+        other.getProver(5).setPolicy(withProviders(5, 3)).join();
+        other.stop();
+        fixture.log.rollBack(admitted);
+        other.start();
+
+        assertThat(other.getProver(5).getPolicy()).isEqualTo(withProviders(5, 3));
     }
 
     private void recoverFirstCommitment() {

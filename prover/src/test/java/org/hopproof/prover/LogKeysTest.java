@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.hopproof.log.client.LogClient;
 import org.hopproof.log.client.LogMirror;
+import org.hopproof.log.directory.Block;
 import org.hopproof.log.directory.Command;
 import org.hopproof.log.directory.Commands;
 import org.hopproof.log.directory.Directory;
@@ -63,6 +64,11 @@ class LogKeysTest extends ProverTestBase implements LogClient {
     @Override
     public CompletableFuture<List<Outcome>> append(List<Command> commands) {
         return fixture.log.append(commands);
+    }
+
+    @Override
+    public CompletableFuture<List<Block>> readBlocks(long height) {
+        return fixture.log.readBlocks(height);
     }
 
     @Override

@@ -19,12 +19,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.hopproof.core.commitment.OpeningVerifier;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.log.client.InMemoryLog;
 import org.hopproof.log.client.LogClient;
 import org.hopproof.log.client.LogMirror;
+import org.hopproof.log.directory.Block;
 import org.hopproof.log.directory.Command;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.Federation;
@@ -155,6 +157,7 @@ final class ProverFixture implements AutoCloseable {
         final Path dataDirectory;
         Fingerprint fingerprint;
         volatile Function<List<Command>, CompletableFuture<List<Outcome>>> appender = log::append;
+        volatile LongFunction<CompletableFuture<List<Block>>> blockReader = log::readBlocks;
         volatile IOException syncFailure;
         BudgetSettings budgetSettings = BudgetSettings.DEFAULT;
         Replicator.Settings replication;
@@ -167,12 +170,17 @@ final class ProverFixture implements AutoCloseable {
         }
 
         void start() throws IOException {
+            startAsync().orTimeout(60, TimeUnit.SECONDS).join();
+        }
+
+        /** Completes when the host is ready. */
+        CompletableFuture<Void> startAsync() throws IOException {
             mirror = LogMirror.start(this, clock);
             group = ProverGroup.start(dataDirectory, fingerprint, budgetSettings, mirror, clock);
             if (replication != null) {
                 group.startReplication(replication);
             }
-            group.whenReady().orTimeout(60, TimeUnit.SECONDS).join();
+            return group.whenReady();
         }
 
         void stop() throws IOException {
@@ -265,6 +273,11 @@ final class ProverFixture implements AutoCloseable {
             boolean isCheckpoint =
                     commands.get(0).operation().getClass().getSimpleName().equals("CheckpointLedger");
             return isCheckpoint ? log.append(commands) : appender.apply(commands);
+        }
+
+        @Override
+        public CompletableFuture<List<Block>> readBlocks(long height) {
+            return blockReader.apply(height);
         }
 
         @Override

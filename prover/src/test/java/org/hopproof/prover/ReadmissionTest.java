@@ -9,10 +9,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.hopproof.log.directory.Admission;
 import org.hopproof.log.directory.Commands;
 import org.hopproof.log.directory.NetworkKeys;
-import org.hopproof.net.KnownIssue;
+import org.hopproof.net.FileTrees;
+import org.hopproof.prover.ProverFixture.TestHost;
 import org.hopproof.prover.ProverStatus.State;
 import org.hopproof.prover.store.Access;
 import org.hopproof.prover.store.NodeStore;
@@ -30,6 +33,115 @@ class ReadmissionTest extends StandbyTestBase {
 
     private LoggedNetwork getLogged() {
         return LoggedNetwork.find(fixture.log.getDirectory(), 1);
+    }
+
+    /** A host of version 0.3.0 reads no history, and binds itself whatever its secrets. */
+    private void bindAsVersion030(TestHost host) {
+        NetworkKeys keys = fixture.networks.get(1).keys();
+        fixture.log
+                .appendAll(List.of(Commands.addHost(fixture.log.getDirectory(), 1, keys, host.fingerprint, null)))
+                .join();
+    }
+
+    /** The revocation resets the log's sequence number, which alone showed that the first host is outdated. */
+    @Test
+    void outdatedHostThatStartsFirstAfterASecondAdmissionRejectsAReplacedCredential() throws IOException {
+        submitRequest(first, SecretsRequest.replaceCredential(Access.OPERATOR, "replaced"));
+        waitUntilReplicated();
+        first.stop();
+        submitRequest(second, SecretsRequest.replaceCredential(Access.OPERATOR, "current"));
+        second.stop();
+        admitAgain();
+        first.start();
+
+        assertThat(first.getProver(1).authenticate("replaced"))
+                .as("the access of the replaced credential")
+                .isNull();
+    }
+
+    @Test
+    void hostAcceptsNoCredentialUntilItHasReadTheHistory() throws IOException {
+        submitRequest(first, SecretsRequest.replaceCredential(Access.OPERATOR, "current"));
+        first.stop();
+        second.stop();
+        admitAgain();
+        AtomicInteger failureCount = new AtomicInteger();
+        first.blockReader = height -> {
+            failureCount.incrementAndGet();
+            return CompletableFuture.failedFuture(new IOException("the log is unavailable"));
+        };
+        CompletableFuture<Void> ready = first.startAsync();
+        waitUntil(() -> failureCount.get() > 1);
+        assertThat(first.getProver(1).authenticate("current")).isNull();
+        assertThat(first.group.isSecretsVersionConfirmed(first.getProver(1))).isFalse();
+        assertThat(getLogged().findCommitter()).isNull();
+
+        first.blockReader = height -> fixture.log.readBlocks(height).thenApply(blocks -> blocks.subList(0, 1));
+        assertThat(ready).succeedsWithin(Duration.ofMinutes(1));
+        assertThat(first.getProver(1).authenticate("current")).isEqualTo(Access.OPERATOR);
+    }
+
+    @Test
+    void hostFromBeforeAMoveDoesNotBindItselfAfterTwoRevocations() throws IOException {
+        submitRequest(first, SecretsRequest.removeHost(second.fingerprint));
+        second.stop();
+        first.stop();
+        TestHost moved = fixture.createHost();
+        FileTrees.copySecret(first.dataDirectory, moved.dataDirectory);
+        try (NodeStore store = NodeStore.open(moved.dataDirectory)) {
+            store.setMoveRequested(List.of(1), true);
+            moved.start();
+            waitUntil(() -> store.loadMoveRequests().isEmpty());
+        }
+        moved.stop();
+        admitAgain();
+        admitAgain();
+        first.start();
+        assertThat(first.getProver(1).getStatus().state()).isEqualTo(State.MOVED);
+        moved.start();
+        assertThat(moved.getProver(1).setPolicy(withProviders(1, 3)).join()).isEqualTo(2);
+    }
+
+    @Test
+    void standbyDoesNotWaitForAFirstHostThatIsDown() throws IOException {
+        first.stop();
+        second.stop();
+        admitAgain();
+        second.start();
+        assertThat(second.getProver(1).setPolicy(withProviders(1, 3)).join()).isEqualTo(2);
+        first.start();
+        waitUntilProves(first, withProviders(1, 3));
+    }
+
+    @Test
+    void secretsThatTheLogAcceptedBeforeACrashAreCurrent() throws IOException {
+        second.stop();
+        CompletableFuture<Void> appended = new CompletableFuture<>();
+        first.appender = commands -> {
+            fixture.log.appendAll(commands).join();
+            first.syncFailure = new IOException("the log is unavailable");
+            appended.complete(null);
+            return new CompletableFuture<>();
+        };
+        try (NodeStore store = NodeStore.open(first.dataDirectory)) {
+            store.addRequest(1, SecretsRequest.replaceCredential(Access.OPERATOR, "current"));
+        }
+        appended.join();
+        first.stop();
+        admitAgain();
+        first.restartFrom(first.readStoreFile());
+        assertThat(first.getProver(1).authenticate("current")).isEqualTo(Access.OPERATOR);
+    }
+
+    @Test
+    void newKeysStartWithoutTheHistoryOfTheLostOnes() throws IOException {
+        first.stop();
+        second.stop();
+        TestHost replacement = fixture.provisionHost(withProviders(1, 2));
+        admitAgain();
+        replacement.start();
+        assertThat(replacement.getProver(1).setPolicy(withProviders(1, 3)).join())
+                .isEqualTo(2);
     }
 
     @Test
@@ -66,7 +178,13 @@ class ReadmissionTest extends StandbyTestBase {
         second.stop();
         admitAgain();
         first.start();
-        waitUntil(() -> getLogged().getSequence() > 0);
+        assertThat(getLogged().findCommitter()).isNull();
+        bindAsVersion030(first);
+        long firstSequence = first.getProver(1).getNetwork().secrets().version().sequence();
+        fixture.log
+                .appendAll(List.of(Commands.raiseSecuritySequence(
+                        fixture.log.getDirectory(), 1, fixture.networks.get(1).keys(), 0, firstSequence)))
+                .join();
         second.start();
         first.waitForState(1, State.MOVED);
         assertThat(getLogged().findCommitter()).isEqualTo(second.fingerprint);
@@ -79,6 +197,8 @@ class ReadmissionTest extends StandbyTestBase {
         second.stop();
         admitAgain();
         restartOn(first, diskWithoutStandby);
+        assertThat(getLogged().findCommitter()).isNull();
+        bindAsVersion030(first);
         assertThat(getLogged().findCommitter()).isEqualTo(first.fingerprint);
         assertThat(getLogged().getSequence()).isZero();
         second.start();
@@ -115,9 +235,8 @@ class ReadmissionTest extends StandbyTestBase {
         assertThat(getLogged().findCommitter()).isNull();
     }
 
-    /** The secrets of a network without a standby list no host, and the store does not record the removal. */
+    /** The secrets of a network without a standby list no host, so only the log's history shows the removal. */
     @Test
-    @KnownIssue
     void restartedHostThatVersion030HasRemovedDoesNotBindItself() throws IOException {
         removeSecondHostAsVersion030();
         admitAgain();

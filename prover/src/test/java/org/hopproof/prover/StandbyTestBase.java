@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.hopproof.core.policy.Policy;
+import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.HostRecord;
 import org.hopproof.net.Clock;
 import org.hopproof.net.FileTrees;
@@ -49,6 +50,7 @@ abstract class StandbyTestBase extends ProverTestBase {
     TestHost first;
     TestHost second;
     Path diskWithoutStandby;
+    Directory logWithoutStandby;
 
     @BeforeEach
     void startTwoHosts() throws IOException {
@@ -57,6 +59,7 @@ abstract class StandbyTestBase extends ProverTestBase {
         fixture.admitNetworks(1);
         first.start();
         diskWithoutStandby = copyDisk(first);
+        logWithoutStandby = fixture.log.getDirectory();
         second = addStandby();
     }
 

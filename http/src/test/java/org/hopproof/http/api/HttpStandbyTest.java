@@ -26,6 +26,7 @@ import org.hopproof.http.leak.LeakSettings;
 import org.hopproof.http.leak.LeakTracker;
 import org.hopproof.log.client.InMemoryLog;
 import org.hopproof.log.client.LogClient;
+import org.hopproof.log.directory.Block;
 import org.hopproof.log.directory.Command;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.Federation;
@@ -344,6 +345,11 @@ class HttpStandbyTest {
             }
             hasSentTakeover = true;
             return appendResponse;
+        }
+
+        @Override
+        public CompletableFuture<List<Block>> readBlocks(long height) {
+            return log.readBlocks(height);
         }
 
         @Override

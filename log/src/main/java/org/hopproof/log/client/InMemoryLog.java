@@ -86,6 +86,13 @@ public final class InMemoryLog implements LogClient {
         return isAvailable ? CompletableFuture.completedFuture(directory) : createUnavailable();
     }
 
+    @Override
+    public synchronized CompletableFuture<List<Block>> readBlocks(long height) {
+        return isAvailable && height <= blocks.size()
+                ? CompletableFuture.completedFuture(List.copyOf(blocks.subList((int) height - 1, blocks.size())))
+                : createUnavailable();
+    }
+
     private static <T> CompletableFuture<T> createUnavailable() {
         return CompletableFuture.failedFuture(new IOException("the log is unavailable"));
     }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.hopproof.log.directory.Block;
 import org.hopproof.log.directory.Command;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.Federation;
@@ -27,6 +28,9 @@ public interface LogClient extends AutoCloseable {
      * future fails with an {@link IOException} if the log is unavailable or does not extend {@code known}.
      */
     CompletableFuture<Directory> sync(Directory known);
+
+    /** Returns some of the blocks from {@code height} on, with their signatures. Fails if no replica has that block. */
+    CompletableFuture<List<Block>> readBlocks(long height);
 
     /** Replaces the keys with which an unbound host asks for access. An ASN has several during a key rotation. */
     default void setHostedKeys(List<Map.Entry<Integer, NetworkKeys>> hostedKeys) {}

@@ -186,7 +186,7 @@ public final class RemoteLogClient implements LogClient {
                 : CompletableFuture.completedFuture(null);
     }
 
-    /** Returns some of the blocks from {@code height} on, with their signatures. Fails if no replica has that block. */
+    @Override
     public CompletableFuture<List<Block>> readBlocks(long height) {
         return callAny(
                 Method.READ_BLOCKS,

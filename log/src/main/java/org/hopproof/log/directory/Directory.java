@@ -243,6 +243,11 @@ public final class Directory {
         return networks[index].securitySequence();
     }
 
+    /** Returns a number that identifies the network's latest admission: 1 for its first, and higher for each later one. */
+    public int getAdmissionRevision(int index) {
+        return networks[index].admissionRevision();
+    }
+
     public int getHostCount() {
         return hosts.getSize();
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.hopproof.log.directory.Block;
 import org.hopproof.log.directory.Command;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.Federation;
@@ -42,6 +43,11 @@ class LogMirrorTest {
         @Override
         public CompletableFuture<List<Outcome>> append(List<Command> commands) {
             return log.append(commands);
+        }
+
+        @Override
+        public CompletableFuture<List<Block>> readBlocks(long height) {
+            throw new UnsupportedOperationException();
         }
 
         @Override

@@ -2,11 +2,12 @@ package org.hopproof.prover.store;
 
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.hopproof.log.directory.Binary;
 import org.hopproof.log.directory.NetworkKeys;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What one host remembers of a network's earlier states, so that it recognizes one to which a revocation or a forced
@@ -14,49 +15,51 @@ import org.jspecify.annotations.Nullable;
  *
  * @param missedSequence the highest security sequence number that the host has seen in the log while its secrets were
  *     outdated, or 0 if they are current
- * @param rootPrefixes the first bytes of the latest roots that the store no longer holds, oldest first
- * @param previousKeys the keys that the latest rotation replaced
+ * @param rootPrefixes the first bytes of each root that the store no longer holds, oldest first
+ * @param retiredKeys the keys that rotations have replaced, oldest first. They only sign: their agreement secrets are zeros
  */
-public record LocalHistory(
-        long missedSequence,
-        List<Long> rootPrefixes,
-        @Nullable NetworkKeys previousKeys) {
-    static final LocalHistory EMPTY = new LocalHistory(0, List.of(), null);
-
-    private static final int MAX_ROOT_COUNT = 64;
+public record LocalHistory(long missedSequence, long[] rootPrefixes, List<NetworkKeys> retiredKeys) {
+    static final LocalHistory EMPTY = new LocalHistory(0, new long[0], List.of());
 
     private static long getPrefix(byte[] root) {
         return root.length < Long.BYTES ? 0 : ByteBuffer.wrap(root).getLong();
     }
 
     public boolean hasRoot(byte[] root) {
-        return root.length > 0 && rootPrefixes.contains(getPrefix(root));
+        long prefix = getPrefix(root);
+        return root.length > 0 && LongStream.of(rootPrefixes).anyMatch(known -> known == prefix);
     }
 
     LocalHistory withRoot(byte[] root) {
-        List<Long> prefixes = Stream.concat(rootPrefixes.stream(), Stream.of(getPrefix(root)))
-                .skip(Math.max(0, rootPrefixes.size() + 1 - MAX_ROOT_COUNT))
-                .toList();
-        return new LocalHistory(missedSequence, prefixes, previousKeys);
+        long[] prefixes = Arrays.copyOf(rootPrefixes, rootPrefixes.length + 1);
+        prefixes[rootPrefixes.length] = getPrefix(root);
+        return new LocalHistory(missedSequence, prefixes, retiredKeys);
     }
 
     LocalHistory withMissedSequence(long sequence) {
-        return new LocalHistory(sequence, rootPrefixes, previousKeys);
+        return new LocalHistory(sequence, rootPrefixes, retiredKeys);
     }
 
-    LocalHistory withPreviousKeys(NetworkKeys keys) {
-        return new LocalHistory(missedSequence, rootPrefixes, keys);
+    LocalHistory withRetiredKeys(NetworkKeys keys) {
+        return new LocalHistory(
+                missedSequence,
+                rootPrefixes,
+                Stream.concat(retiredKeys.stream(), Stream.of(keys.withoutAgreementSecret()))
+                        .toList());
     }
 
     void writeTo(ByteBuf output) {
-        Binary.writeList(output.writeLong(missedSequence), rootPrefixes, (prefix, target) -> target.writeLong(prefix));
-        Binary.writeOptional(output, previousKeys, NetworkSecrets::writeKeys);
+        output.writeLong(missedSequence).writeInt(rootPrefixes.length);
+        LongStream.of(rootPrefixes).forEach(output::writeLong);
+        Binary.writeList(output, retiredKeys, NetworkSecrets::writeKeys);
     }
 
     static LocalHistory readFrom(ByteBuf input) {
         return new LocalHistory(
                 input.readLong(),
-                Binary.readList(input, ByteBuf::readLong),
-                Binary.readOptional(input, NetworkSecrets::readKeys));
+                Binary.readList(input, ByteBuf::readLong).stream()
+                        .mapToLong(Long::longValue)
+                        .toArray(),
+                Binary.readList(input, NetworkSecrets::readKeys));
     }
 }

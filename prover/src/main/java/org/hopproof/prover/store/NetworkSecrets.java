@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.hopproof.core.crypto.Secrets;
+import org.hopproof.core.crypto.Sha256;
 import org.hopproof.log.directory.Binary;
 import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.directory.NetworkKeys;
@@ -37,7 +38,8 @@ public record NetworkSecrets(
      * The position of the secrets in the network's history.
      *
      * @param sequence the security sequence number in the log; 0 for a network's first secrets. Its high half counts
-     *     the changes, and its low half is random, which distinguishes two changes with one count
+     *     the changes, and its low half is a hash of the count and of the last change's id, which distinguishes two
+     *     changes with one count
      * @param requestMillis the time of the latest request that a host of version 0.3.0 or earlier applied. Such a host
      *     deletes its queued requests up to that time, so this version never raises it
      * @param requestIds the {@link SecretsRequest.Queued#computeId id} of each request that the secrets include
@@ -51,9 +53,27 @@ public record NetworkSecrets(
 
         /** Returns the version of a change that follows both this version and {@code otherSequence}. */
         public Version createSuccessor(long otherSequence) {
-            int random = ByteBuffer.wrap(Secrets.generateBytes(Integer.BYTES)).getInt();
+            return createSuccessor(
+                    otherSequence,
+                    ByteBuffer.wrap(Secrets.generateBytes(Long.BYTES)).getLong());
+        }
+
+        /** Like {@link #createSuccessor(long)}, for the change with the secret id {@code changeId}. */
+        public Version createSuccessor(long otherSequence, long changeId) {
             long count = getCount(Math.max(sequence, otherSequence)) + 1;
-            return new Version(count << Integer.SIZE | Integer.toUnsignedLong(random), requestMillis, requestIds);
+            return new Version(computeSequence(count, changeId), requestMillis, requestIds);
+        }
+
+        /** Returns whether the change with {@code changeId} created {@code loggedSequence}. */
+        public static boolean isCreatedBy(long loggedSequence, long changeId) {
+            return loggedSequence == computeSequence(getCount(loggedSequence), changeId);
+        }
+
+        private static long computeSequence(long count, long changeId) {
+            byte[] hash =
+                    Sha256.hash(Binary.encode(output -> output.writeLong(count).writeLong(changeId)));
+            return count << Integer.SIZE
+                    | Integer.toUnsignedLong(ByteBuffer.wrap(hash).getInt());
         }
 
         /** Returns whether this version counts more changes than {@code loggedSequence}. */

@@ -1,10 +1,12 @@
 package org.hopproof.prover.store;
 
+import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import org.hopproof.core.crypto.Secrets;
 import org.hopproof.core.crypto.Sha256;
 import org.hopproof.log.directory.Binary;
 import org.hopproof.log.directory.Directory;
@@ -56,8 +58,11 @@ public record SecretsRequest(Kind kind, byte[] value) {
 
     /** Adds hosts, or gives listed ones a new address. It has no effect if the network would have too many. */
     public static SecretsRequest addHosts(List<HostRecord> hosts) {
-        return new SecretsRequest(
-                Kind.ADD_HOSTS, Binary.encode(output -> Binary.writeList(output, hosts, HostRecord::writeTo)));
+        return new SecretsRequest(Kind.ADD_HOSTS, Binary.encode(output -> {
+            Binary.writeList(output, hosts, HostRecord::writeTo);
+            // The log shows a hash of the request's id, which must not confirm a guessed address.
+            output.writeBytes(Secrets.generateBytes(Long.BYTES));
+        }));
     }
 
     public static SecretsRequest removeHost(Fingerprint host) {
@@ -95,8 +100,7 @@ public record SecretsRequest(Kind kind, byte[] value) {
             case KEY_ROTATION ->
                 secrets.withKeys(
                         Objects.requireNonNullElse(secrets.nextKeys(), secrets.keys()), NetworkKeys.fromBytes(value));
-            case ADD_HOSTS ->
-                putHosts(secrets, Binary.decode(value, input -> Binary.readList(input, HostRecord::readFrom)));
+            case ADD_HOSTS -> putHosts(secrets, Binary.readList(Unpooled.wrappedBuffer(value), HostRecord::readFrom));
             case REMOVE_HOST ->
                 secrets.withHosts(secrets.hosts().stream()
                         .filter(host -> !host.fingerprint().equals(Fingerprint.fromBytes(value)))

@@ -98,9 +98,7 @@ public record StoredNetwork(
                 keys.add(candidate.nextKeys());
             }
         }
-        if (history.previousKeys() != null) {
-            keys.add(history.previousKeys());
-        }
+        keys.addAll(history.retiredKeys());
         return keys;
     }
 
@@ -166,7 +164,7 @@ public record StoredNetwork(
                 isUpgraded,
                 Arrays.equals(keys().getSigningKey(), newSecrets.keys().getSigningKey())
                         ? history
-                        : history.withPreviousKeys(keys()));
+                        : history.withRetiredKeys(keys()));
     }
 
     public StoredNetwork withCommitments(List<StoredCommitment> newCommitments) {

@@ -1,0 +1,20 @@
+package org.hopproof.log.directory;
+
+import java.util.Set;
+import org.hopproof.net.Fingerprint;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the log's blocks hold about a member, and its row in the directory does not. It covers the earlier admissions
+ * whose keys the latest one continues, and so nothing from before the member generated unrelated keys.
+ *
+ * @param admissionRevision the {@link Directory#getAdmissionRevision} that this history belongs to
+ * @param revokedSequence the last security sequence number that a revocation has reset, or 0
+ * @param revokedCommitter the last committer that a revocation has unbound, or null
+ * @param sequences every security sequence number that the member has appended
+ */
+public record NetworkHistory(
+        int admissionRevision,
+        long revokedSequence,
+        @Nullable Fingerprint revokedCommitter,
+        Set<Long> sequences) {}

@@ -1,0 +1,104 @@
+package org.hopproof.prover;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import org.hopproof.core.BadInputException;
+import org.hopproof.log.client.LogClient;
+import org.hopproof.log.directory.Block;
+import org.hopproof.log.directory.HistoryReplay;
+import org.hopproof.log.directory.NetworkHistory;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads the log's blocks when a network needs more than the directory holds. One pass serves all networks of the host.
+ * Confined to the committer's thread; never blocks.
+ */
+final class HistoryReader {
+    private static final Logger LOGGER = LoggerFactory.getLogger(HistoryReader.class);
+    private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final LogClient client;
+    private final Set<Integer> asns;
+    private Map<Integer, NetworkHistory> histories = Map.of();
+    private @Nullable HistoryReplay replay;
+    private @Nullable CompletableFuture<List<Block>> response;
+    private long failureNanos;
+    private String lastFailure = "";
+
+    HistoryReader(LogClient client, Set<Integer> asns) {
+        this.client = client;
+        this.asns = asns;
+    }
+
+    /** Returns the history of the network's present admission. If that is not read yet, starts to and returns null. */
+    @Nullable
+    NetworkHistory pollHistory(LoggedNetwork logged, Round round) {
+        NetworkHistory history = histories.get(logged.directory().getAsn(logged.index()));
+        if (history != null && history.admissionRevision() == logged.getAdmissionRevision()) {
+            return history;
+        }
+        if (replay == null) {
+            replay = new HistoryReplay(round.directory(), asns);
+            requestBlocks(replay, round);
+        }
+        return null;
+    }
+
+    boolean hasResponse() {
+        return response != null && response.isDone();
+    }
+
+    /** Applies the blocks that have arrived, and requests the next. Returns whether that has completed a pass. */
+    boolean advanceReplay(Round round) {
+        HistoryReplay running = replay;
+        if (running == null) {
+            return false;
+        }
+        if (response == null && round.nowNanos() - failureNanos >= RETRY_DELAY_NANOS) {
+            requestBlocks(running, round);
+        }
+        if (!hasResponse()) {
+            return false;
+        }
+        try {
+            running.applyBlocks(Objects.requireNonNull(response).join());
+        } catch (CompletionException e) {
+            recordFailure(Objects.requireNonNullElse(e.getCause(), e), round);
+            return false;
+        } catch (BadInputException e) {
+            replay = new HistoryReplay(round.directory(), asns);
+            recordFailure(e, round);
+            return false;
+        }
+        if (!running.isComplete()) {
+            requestBlocks(running, round);
+            return false;
+        }
+        histories = running.collectHistories();
+        replay = null;
+        response = null;
+        lastFailure = "";
+        return true;
+    }
+
+    private void requestBlocks(HistoryReplay running, Round round) {
+        response = client.readBlocks(running.getNextHeight());
+        response.whenComplete((blocks, failure) -> round.wakeUp().run());
+    }
+
+    private void recordFailure(Throwable failure, Round round) {
+        response = null;
+        failureNanos = round.nowNanos();
+        if (!lastFailure.equals(failure.getMessage())) {
+            lastFailure = String.valueOf(failure.getMessage());
+            LOGGER.warn("reading the log's history failed: {}; retrying", lastFailure);
+        }
+    }
+}

@@ -1,0 +1,40 @@
+package org.hopproof.prover;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.hopproof.net.Polling.waitUntil;
+import static org.hopproof.prover.ProverFixture.withProviders;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.hopproof.prover.store.SecretsRequest;
+import org.junit.jupiter.api.Test;
+
+/** Losses after which a host must still start, or take its network. */
+class LockoutTest extends StandbyTestBase {
+    @Test
+    void twoHostsThatAreBothBehindFinishTheirStart() throws IOException {
+        Path firstDisk = copyDisk(first);
+        Path secondDisk = copyDisk(second);
+        first.getProver(1).setPolicy(withProviders(1, 3)).join();
+        second.stop();
+        restartOn(first, firstDisk);
+        restartOn(second, secondDisk);
+
+        assertThat(second.getProver(1).getStatus().state()).isEqualTo(ProverStatus.State.CATCHING_UP);
+        waitUntil(() -> first.getProver(1).getHosts().stream().allMatch(NetworkHost::isReachable));
+        waitUntil(first.group::isSettled);
+        assertThat(second.getProver(1).setPolicy(withProviders(1, 4)).join()).isEqualTo(3);
+    }
+
+    @Test
+    void hostReplacesARemovedCommitterThatAForcedRecoveryHasRestored() throws IOException {
+        submitRequest(second, SecretsRequest.removeHost(first.fingerprint));
+        first.stop();
+        second.stop();
+        fixture.log.rollBack(logWithoutStandby);
+        second.start();
+
+        assertThat(second.getProver(1).setPolicy(withProviders(1, 3))).succeedsWithin(Duration.ofMinutes(1));
+    }
+}
