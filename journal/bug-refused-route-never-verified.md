@@ -1,9 +1,12 @@
-# A router's route that was refused at the limit of watched routes was never verified again (partly open)
+# A router's route that was refused at the limit of watched routes was never verified again
 
-A model found it while testing the fixes of 0.4.0 on real routers. Since strict mode no longer admits such a route, 2,000 of 2,000 stayed out, also after a route refresh. In the default mode such a leak stays in use.
+A model found it while testing the fixes of 0.4.0 on real routers. Strict mode lacked 2,000 of 2,000 such routes, also after a route refresh. In the default mode such a leak stayed in use, and over BMP it was not listed.
 
-**Cause.** The verifier's refusal is final, and `RouteStore` ignored a repetition of the same route.
+**Cause.** The verifier's refusal is final, and the router has no reason to repeat the route.
 
-**Fixed:** a repetition of a route without a verdict is verified again, so a route refresh recovers. It costs nothing otherwise. Test: `StrictModeTest.aRefusedRouteIsVerifiedAgainWhenTheRouterRepeatsIt`.
+**Fix.** The session keeps the path and communities of each refused route in `RefusedRoutes`, and announces one again every second. Once that is taken, the others follow, 512 every 20 ms on each verifier loop.
+This replaces a first fix, which verified a repeated route again: it needed a route refresh, which BMP lacks and which makes a BGP router send its whole table.
 
-**Open:** the node does not ask for that refresh itself. Test: `StrictModeTest.aRouteThatWasRefusedAtTheLimitIsRequestedAgain`.
+**Cost.** A refused route counts 72 bytes, plus 4 for each ASN and 12 for each large community, against the sessions' quarter of the heap. Each announcement tests one more flag; not measured.
+
+**Tests:** `StrictModeTest.aRouteThatWasRefusedAtTheLimitIsVerifiedOnceThereIsRoom`, `BmpSessionTest.watchesRoutesThatWereRefusedAtTheLimitAsRoomAppears`.

@@ -168,10 +168,6 @@ final class CandidateRoutes {
         if (!hasPath || isRelayedRejection(index)) {
             setVerdictCode(index, NO_VERDICT);
         }
-        if (verdictCodes[index] == RouteVerdict.NOT_EVALUATED && !store.isPending(index)) {
-            // The verifier does not watch a route that it has refused at its limit, so a repetition is verified again.
-            store.unwatchRoute(index);
-        }
         if (hasPath) {
             store.watchRoute(index, routes, row);
         } else {

@@ -164,6 +164,15 @@ public final class DecodedRoutes {
 
     /** Overwrites {@code route} with the content at {@code offset}, which has no prefix. */
     void readContent(int offset, Update route) {
+        readContent(contents, offset, route);
+    }
+
+    int[] copyContent(int offset) {
+        return Arrays.copyOfRange(
+                contents, offset, offset + CONTENT_HEADER_LENGTH + contents[offset] + 3 * contents[offset + 1]);
+    }
+
+    static void readContent(int[] contents, int offset, Update route) {
         route.clear();
         route.hasAsSet = contents[offset + 2] >> 8 != 0;
         route.role = ROLES[contents[offset + 2] & 0xFF];

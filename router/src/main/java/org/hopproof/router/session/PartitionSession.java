@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Result;
@@ -11,6 +12,7 @@ import org.hopproof.verifier.VerdictListener;
 import org.hopproof.verifier.VerifierClient;
 import org.hopproof.verifier.VerifierSession;
 import org.hopproof.verifier.watch.PrefixSource;
+import org.hopproof.verifier.watch.RouteTable;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +31,12 @@ final class PartitionSession {
 
     /** In place of a content offset. */
     private static final int WITHDRAWAL = -1;
+
+    /** The delays after a retry of {@link RefusedRoutes} that the verifier has refused, and after one that it has taken. */
+    private static final long REFUSED_RETRY_DELAY_MILLIS = 1000;
+
+    private static final long ACCEPTED_RETRY_DELAY_MILLIS = 20;
+    private static final int MAX_RETRY_ROUTE_COUNT = 512;
 
     private static final Role[] ROLES = Role.values();
 
@@ -60,8 +68,14 @@ final class PartitionSession {
         /** An id and a {@link RouteVerdict} code for each route, followed by the leaker if the code is that of a leak. */
         private final IntArrayList verdicts = new IntArrayList();
 
+        private final RefusedRoutes refusedRoutes = new RefusedRoutes();
         private @Nullable VerifierSession session;
         private boolean isInBatch;
+        private boolean isRetryScheduled;
+        private boolean isClosed;
+
+        /** Whether the verifier has refused the latest announcement at its limit of watched routes. */
+        private boolean isTableFull;
 
         Worker(VerifierClient client) {
             this.client = client;
@@ -81,26 +95,69 @@ final class PartitionSession {
                     for (int offset = 0; offset < words.length; offset += 2) {
                         if (words[offset + 1] == WITHDRAWAL) {
                             session.withdraw(words[offset]);
+                            refusedRoutes.removeRoute(words[offset]);
                             continue;
                         }
                         if (words[offset + 1] != loadedOffset) {
                             loadedOffset = words[offset + 1];
                             batch.routes.readContent(loadedOffset, route);
                         }
-                        session.announce(words[offset], route);
+                        if (!tryAnnounce(session, words[offset], route)) {
+                            refusedRoutes.addRoute(words[offset], batch.routes.copyContent(loadedOffset));
+                        }
                     }
                 } finally {
                     session.endBatch();
                     isInBatch = false;
                 }
                 returnVerdicts(() -> finishChanges(words, batch));
+                scheduleRetry(REFUSED_RETRY_DELAY_MILLIS);
+            } catch (RuntimeException e) {
+                connection.executeInSession(() -> connection.handleFailure(e));
+            }
+        }
+
+        /** Returns false if the verifier has no room to watch the route. */
+        private boolean tryAnnounce(VerifierSession target, int routeId, Update route) {
+            isTableFull = false;
+            target.announce(routeId, route);
+            return !isTableFull;
+        }
+
+        private void scheduleRetry(long delayMillis) {
+            if (!isRetryScheduled && !refusedRoutes.isEmpty()) {
+                isRetryScheduled = true;
+                eventLoop.schedule(this::retryRefusedRoutes, delayMillis, TimeUnit.MILLISECONDS);
+            }
+        }
+
+        /** Announces refused routes again, up to the first that is still refused. */
+        private void retryRefusedRoutes() {
+            isRetryScheduled = false;
+            if (isClosed || session == null) {
+                return;
+            }
+            try {
+                Update route = new Update();
+                boolean hasRoom = true;
+                for (int count = 0; hasRoom && count < MAX_RETRY_ROUTE_COUNT && !refusedRoutes.isEmpty(); count++) {
+                    int routeId = refusedRoutes.rotateFirstRoute(route);
+                    hasRoom = tryAnnounce(session, routeId, route);
+                    if (hasRoom) {
+                        refusedRoutes.removeRoute(routeId);
+                    }
+                }
+                returnVerdicts(() -> {});
+                scheduleRetry(hasRoom ? ACCEPTED_RETRY_DELAY_MILLIS : REFUSED_RETRY_DELAY_MILLIS);
             } catch (RuntimeException e) {
                 connection.executeInSession(() -> connection.handleFailure(e));
             }
         }
 
         @Override
+        @SuppressWarnings("ReferenceEquality")
         public void onVerdict(long routeId, Result result) {
+            isTableFull |= result == RouteTable.TABLE_FULL;
             verdicts.add((int) routeId);
             verdicts.add(RouteVerdict.encodeForStore(result));
             if (result.leakProven) {
@@ -133,10 +190,15 @@ final class PartitionSession {
         private void returnVerdicts(Runnable completion) {
             int[] words = verdicts.toIntArray();
             verdicts.clear();
-            connection.executeInSession(() -> handleVerdicts(words, completion));
+            long byteCountChange = refusedRoutes.takeByteCountChange();
+            connection.executeInSession(() -> {
+                connection.addMemoryUsage(byteCountChange);
+                handleVerdicts(words, completion);
+            });
         }
 
         void close() {
+            isClosed = true;
             if (session != null) {
                 session.close();
             }

@@ -3,13 +3,10 @@ package org.hopproof.router.bgp;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.formats.bgp.TestMessages.*;
 
-import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.core.verdict.Verdict;
-import org.hopproof.net.KnownIssue;
 import org.hopproof.router.enforcement.Mode;
 import org.hopproof.router.enforcement.RejectedRoute.Action;
 import org.hopproof.router.session.ManualVerifier;
@@ -65,26 +62,19 @@ class StrictModeTest extends BgpSessionTestBase {
     }
 
     @Test
-    void aRefusedRouteIsVerifiedAgainWhenTheRouterRepeatsIt() {
-        candidates.send(ROUTE);
-        reportReason(Reason.OVERLOADED);
-        candidates.send(ROUTE);
-        assertThat(verifier.announcements).hasSize(2);
-    }
+    void aRouteThatWasRefusedAtTheLimitIsVerifiedOnceThereIsRoom() {
+        verifier.maxWatchedRouteCount = 0;
+        assertThat(exchange(candidates, ROUTE + LEAK + encodeRoute(7, encodePath(7))))
+                .isEmpty();
+        verifier.runTimerTasks();
+        candidates.send(encodeWithdrawal(7));
+        assertThat(verdicts.receiveMessages()).isEmpty();
 
-    @Test
-    @KnownIssue
-    void aRouteThatWasRefusedAtTheLimitIsRequestedAgain() {
-        candidates.send(ROUTE);
-        verifier.reportVerdicts(route -> Result.refuse(Reason.OVERLOADED, "the route is not watched"));
-        List<String> messages = new ArrayList<>();
-        for (int step = 0; step < 12; step++) {
-            candidates.send(KEEPALIVE);
-            candidates.channel.advanceTimeBy(5, TimeUnit.SECONDS);
-            messages.addAll(candidates.receiveMessages());
-        }
-        assertThat(verifier.announcements.size() > 1 || messages.contains("type 5"))
-                .as("a new announcement to the verifier, or a route refresh, within 60 s")
-                .isTrue();
+        verifier.maxWatchedRouteCount = Integer.MAX_VALUE;
+        verifier.runTimerTasks();
+        reportVerdicts();
+        assertThat(verdicts.receiveMessages()).containsExactlyInAnyOrder(describeVerdict(1), REJECTION);
+        verifier.runTimerTasks();
+        assertThat(verifier.announcements).hasSize(2);
     }
 }

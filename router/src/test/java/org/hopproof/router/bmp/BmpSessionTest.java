@@ -419,4 +419,32 @@ class BmpSessionTest {
         }
         assertThat(channel.isOpen()).isFalse();
     }
+
+    @Test
+    void watchesRoutesThatWereRefusedAtTheLimitAsRoomAppears() {
+        verifier.maxWatchedRouteCount = 1;
+        for (int peerAsn = 1; peerAsn <= 4; peerAsn++) {
+            sendUpdate(0, peerAsn, encodeUpdate("", encodePath(peerAsn), PREFIX));
+        }
+        sendUpdate(0, 2, encodeUpdate("", encodePath(2, 7), PREFIX));
+        send(encodePeerMessage(2, 0, 3, "04"));
+        verifier.runTimerTasks();
+        assertThat(verifier.getWatchedRoutes()).containsExactly("192.0.2.0/24 1");
+        verifier.maxWatchedRouteCount = 2;
+        verifier.runTimerTasks();
+        assertThat(verifier.getWatchedRoutes()).hasSize(2);
+        verifier.maxWatchedRouteCount = 9;
+        verifier.runTimerTasks();
+        assertThat(verifier.getWatchedRoutes()).containsExactly("192.0.2.0/24 1", "192.0.2.0/24 2 7", "192.0.2.0/24 4");
+    }
+
+    @Test
+    void retriesNoRefusedRouteAfterTheSessionsEnd() {
+        verifier.maxWatchedRouteCount = 0;
+        sendUpdate(0, 64501, ROUTE);
+        channel.close();
+        verifier.maxWatchedRouteCount = 1;
+        verifier.runTimerTasks();
+        assertThat(verifier.announcements).isEmpty();
+    }
 }

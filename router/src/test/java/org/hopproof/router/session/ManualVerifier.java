@@ -4,6 +4,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.DefaultEventLoop;
 import io.netty.channel.EventLoop;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.util.concurrent.ScheduledFuture;
 import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.policy.Policy;
@@ -21,6 +23,7 @@ import org.hopproof.formats.bgp.TestMessages;
 import org.hopproof.verifier.VerdictListener;
 import org.hopproof.verifier.Verifier;
 import org.hopproof.verifier.VerifierSession;
+import org.hopproof.verifier.watch.RouteTable;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.helpers.NOPLogger;
@@ -45,6 +48,18 @@ public final class ManualVerifier implements Verifier {
     /** While set, the tasks of the codec threads are collected here and not run. */
     public @Nullable List<Runnable> codecTasks;
 
+    /** Past this many routes of all sessions, an announcement is refused as by the real verifier. */
+    public int maxWatchedRouteCount = Integer.MAX_VALUE;
+
+    private final List<Runnable> timerTasks = new ArrayList<>();
+
+    /** Runs the tasks that were scheduled on the verifier's loops before the call. */
+    public void runTimerTasks() {
+        List<Runnable> dueTasks = List.copyOf(timerTasks);
+        timerTasks.clear();
+        dueTasks.forEach(Runnable::run);
+    }
+
     /** Runs each task in the calling thread. */
     private final class InlineEventLoop extends DefaultEventLoop {
         @Override
@@ -54,6 +69,15 @@ public final class ManualVerifier implements Verifier {
             } else {
                 deferredTasks.add(task);
             }
+        }
+
+        @Override
+        public ScheduledFuture<?> schedule(Runnable task, long delay, TimeUnit unit) {
+            if (this == routerLoop) {
+                return super.schedule(task, delay, unit);
+            }
+            timerTasks.add(task);
+            return null;
         }
     }
 
@@ -114,6 +138,10 @@ public final class ManualVerifier implements Verifier {
         @Override
         public void announce(long routeId, Update update) {
             withdraw(routeId);
+            if (sessions.stream().mapToInt(session -> session.routes.size()).sum() >= maxWatchedRouteCount) {
+                listener.onVerdict(routeId, RouteTable.TABLE_FULL);
+                return;
+            }
             routes.put(routeId, update.copy());
             announcements.add(readRoute(routeId).copy());
         }

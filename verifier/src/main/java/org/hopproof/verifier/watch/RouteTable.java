@@ -56,8 +56,10 @@ public final class RouteTable extends PathSource {
     /** Sixteen full tables. */
     private static final int MAX_ROUTE_COUNT = 16_000_000;
 
-    private static final Result TABLE_FULL =
+    /** The result of a route that is not watched. The listener gets this instance, during {@link #announceRoute}. */
+    public static final Result TABLE_FULL =
             Result.refuse(Reason.OVERLOADED, "the route is not watched: the node holds its limit of watched routes");
+
     private static final long MEMORY_REPORT_BYTES = 16 * 1024;
 
     private static final double MIN_UNUSED_SHARE = 0.125;

@@ -1,0 +1,54 @@
+package org.hopproof.router.session;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import org.hopproof.core.path.Update;
+
+/**
+ * The routes that the verifier has refused at its limit of watched routes, in the order of their last refusal. A BMP
+ * router cannot be asked to repeat a route, so each keeps its content. Runs on the verifier's event loop only.
+ */
+final class RefusedRoutes {
+    /** A map entry and an array header. */
+    private static final int BYTES_PER_ROUTE = 56;
+
+    private final Int2ObjectLinkedOpenHashMap<int[]> contentsById = new Int2ObjectLinkedOpenHashMap<>();
+    private long unreportedBytes;
+
+    boolean isEmpty() {
+        return contentsById.isEmpty();
+    }
+
+    /** {@code content} is from {@link DecodedRoutes#copyContent}. */
+    void addRoute(int routeId, int[] content) {
+        contentsById.put(routeId, content);
+        unreportedBytes += getByteCount(content);
+    }
+
+    void removeRoute(int routeId) {
+        int[] content = contentsById.remove(routeId);
+        if (content != null) {
+            unreportedBytes -= getByteCount(content);
+            if (contentsById.isEmpty()) {
+                contentsById.trim();
+            }
+        }
+    }
+
+    /** Overwrites {@code route} with the first route, moves that to the end, and returns its id. */
+    int rotateFirstRoute(Update route) {
+        int routeId = contentsById.firstIntKey();
+        DecodedRoutes.readContent(contentsById.getAndMoveToLast(routeId), 0, route);
+        return routeId;
+    }
+
+    /** Returns the change in memory usage since the last call. */
+    long takeByteCountChange() {
+        long change = unreportedBytes;
+        unreportedBytes = 0;
+        return change;
+    }
+
+    private static long getByteCount(int[] content) {
+        return BYTES_PER_ROUTE + (long) content.length * Integer.BYTES;
+    }
+}
