@@ -9,7 +9,6 @@ affected or not. It also took a pause of the process for the time of a scan.
 **Fix.** The estimate counts the paths and routes that await a refresh, and only a visit for each other path. The measured rate counts at most
 250 ms of a pause. The expiry scan has its own cursor, since it would otherwise take as long as a concurrent scan for another change.
 
-**Cost.** Not measured. If the refresh of very many paths fails at once, all verdicts that await a refresh on that event loop still end early,
-by 1 s for 100,000 paths, because ending them takes time.
+**Cost.** Not measured. [A later fix](bug-mass-expiry-before-23-seconds.md) covers the failed refresh of very many paths.
 
 **Tests.** `VerdictExpiryTest`.

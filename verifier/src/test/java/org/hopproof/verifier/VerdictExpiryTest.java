@@ -53,6 +53,33 @@ class VerdictExpiryTest extends SimulationTestBase {
         waitUntil(7_000, () -> !router.results.get(LEAK_ID).leakProven);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 400_000})
+    void manyLeaksWhoseRefreshFailsAtOnceAllStandFor23Seconds(int pathCount) {
+        LeakReports reports = new LeakReports(verifier, "router");
+        announceRoutes(400_000, route -> createPath(EAST, LEAKER, WEST, 100_000 + route % pathCount));
+
+        changeAndStopWitness();
+
+        federation.advanceTime(22_900);
+        assertThat(reports.resultsByRouteId.size()).isEqualTo(400_000);
+        waitUntil(2_000, reports.resultsByRouteId::isEmpty);
+    }
+
+    /** The event loop needs about 11 s for these paths, of which only 7 s can follow the expiry. */
+    @Test
+    void eventLoopThatIsTooSlowEndsOnlyAPartOfTheLeaksEarly() {
+        LeakReports reports = new LeakReports(verifier, "router");
+        announceRoutes(300_000, route -> createPath(EAST, LEAKER, WEST, 100_000 + route));
+        federation.clockReadMicros = 250;
+
+        changeAndStopWitness();
+
+        federation.advanceTime(22_900);
+        assertThat(reports.resultsByRouteId.size()).isGreaterThan(60_000);
+        waitUntil(6_100, reports.resultsByRouteId::isEmpty);
+    }
+
     private void announceRoutes(int routeCount, IntFunction<Update> pathsByRouteId) {
         federation.recordsQuestions = false;
         for (int route = 0; route < routeCount; route++) {

@@ -37,8 +37,8 @@ import org.jspecify.annotations.Nullable;
  * open, it evaluates a path from the cache and leaves the questions to a retry.
  *
  * <p>Scans share one cursor that wraps around, so a change does not wait for the scan of an earlier one. The expiry scan
- * has its own cursor and asks nothing, so neither a change nor another member can stall it. A verdict expires earlier by
- * the estimated time of that scan, which depends on the verdicts that await a refresh, so that the last one is in time.
+ * has its own cursor and asks nothing, so neither a change nor another member can stall it. It starts at the expiry and
+ * has {@link #EXPIRY_SCAN_MILLIS}. Only the verdicts that the event loop could not end in that time are ended earlier.
  */
 final class RouteRefresher {
     @FunctionalInterface
@@ -62,6 +62,12 @@ final class RouteRefresher {
 
     /** Expiries within this time share one scan. */
     private static final int EXPIRY_RESOLUTION_MILLIS = 500;
+
+    /** The time from an expiry to the 30 s in which a verdict reflects a change, less the resolution and a margin. */
+    private static final int EXPIRY_SCAN_MILLIS = 6_000;
+
+    /** Leaves a refresh its {@link #REFRESH_MARGIN_MILLIS} before the first verdict ends. */
+    private static final int MAX_SCAN_ESTIMATE_MILLIS = 21_000 + EXPIRY_SCAN_MILLIS;
 
     /** A scan joins a running one at most this often, which bounds their number. */
     private static final int SCAN_INTERVAL_MILLIS = 2_000;
@@ -142,7 +148,6 @@ final class RouteRefresher {
     private final RetryQueue failedPaths;
     private final RetryQueue tokenlessPaths;
     private final RetryQueue postponedPaths;
-    private final ScanEstimator estimator = new ScanEstimator();
     private final Timer changeTimer = new Timer();
     private final Timer deferredTimer = new Timer();
     private final Timer expiryTimer = new Timer();
@@ -156,7 +161,13 @@ final class RouteRefresher {
     private OwnPolicy.@Nullable Snapshot lastSnapshot;
     private int lastOutcomeCount;
     private boolean wasLogUsable;
+
+    /** The estimated time of a scan that evaluates every path whose verdict awaits a refresh. It falls as they end. */
     private int scanEstimateMillis;
+
+    /** The evaluations that scans have submitted since {@link #pollEvaluationUnits}. */
+    private int evaluationCount;
+
     private boolean prefersTokenless;
 
     /** The next path of the running scans, and how often it has wrapped. */
@@ -165,7 +176,6 @@ final class RouteRefresher {
     private long lapCount;
 
     private boolean isExpiryScanRunning;
-    private int expiryScanStartMillis;
     private int expiryCursor;
 
     RouteRefresher(
@@ -198,7 +208,7 @@ final class RouteRefresher {
 
     /** Evaluates every path again at once. */
     void refreshAllPaths() {
-        openChanges(getScanEndMillis() + REFRESH_MARGIN_MILLIS, 0).affectsAllPaths = true;
+        openChanges(getExpiryCutoffMillis() + REFRESH_MARGIN_MILLIS, 0).affectsAllPaths = true;
     }
 
     /** Retries a path that lacks a link token or a peer claim. It waits twice as long while the cache gets no new answer. */
@@ -231,37 +241,40 @@ final class RouteRefresher {
                 return scan.changes.expiryMillis;
             }
         }
-        return waitingChanges != null ? waitingChanges.expiryMillis : getScanEndMillis() + REFRESH_MARGIN_MILLIS;
+        return waitingChanges != null ? waitingChanges.expiryMillis : getExpiryCutoffMillis() + REFRESH_MARGIN_MILLIS;
     }
 
-    /** Returns whether a later scan might reach the path only after its expiry. */
     boolean hasExpired(int pathId) {
-        return paths.getExpiryMillis(pathId) - getScanEndMillis() <= 0;
+        return paths.getExpiryMillis(pathId) - getExpiryCutoffMillis() <= 0;
     }
 
-    /** Returns when an expiry scan that starts now is expected to have ended. */
-    private int getScanEndMillis() {
-        return getNowMillis() + scanEstimateMillis;
+    /** Returns the latest expiry of the verdicts that end now. */
+    private int getExpiryCutoffMillis() {
+        return getNowMillis() + Math.max(0, scanEstimateMillis - EXPIRY_SCAN_MILLIS);
     }
 
     boolean hasOverdueScan() {
-        int nowMillis = getNowMillis();
-        return (!scans.isEmpty() && nowMillis - scans.get(0).startMillis >= OVERDUE_SCAN_MILLIS)
-                || (isExpiryScanRunning && nowMillis - expiryScanStartMillis >= OVERDUE_SCAN_MILLIS);
+        return isExpiryScanRunning
+                || (!scans.isEmpty() && getNowMillis() - scans.get(0).startMillis >= OVERDUE_SCAN_MILLIS);
     }
 
     /** Returns the work units of an expiry scan if every outstanding refresh fails, including the pushes. */
     long getExpiryWorkUnits() {
-        return getExpiryPathUnits() + PUSH_COST * paths.getExpiringRouteCount();
+        return SCAN_COST * paths.getPathCount()
+                + EVALUATION_COST * paths.getExpiringPathCount()
+                + PUSH_COST * paths.getExpiringRouteCount();
     }
 
-    private long getExpiryPathUnits() {
-        return SCAN_COST * paths.getPathCount() + EVALUATION_COST * paths.getExpiringPathCount();
+    /** Returns the work units of the evaluations that scans have submitted since the last call. */
+    int pollEvaluationUnits() {
+        int workUnits = EVALUATION_COST * evaluationCount;
+        evaluationCount = 0;
+        return workUnits;
     }
 
-    /** Starts the scans and retries that are due. {@code eventLoopUnits} is the expiry work of all tables of the event loop. */
+    /** Starts the scans and retries that are due. {@code expiryScanMillis} is the estimate for all tables of the event loop. */
     @SuppressWarnings("ReferenceEquality")
-    void startScanIfDue(long eventLoopUnits) {
+    void startScanIfDue(long expiryScanMillis) {
         int nowMillis = getNowMillis();
         OwnPolicy.Snapshot snapshot = ownPolicy.findSnapshot(log.getDirectory());
         if (snapshot != lastSnapshot || (wasLogUsable && !log.isUsable())) {
@@ -269,13 +282,9 @@ final class RouteRefresher {
         }
         lastSnapshot = snapshot;
         wasLogUsable = log.isUsable();
-        estimator.recordTick(nowMillis, isExpiryScanRunning || !scans.isEmpty());
-        int estimateMillis = estimator.estimateMillis(getExpiryPathUnits(), eventLoopUnits);
-        // The progress of an expiry scan lowers the estimate, which must not make it skip the remaining paths.
-        scanEstimateMillis = isExpiryScanRunning ? Math.max(scanEstimateMillis, estimateMillis) : estimateMillis;
-        if (!isExpiryScanRunning && expiryTimer.resetIfDue(getScanEndMillis())) {
+        scanEstimateMillis = (int) Math.min(expiryScanMillis, MAX_SCAN_ESTIMATE_MILLIS);
+        if (!isExpiryScanRunning && expiryTimer.resetIfDue(getExpiryCutoffMillis())) {
             isExpiryScanRunning = true;
-            expiryScanStartMillis = nowMillis;
             expiryCursor = WatchedPaths.FIRST_ID;
         }
         if (scans.isEmpty() || nowMillis - scans.get(scans.size() - 1).startMillis >= SCAN_INTERVAL_MILLIS) {
@@ -326,8 +335,11 @@ final class RouteRefresher {
 
     /** Continues a scan for about {@code workUnits} paths. Returns false if it must wait for open requests to end. */
     boolean continueScan(int workUnits) {
-        if (isExpiryScanRunning || !scans.isEmpty()) {
+        if (isExpiryScanRunning) {
             scanExpiries(workUnits);
+            return true;
+        }
+        if (!scans.isEmpty()) {
             scanChanges(workUnits);
             return true;
         }
@@ -367,7 +379,6 @@ final class RouteRefresher {
                 finishScan(scans.remove(0));
             }
         }
-        estimator.recordWork(workUnits - remainingUnits);
     }
 
     private void scanExpiries(int workUnits) {
@@ -381,7 +392,6 @@ final class RouteRefresher {
                 isExpiryScanRunning = false;
             }
         }
-        estimator.recordWork(workUnits - remainingUnits);
     }
 
     /** Returns whether the path was submitted for an evaluation. */
@@ -402,6 +412,7 @@ final class RouteRefresher {
             boolean mayAsk = isRetry ? scheduler.acceptsRetry() : scheduler.acceptsBackgroundPath();
             pathRefresher.refreshPath(
                     pathId, !mayAsk ? Evaluation.CACHE_ONLY : isRetry ? Evaluation.RETRY : Evaluation.BACKGROUND);
+            evaluationCount++;
             return true;
         }
         return false;
@@ -417,6 +428,7 @@ final class RouteRefresher {
             return false;
         }
         pathRefresher.refreshPath(pathId, Evaluation.CACHE_ONLY);
+        evaluationCount++;
         return true;
     }
 
@@ -456,7 +468,11 @@ final class RouteRefresher {
                 deferredTimer.setIfEarlier(
                         getNowMillis() + getDelayMillis(scan.deferredLinks.size(), MAX_DEFERRED_WINDOW_MILLIS));
             }
-            deferredTimer.setIfEarlier(scan.changes.expiryMillis - REFRESH_MARGIN_MILLIS - scanEstimateMillis);
+            // Until it is overdue, the scan has only a third of the event loop.
+            deferredTimer.setIfEarlier(scan.changes.expiryMillis
+                    - REFRESH_MARGIN_MILLIS
+                    - scanEstimateMillis
+                    - Math.min(2 * scanEstimateMillis, OVERDUE_SCAN_MILLIS));
         }
     }
 

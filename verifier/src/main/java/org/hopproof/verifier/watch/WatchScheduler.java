@@ -49,9 +49,15 @@ public final class WatchScheduler {
     private final Supplier<AspaRecords> aspaSupplier;
     private final Set<RouteTable> tables = new ObjectLinkedOpenHashSet<>();
     private final ObjectLinkedOpenHashSet<RouteTable> scanningTables = new ObjectLinkedOpenHashSet<>();
+    private final ScanEstimator estimator = new ScanEstimator();
     private AspaRecords aspaRecords = AspaRecords.EMPTY;
     private boolean isTickScheduled;
     private boolean isSliceScheduled;
+
+    /** Whether the last slice was cut off at {@link #OVERDUE_SLICE_NANOS}. */
+    private boolean isOverdue;
+
+    private long stepEndNanos;
 
     public WatchScheduler(
             ScheduledExecutorService eventLoop,
@@ -126,7 +132,7 @@ public final class WatchScheduler {
         }
         for (RouteTable table : tables) {
             table.compactIfNeeded();
-            table.refresher.startScanIfDue(expiryWorkUnits);
+            table.refresher.startScanIfDue(estimator.estimateMillis(expiryWorkUnits));
             if (table.refresher.isScanning()) {
                 scanningTables.add(table);
             }
@@ -145,11 +151,11 @@ public final class WatchScheduler {
     private void runSlice() {
         isSliceScheduled = false;
         long startNanos = log.readNanos();
+        // The other work of the event loop slows an overdue scan, so the estimate includes it.
+        stepEndNanos = isOverdue ? stepEndNanos : startNanos;
         long elapsedNanos = 0;
         int waitingCount = 0;
-        for (;
-                waitingCount < scanningTables.size() && elapsedNanos < OVERDUE_SLICE_NANOS;
-                elapsedNanos = log.readNanos() - startNanos) {
+        while (waitingCount < scanningTables.size() && elapsedNanos < OVERDUE_SLICE_NANOS) {
             log.refresh();
             RouteTable table = scanningTables.removeFirst();
             boolean mayRun = elapsedNanos < SLICE_NANOS || table.refresher.hasOverdueScan();
@@ -158,7 +164,19 @@ public final class WatchScheduler {
             if (table.refresher.isScanning()) {
                 scanningTables.add(table);
             }
+            recordStep(table.refresher.pollEvaluationUnits());
+            elapsedNanos = stepEndNanos - startNanos;
         }
+        isOverdue = waitingCount < scanningTables.size();
         scheduleSlice();
+    }
+
+    /** Only a step that consists mostly of evaluations shows their cost. */
+    private void recordStep(int evaluationUnits) {
+        long nowNanos = log.readNanos();
+        if (2 * evaluationUnits >= WORK_UNITS_PER_STEP) {
+            estimator.recordStep(evaluationUnits, nowNanos - stepEndNanos);
+        }
+        stepEndNanos = nowNanos;
     }
 }
