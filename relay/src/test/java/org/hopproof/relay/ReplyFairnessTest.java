@@ -8,7 +8,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.hopproof.log.directory.HostRoute;
 import org.hopproof.net.Identity;
-import org.hopproof.net.KnownIssue;
 import org.hopproof.net.Transport;
 import org.hopproof.relay.link.Frames;
 import org.hopproof.relay.link.QueueBudget;
@@ -23,7 +22,6 @@ class ReplyFairnessTest {
 
     /** Relay 1 stops reading, which congests the link between the relays. */
     @Test
-    @KnownIssue
     void repliesToAFlooderDisplaceNoReplyToAnotherQuerier() throws Exception {
         CompletableFuture<Void> resumed = new CompletableFuture<>();
         try (Transport transport = new Transport("test", 2, Transport.Interceptor.NONE);

@@ -95,7 +95,10 @@ final class Outbox {
             if (bufferedBytes < MAX_BUFFERED_BYTES && backlog.isEmpty() && mayBuffer()) {
                 appendFrame(frame);
             } else {
-                backlog.offerFrame(flowId, ByteBufUtil.getBytes(frame));
+                int start = frame.readerIndex();
+                boolean isReplies = frame.getByte(start + Frames.TYPE) == Frames.REPLIES;
+                int target = isReplies ? frame.getInt(start + Frames.TARGET_HOST) : Frames.NO_HOST;
+                backlog.offerFrame(flowId, target, ByteBufUtil.getBytes(frame));
             }
             isFirst = !isFlushPending;
             isFlushPending = true;

@@ -46,6 +46,26 @@ class FairQueueTest {
     }
 
     @Test
+    void floodedTargetOfAFlowNeitherDropsNorDelaysItsOtherTargets() {
+        while (queue.offerFrame(0, 1, createFrame(1, 1_000))) {}
+
+        assertThat(queue.offerFrame(0, 2, createFrame(2, 1_000))).isTrue();
+        assertThat(new byte[] {queue.pollFrame()[0], queue.pollFrame()[0]}).containsExactly(1, 2);
+    }
+
+    @Test
+    void flowWithManyTargetsNeitherDropsNorDelaysAnotherFlow() {
+        for (int target = 0; queue.offerFrame(0, target, createFrame(0, 1_000)); target++) {}
+
+        assertThat(queue.offerFrame(1, createFrame(1, 1_000))).isTrue();
+        int position = 0;
+        while (queue.pollFrame()[0] != 1) {
+            position++;
+        }
+        assertThat(position).isLessThan(10);
+    }
+
+    @Test
     void allQueuesTogetherStayWithinTheBudgetAndReturnIt() {
         FairQueue[] queues = new FairQueue[20];
         for (int index = 0; index < queues.length; index++) {
