@@ -8,6 +8,4 @@ A model found it by reading ([privacy-review.md](privacy-review.md)). Fed with t
 
 **Cost.** One overloaded hub no longer narrows the window while other provers are timely, so only its own limit of unanswered questions holds it back. Not measured.
 
-**Still open.** A flood at a hub hurts its other queriers on a congested link between relays. A question has no expiry, which needs a time in the message format.
-
-**Tests.** `QueueDelayEstimatorTest`, and as a known issue `HostileRelayTest.questionThatARelayDeliversAfterItsTimeoutReachesNoProver`.
+**Test.** `QueueDelayEstimatorTest`.

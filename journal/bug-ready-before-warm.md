@@ -9,6 +9,8 @@ Requests are still answered before that. Heavy traffic ends the private load, an
 
 **Cost.** A start takes up to `warm_up_seconds`, by default 25 s. The misses were not measured again.
 
-**Still open.** Readiness does not wait for the sessions with all other hosts. They are derived at 160 a second, so among thousands of hosts the first live questions may still miss.
+**Sessions.** Readiness also preceded the sessions with other hosts, which were derived at 160 a second, so a full table's first questions queued behind thousands of
+key agreements. A host now derives them all before its warm-up, unless most of its sample of hosts is silent. That takes one agreement for each host, and no message. Each prover still derives its
+end at the first message, which is one agreement and no round trip. Waiting for all replies was rejected: 40,000 hosts would take 250 s.
 
-**Test.** `WarmUpTest.endsBeforeTheHostIsReadyAndLeavesNoTraceInItOrItsLog`.
+**Tests.** `WarmUpTest.endsBeforeTheHostIsReadyAndLeavesNoTraceInItOrItsLog` and `SessionReadinessTest`.

@@ -67,7 +67,7 @@ final class Destination {
     private int avoidedRemoteRelay = -1;
     private int avoidStartMillis;
 
-    /** By position in the host's route, its last reported round trip to that relay, or 0, and when that was reported. */
+    /** By position in the host's route, its last reported round trip to that relay, or 0, and when that was reported or requested. */
     private final int[] accessMillis = new int[HostRoute.MAX_RELAY_COUNT];
 
     private final int[] accessReportMillis = new int[HostRoute.MAX_RELAY_COUNT];
@@ -95,7 +95,7 @@ final class Destination {
         RelayLinks.RelayLink best = null;
         int lowestPenalty = Integer.MAX_VALUE;
         for (int remote = 0; remote < remoteRelays.length; remote++) {
-            int remotePenalty = isSlowRemote(remote, nowMillis) ? SLOW_PENALTY : 0;
+            int remotePenalty = isSlowRemote(remote) ? SLOW_PENALTY : 0;
             int slowLocal = links.findSlowPosition(remoteRelays[remote]);
             for (int local = 0; local < links.getRelayCount(); local++) {
                 RelayLinks.RelayLink link = links.findReadyLink(local);
@@ -124,18 +124,34 @@ final class Destination {
     }
 
     /** Returns whether the way to the host is much longer through its relay at {@code position} than through its other. */
-    private boolean isSlowRemote(int position, int nowMillis) {
+    private boolean isSlowRemote(int position) {
         RoundTripEstimator[] roundTrips = peer.relayRoundTrips;
         int other = position ^ 1;
         return roundTrips.length == 2
                 && roundTrips[other].isCurrent()
-                && roundTrips[position].getMillis() + getAccessMillis(position, nowMillis)
-                        > roundTrips[other].getMillis() + getAccessMillis(other, nowMillis) + RETRY_MILLIS;
+                && roundTrips[position].getMillis() + accessMillis[position]
+                        > roundTrips[other].getMillis() + accessMillis[other] + RETRY_MILLIS;
     }
 
-    /** An old report is forgotten, so that a relay that was slow is tried again. */
-    private int getAccessMillis(int position, int nowMillis) {
-        return nowMillis - accessReportMillis[position] > AVOID_MILLIS ? 0 : accessMillis[position];
+    /**
+     * Returns a relay that the questions avoid because of an old report of a slow link, or -1. The caller renews that
+     * report with an empty message, since questions on that route would be late.
+     */
+    int pollSlowRemoteRelay(int nowMillis) {
+        int[] remoteRelays = peer.route.relayIndexes();
+        for (int position = 0; position < remoteRelays.length; position++) {
+            if (Math.abs(nowMillis - accessReportMillis[position]) > AVOID_MILLIS
+                    && accessMillis[position] > 0
+                    && isAvoidedAsSlow(position, remoteRelays[position])) {
+                accessReportMillis[position] = nowMillis;
+                return remoteRelays[position];
+            }
+        }
+        return -1;
+    }
+
+    private boolean isAvoidedAsSlow(int position, int relayIndex) {
+        return relayIndex != remoteRelay && isSlowRemote(position);
     }
 
     /** Records the host's own round trip to {@code relayIndex}, as a reply through that relay reports it. */
@@ -145,7 +161,9 @@ final class Destination {
             if (remoteRelays[position] == relayIndex) {
                 accessMillis[position] = millis;
                 accessReportMillis[position] = nowMillis;
-                peer.recordAccess(position, millis);
+                if (!isAvoidedAsSlow(position, relayIndex)) {
+                    peer.recordAccess(position, millis);
+                }
             }
         }
     }

@@ -59,9 +59,12 @@ public final class Endpoint implements QuestionSender.Factory, SealedAnswerSourc
         handler = newHandler;
     }
 
-    /** While this is true, replies ask the queriers to prefer another of the prover's hosts. */
+    /** While this is true, replies ask the queriers to prefer another of the prover's hosts. Each querier gets one at once. */
     public void setWarmingUp(boolean newValue) {
         isWarmingUp = newValue;
+        if (newValue) {
+            executeOnFirstLoop(loop -> loop.receiver.announceWarmUp(peers.iteratePeers()));
+        }
     }
 
     /** Has the relays bounce further questions, so that they go to a standby at once. Those in flight are answered. */
@@ -119,6 +122,12 @@ public final class Endpoint implements QuestionSender.Factory, SealedAnswerSourc
                 && relays.stream().allMatch(RelayStatus::isConnected)
                 && monitor != null
                 && monitor.isSettled();
+    }
+
+    /** See {@link HealthMonitor#isKeyKnown}. */
+    boolean isKeyKnown() {
+        HealthMonitor monitor = loops.get(0).monitor;
+        return monitor != null && monitor.isKeyKnown();
     }
 
     public long getRejectedMessageCount() {

@@ -46,6 +46,7 @@ final class EndpointLoop implements RelayLinks.LinkListener {
     final LoopBuffers buffers;
     final RelayLinks links;
     final RelayedSender sender;
+    final QuestionReceiver receiver;
     final RelayedLookups lookups;
 
     /** Only those of the first event loop are used. */
@@ -56,7 +57,6 @@ final class EndpointLoop implements RelayLinks.LinkListener {
 
     final Transport transport;
     private final PeerTable peers;
-    private final QuestionReceiver receiver;
     private final FairQueue deferred;
     private final LongAdder rejectedCount;
     private final Int2IntOpenHashMap workBySource = new Int2IntOpenHashMap(4);

@@ -41,6 +41,7 @@ final class HealthMonitor {
     private int roundCount;
     private int remainingTickCount;
     private volatile boolean isSettled;
+    private volatile boolean isKeyKnown;
 
     HealthMonitor(EndpointLoop loop, PeerTable peers) {
         this.loop = loop;
@@ -50,6 +51,11 @@ final class HealthMonitor {
     /** Returns whether every relay and every host of the sample had replied at the last tick. Thread-safe. */
     boolean isSettled() {
         return isSettled;
+    }
+
+    /** Returns whether half of the sample has replied. Until then, most hosts would reject this host's new key. Thread-safe. */
+    boolean isKeyKnown() {
+        return isKeyKnown;
     }
 
     void runTick(int nowMillis) {
@@ -71,9 +77,9 @@ final class HealthMonitor {
             takeNextPeers(directory, 1).forEach(Peer::requestProbe);
         }
         sample.removeIf(peer -> peer.hasReplied() || !isCurrent(directory, peer));
+        isKeyKnown = sample.size() <= SAMPLE_SIZE / 2;
         isSettled = probeRelays(directory, sweptRelay, nowMillis) && sample.isEmpty();
-        // Until half of the sample has replied, most hosts would reject this host's new key.
-        if (sample.size() <= SAMPLE_SIZE / 2) {
+        if (isKeyKnown) {
             contactHosts(directory);
         }
     }

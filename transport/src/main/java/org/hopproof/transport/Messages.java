@@ -1,11 +1,16 @@
 package org.hopproof.transport;
 
+import static org.hopproof.core.crypto.Sha256.INT;
+
 import org.hopproof.core.commitment.OpeningVerifier;
 
 /**
  * The plaintext of messages, all big-endian. A question message is a list of ids, each with its {@link Question}; an
  * empty one is a probe. A reply message is a header and a list of replies. All replies are padded to the length of an
  * answer for the whole directory, so a length shows a relay only their number.
+ *
+ * <p>Either list may be followed by a time on the prover's monotonic clock: the current time after replies, and the
+ * message's expiry after questions. Release 0.3.0 writes none, and ignores it as an incomplete entry.
  */
 final class Messages {
     static final int QUESTION_LENGTH = Integer.BYTES + Question.LENGTH;
@@ -30,7 +35,24 @@ final class Messages {
     static final int PEER_FIELDS = ANSWER_TOKEN + Long.BYTES;
     static final int OPENING = PEER_FIELDS + AnswerListener.PEER_FIELDS_LENGTH;
 
+    static final int TIME_LENGTH = Integer.BYTES;
+
     private Messages() {}
+
+    /** Returns the new length of {@code content}. */
+    static int appendTime(byte[] content, int length, int millis) {
+        INT.set(content, length, millis);
+        return length + TIME_LENGTH;
+    }
+
+    /** Returns whether a list of {@code listLength} bytes, whose entries have {@code entryLength}, ends in a time. */
+    static boolean hasTime(int listLength, int entryLength) {
+        return listLength % entryLength == TIME_LENGTH;
+    }
+
+    static int readTime(byte[] content, int length) {
+        return (int) INT.get(content, length - TIME_LENGTH);
+    }
 
     static int getReplyLength(int directorySize) {
         return OPENING + OpeningVerifier.getOpeningLength(Math.max(1, directorySize));

@@ -32,6 +32,8 @@ final class Peer {
     /** Lets the receiver skip the derivation for a message under other keys than its directory shows. */
     final int keyHint;
 
+    final PeerClock clock = new PeerClock();
+
     volatile HostRoute route;
 
     /** From this host to the peer's relays, in the order of its route. */
@@ -148,6 +150,14 @@ final class Peer {
             }
         }
         return roundTrips[0];
+    }
+
+    /** Returns the index of the first of the peer's relays that has answered a probe, or else of its first relay. */
+    int findReachableRelay() {
+        int[] relayIndexes = route.relayIndexes();
+        RoundTripEstimator[] roundTrips = relayRoundTrips;
+        boolean prefersSecond = roundTrips.length == 2 && !roundTrips[0].isCurrent() && roundTrips[1].isCurrent();
+        return relayIndexes[prefersSecond ? relayIndexes.length - 1 : 0];
     }
 
     int getRoundTripMillis() {

@@ -1,6 +1,7 @@
 package org.hopproof.transport;
 
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
@@ -36,6 +37,11 @@ final class PeerTable {
 
     Directory getDirectory() {
         return directorySupplier.get();
+    }
+
+    /** The iterator tolerates concurrent changes. */
+    Iterator<Peer> iteratePeers() {
+        return peers.values().iterator();
     }
 
     MessageKeys getOwnKeys() {

@@ -6,7 +6,9 @@ import static org.hopproof.core.crypto.Sha256.LONG;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.hopproof.log.directory.Directory;
@@ -15,9 +17,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Passes on the questions whose querier the sending host runs, and returns the replies on the route that the questions
- * took. Consecutive replies to one message travel together. Confined to one event loop.
+ * took. An expired message gets an empty reply. Consecutive replies to one message travel together. Confined to one event loop.
  */
 final class QuestionReceiver {
+    /** About a millisecond of work. */
+    private static final int ANNOUNCEMENTS_PER_PASS = 256;
+
     private final EndpointLoop loop;
     private final PeerTable peers;
     private final Supplier<QuestionHandler> handlerSupplier;
@@ -37,11 +42,20 @@ final class QuestionReceiver {
     /** Handles the opened question message in the codec's buffer, and returns the number of questions. */
     int receiveQuestions(Peer peer, ByteBuf header, int length) {
         Directory directory = peers.getDirectory();
-        ReplyWriter writer = new ReplyWriter(peer, header, Messages.getReplyLength(directory.getSize()));
+        ReplyWriter writer = new ReplyWriter(
+                peer,
+                header.getUnsignedShort(Frames.SOURCE_SLOT),
+                header.getInt(Frames.TARGET_RELAY),
+                header.getInt(Frames.SOURCE_RELAY));
         // The message goes out even if it stays empty, which shows the querier that this host is up.
         writer.openMessage();
-        QuestionHandler handler = handlerSupplier.get();
         byte[] content = loop.buffers.codec.plaintext;
+        if (Messages.hasTime(length, Messages.QUESTION_LENGTH)
+                && loop.readMillis() - Messages.readTime(content, length) > 0) {
+            flushReplies();
+            return 0;
+        }
+        QuestionHandler handler = handlerSupplier.get();
         Question[] batch = loop.buffers.questionBatch;
         int count = 0;
         for (int offset = 0; offset + Messages.QUESTION_LENGTH <= length; offset += Messages.QUESTION_LENGTH) {
@@ -59,6 +73,23 @@ final class QuestionReceiver {
         handler.handleQuestions(batch, count, writer);
         flushReplies();
         return length / Messages.QUESTION_LENGTH;
+    }
+
+    /** Sends an empty reply to each of {@code queriers} that has a session, so that idle ones also get the warm-up flag. */
+    void announceWarmUp(Iterator<Peer> queriers) {
+        for (int count = 0; count < ANNOUNCEMENTS_PER_PASS && queriers.hasNext(); count++) {
+            Peer peer = queriers.next();
+            int remoteRelay = peer.findReachableRelay();
+            RelayLinks.RelayLink link = loop.links.chooseProbeLink(remoteRelay);
+            if (link != null && peer.findInbound() != null) {
+                // All event loops of the querier share the flag, so its first slot is enough.
+                new ReplyWriter(peer, 0, link.relayIndex, remoteRelay).openMessage();
+            }
+        }
+        flushReplies();
+        if (queriers.hasNext() && !loop.eventLoop.isShuttingDown()) {
+            loop.eventLoop.schedule(() -> announceWarmUp(queriers), 0, TimeUnit.NANOSECONDS);
+        }
     }
 
     void flushReplies() {
@@ -79,13 +110,13 @@ final class QuestionReceiver {
         private int replyLength;
         private int length;
 
-        ReplyWriter(Peer peer, ByteBuf header, int replyLength) {
-            this.replyLength = replyLength;
+        ReplyWriter(Peer peer, int querierSlot, int localRelay, int remoteRelay) {
+            replyLength = Messages.getReplyLength(peers.getDirectory().getSize());
             session = Objects.requireNonNull(peer.findInbound());
             hostIndex = peer.hostIndex;
-            querierSlot = header.getUnsignedShort(Frames.SOURCE_SLOT);
-            localRelay = header.getInt(Frames.TARGET_RELAY);
-            remoteRelay = header.getInt(Frames.SOURCE_RELAY);
+            this.querierSlot = querierSlot;
+            this.localRelay = localRelay;
+            this.remoteRelay = remoteRelay;
         }
 
         @Override
@@ -117,7 +148,8 @@ final class QuestionReceiver {
 
         /** Returns the offset of the reply. The buffer holds older replies to others, so the caller overwrites it all. */
         private int addReply(int questionId, int outcome) {
-            if (loop.buffers.replyWriter != this || length + replyLength > MessageCodec.MAX_PLAINTEXT_LENGTH) {
+            if (loop.buffers.replyWriter != this
+                    || length + replyLength + Messages.TIME_LENGTH > MessageCodec.MAX_PLAINTEXT_LENGTH) {
                 openMessage();
             }
             int start = length;
@@ -143,7 +175,8 @@ final class QuestionReceiver {
                 content[Messages.ACCESS_MILLIS] =
                         (byte) Math.min(link.getRoundTripMillis(), Messages.MAX_ACCESS_MILLIS);
                 content[Messages.IS_WARMING_UP] = (byte) (warmUpState.getAsBoolean() ? 1 : 0);
-                ByteBuf frame = loop.buffers.codec.sealReplies(session, querierSlot, content, length);
+                ByteBuf frame = loop.buffers.codec.sealReplies(
+                        session, querierSlot, content, Messages.appendTime(content, length, loop.readMillis()));
                 Frames.setTarget(frame, Frames.REPLIES, loop.slot, hostIndex, querierSlot, remoteRelay);
                 link.sendFrame(loop.eventLoop, hostIndex, frame);
             }

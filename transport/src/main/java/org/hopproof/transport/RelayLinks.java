@@ -213,7 +213,8 @@ final class RelayLinks {
     }
 
     /** Returns the link whose probes determine the round trip to {@code relayIndex} and whether it is reachable. */
-    private @Nullable RelayLink chooseProbeLink(int relayIndex) {
+    @Nullable
+    RelayLink chooseProbeLink(int relayIndex) {
         RelayLink best = findLinkTo(relayIndex);
         int slowPosition = findSlowPosition(relayIndex);
         // A direct link that questions avoid still counts while its relay cannot be reached through the other one.

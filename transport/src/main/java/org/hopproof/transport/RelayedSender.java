@@ -125,7 +125,7 @@ final class RelayedSender implements QuestionSender {
     }
 
     /** A peer under new keys has lost the questions that were sent under the old ones. */
-    private Destination getDestination(Peer peer) {
+    Destination getDestination(Peer peer) {
         Destination destination = destinations.get(peer.hostIndex);
         if (destination == null) {
             int probeMillis = loop.readMillis() - PROBE_INTERVAL_MILLIS;
@@ -180,6 +180,10 @@ final class RelayedSender implements QuestionSender {
                 deriveSession(destination);
             } else if (link != null) {
                 sendUnsent(destination, session, link);
+                int slowRelay = destination.pollSlowRemoteRelay(loop.getPassMillis());
+                if (slowRelay >= 0) {
+                    sendContent(destination, session, link, slowRelay, 0);
+                }
             }
         }
         unflushed.clear();
@@ -236,15 +240,18 @@ final class RelayedSender implements QuestionSender {
     private void sendMessage(Destination destination, Session session, RelayLinks.RelayLink link, int length) {
         destination.isReplyDue = true;
         destination.isProbeDue = false;
+        int contentLength = length == 0
+                ? 0
+                : destination.peer.clock.appendExpiry(loop.buffers.questions, length, loop.readMillis());
+        sendContent(destination, session, link, destination.remoteRelay, contentLength);
+    }
+
+    private void sendContent(
+            Destination destination, Session session, RelayLinks.RelayLink link, int remoteRelay, int length) {
         ByteBuf frame = loop.buffers.codec.sealQuestions(
                 session, destination.peer.keyHint, loop.slot, loop.buffers.questions, length);
         Frames.setTarget(
-                frame,
-                Frames.QUESTIONS,
-                loop.slot,
-                destination.hostIndex,
-                destination.targetSlot++,
-                destination.remoteRelay);
+                frame, Frames.QUESTIONS, loop.slot, destination.hostIndex, destination.targetSlot++, remoteRelay);
         link.sendFrame(loop.eventLoop, destination.hostIndex, frame);
     }
 
@@ -279,6 +286,9 @@ final class RelayedSender implements QuestionSender {
         Destination destination = getDestination(peer);
         peer.recordReply(content[Messages.IS_WARMING_UP] != 0);
         destination.recordReply();
+        if (Messages.hasTime(length - Messages.REPLY_HEADER_LENGTH, replyLength)) {
+            peer.clock.recordTime(Messages.readTime(content, length), nowMillis);
+        }
         // A reply that its repetition on another route has overtaken speaks against its own route.
         if (length < Messages.REPLY_HEADER_LENGTH + replyLength
                 || destination.attempts.findHandle((int) INT.get(content, Messages.REPLY_HEADER_LENGTH))

@@ -12,7 +12,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.hopproof.core.verdict.Reason;
-import org.hopproof.net.KnownIssue;
 import org.hopproof.net.Polling;
 import org.hopproof.relay.link.Frames;
 import org.hopproof.relay.link.Timing;
@@ -112,7 +111,6 @@ class HostileRelayTest {
     }
 
     @Test
-    @KnownIssue
     void questionThatARelayDeliversAfterItsTimeoutReachesNoProver() throws InterruptedException {
         byte[] message = interceptQuestion(7);
         Thread.sleep(2L * Timing.REPLY_TIMEOUT_MILLIS);
@@ -120,6 +118,27 @@ class HostileRelayTest {
         prover.injectFrames(0, List.of(message));
 
         assertThat(prover.receivedSubjects).doesNotContain(7);
+    }
+
+    @Test
+    void replyToAnExpiredMessageCorrectsTheEstimateOfTheProversClock() {
+        PeerClock clock = querier.endpoint.peers.findPeer(prover.getHostIndex()).clock;
+        List<Boolean> answeredFlags = new CopyOnWriteArrayList<>();
+        // The first message with a question expires, because the estimate is an hour too low.
+        prover.filter = (relay, frame) -> {
+            if (frame[Frames.TYPE] == Frames.QUESTIONS) {
+                answeredFlags.add(prover.receivedSubjects.contains(7));
+            }
+            return List.of(frame);
+        };
+        querier.endpoint.executeOnFirstLoop(loop -> {
+            int laterMillis = loop.readMillis() + 600_000;
+            clock.recordTime(laterMillis - 3_600_000, laterMillis);
+        });
+
+        Polling.waitUntil(() -> querier.fetchOutcome(PROVER, 7).equals(answered(7)));
+
+        assertThat(answeredFlags).startsWith(false, false);
     }
 
     @Test

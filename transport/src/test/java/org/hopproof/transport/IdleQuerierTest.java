@@ -3,8 +3,7 @@ package org.hopproof.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import org.hopproof.net.KnownIssue;
-import org.hopproof.relay.link.Frames;
+import org.hopproof.net.Polling;
 import org.hopproof.transport.TransportFixture.TestHost;
 import org.junit.jupiter.api.Test;
 
@@ -18,7 +17,6 @@ class IdleQuerierTest {
      * would bounce the question at the cost of a round trip, so that the test sees where the question is sent.
      */
     @Test
-    @KnownIssue
     void idleQuerierAsksTheStandbyOfAStoppingHostFirst() throws IOException {
         try (TransportFixture fixture = new TransportFixture(2)) {
             TestHost querier = fixture.startHost(1, 0);
@@ -26,7 +24,7 @@ class IdleQuerierTest {
             querier.warmUp(PROVER);
             fixture.startHost(PROVER, 1);
             prover.endpoint.setWarmingUp(true);
-            Frames.waitForDrain();
+            Polling.waitUntil(querier.endpoint.peers.findPeer(prover.getHostIndex())::isWarmingUp);
 
             querier.fetchOutcome(PROVER, SUBJECT);
 

@@ -13,7 +13,6 @@ import org.hopproof.log.directory.HostRoute;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.net.Clock;
 import org.hopproof.net.Identity;
-import org.hopproof.net.KnownIssue;
 import org.hopproof.net.Transport;
 import org.hopproof.relay.RelayNetwork;
 import org.hopproof.relay.link.QueueBudget;
@@ -24,7 +23,6 @@ class SessionReadinessTest {
 
     /** A node's readiness waits for {@link HostTransport#whenSettled}. The test records the replies of the sample. */
     @Test
-    @KnownIssue
     void settledHostHasASessionWithEveryHost() throws IOException {
         try (Transport transport = new Transport("test", 2, Transport.Interceptor.NONE);
                 RelayNetwork network = new RelayNetwork()) {
@@ -63,6 +61,7 @@ class SessionReadinessTest {
                 .toList();
         waitUntil(() -> others.get(0).findOutbound() != null);
         others.subList(0, HealthMonitor.SAMPLE_SIZE).forEach(peer -> peer.recordReply(false));
+        waitUntil(host.getEndpoint()::isKeyKnown);
         host.whenSettled().join();
         return others.stream().filter(peer -> peer.findOutbound() != null).count();
     }

@@ -1,10 +1,14 @@
 package org.hopproof.transport;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.transport.TransportFixture.answered;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -12,7 +16,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.hopproof.net.Polling;
 import org.hopproof.relay.link.Frames;
+import org.hopproof.relay.link.Timing;
 import org.hopproof.transport.TransportFixture.TestHost;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -100,6 +106,32 @@ class SlowRelayTest {
             delayer.awaitTermination(60, TimeUnit.SECONDS);
         } finally {
             delayer.shutdownNow();
+        }
+    }
+
+    @Test
+    void oldReportOfASlowLinkIsRenewedByAProbeAndNotByQuestions() throws Exception {
+        try (TransportFixture fixture = new TransportFixture(2)) {
+            TestHost querier = fixture.startHost(1, 0);
+            TestHost prover = fixture.startHost(PROVER, 0, 1);
+            Peer peer = querier.endpoint.peers.findPeer(prover.getHostIndex());
+            peer.deriveOutbound();
+            Arrays.stream(peer.relayRoundTrips).forEach(roundTrip -> roundTrip.addSample(0));
+            Map<Integer, Integer> firstLengthsByRelay = new ConcurrentHashMap<>();
+            prover.filter = (relay, frame) -> {
+                if (frame[Frames.TYPE] == Frames.QUESTIONS) {
+                    firstLengthsByRelay.putIfAbsent(relay, frame.length);
+                }
+                return List.of(frame);
+            };
+            querier.endpoint.executeOnFirstLoop(loop -> loop.sender
+                    .getDestination(peer)
+                    .recordAccess(0, DELAY_MILLIS, loop.readMillis() - 2 * Timing.AVOID_MILLIS));
+
+            querier.sendQuestions(1, PROVER, 7);
+
+            Polling.waitUntil(() -> firstLengthsByRelay.size() == 2);
+            assertThat(firstLengthsByRelay.get(0)).isEqualTo(firstLengthsByRelay.get(1) - Messages.QUESTION_LENGTH);
         }
     }
 
